@@ -21,7 +21,7 @@ archives=()
 for platform in "${platforms[@]}"; do
   name=cervane-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-    -ldflags "-s -w -X github.com/cervane/cervane/internal/version.release=$version" \
+    -ldflags "-s -w -X github.com/cervane/cervane/internal/base/version.release=$version" \
     -o "$staging_directory/$name/cervane" ./cmd/cervane
   cp -R ./*.md docs deploy "$staging_directory/completions" "$staging_directory/$name"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"

@@ -1,4 +1,4 @@
-/* The ledger's commands, as in internal/ledger. Each runs as one atomic step. */
+/* The ledger's commands, as in internal/settlement/ledger. Each runs as one atomic step. */
 
 /* Scratch variables, which are not part of the state. */
 hidden byte leg_index, attempt_index, claimed_legs, debit_count, credit_count;

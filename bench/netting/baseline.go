@@ -4,13 +4,13 @@ import (
 	"math"
 	"time"
 
-	"github.com/cervane/cervane/internal/finder"
-	"github.com/cervane/cervane/internal/netting"
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/graph"
 )
 
 // buildProblem returns the day as a graph with one edge for each debt, in posting order.
-func buildProblem(loaded *day, config finder.Config) *netting.Problem {
-	problem := &netting.Problem{LedgerCount: len(config.Ledgers), SetOff: config.SetOff}
+func buildProblem(loaded *day, config finder.Config) *graph.Problem {
+	problem := &graph.Problem{LedgerCount: len(config.Ledgers), SetOff: config.SetOff}
 	indexes := map[string]int32{}
 	intern := func(name string) int32 {
 		if _, found := indexes[name]; !found {
@@ -21,8 +21,8 @@ func buildProblem(loaded *day, config finder.Config) *netting.Problem {
 		return indexes[name]
 	}
 	for _, debt := range loaded.debts {
-		problem.Edges = append(problem.Edges, netting.Edge{
-			Debtor: intern(debt.Debtor), Creditor: intern(debt.Creditor), Ledger: netting.Ledger(debt.Ledger - 1), Capacity: debt.Amount,
+		problem.Edges = append(problem.Edges, graph.Edge{
+			Debtor: intern(debt.Debtor), Creditor: intern(debt.Creditor), Ledger: graph.Ledger(debt.Ledger - 1), Capacity: debt.Amount,
 		})
 	}
 	for _, account := range loaded.accounts {
@@ -34,21 +34,21 @@ func buildProblem(loaded *day, config finder.Config) *netting.Problem {
 
 // netShortestCycles is the baseline: after each posting, it settles the shortest
 // fundable cycle through that debt until there is none.
-func netShortestCycles(problem *netting.Problem) *measurement {
+func netShortestCycles(problem *graph.Problem) *measurement {
 	result, startTime := &measurement{}, time.Now()
 	network := problem.NewNetwork()
-	searcher := netting.NewSearcher(network)
+	searcher := graph.NewSearcher(network)
 	for _, edge := range problem.Edges {
-		query := netting.Query{
-			Payer: edge.GetPayerAccount(), Edge: network.AddEdge(edge), Ledgers: netting.AllLedgers, MinAmount: 1, ScanLimit: math.MaxInt,
+		query := graph.Query{
+			Payer: edge.GetPayerAccount(), Edge: network.AddEdge(edge), Ledgers: graph.AllLedgers, MinAmount: 1, ScanLimit: math.MaxInt,
 		}
 		for network.GetEdge(query.Edge).Capacity > 0 {
 			found := searcher.FindCycle(query)
-			if found.Outcome != netting.OutcomeFound {
+			if found.Outcome != graph.OutcomeFound {
 				break
 			}
 			cycle, amount := found.Cycle, found.Amount
-			network.PayCycle(&cycle, amount, func(payee netting.Account) { network.SetCash(payee, network.GetCash(payee)+amount) })
+			network.PayCycle(&cycle, amount, func(payee graph.Account) { network.SetCash(payee, network.GetCash(payee)+amount) })
 			result.cycleCount++
 			for _, index := range cycle.GetEdges() {
 				result.legCount++

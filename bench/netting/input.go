@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cervane/cervane/internal/dayfile"
-	"github.com/cervane/cervane/internal/workload"
+	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
 type inputOptions struct {

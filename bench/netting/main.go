@@ -13,12 +13,12 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cervane/cervane/internal/compact"
-	"github.com/cervane/cervane/internal/config"
-	"github.com/cervane/cervane/internal/dayfile"
-	"github.com/cervane/cervane/internal/finder"
-	"github.com/cervane/cervane/internal/netting"
-	"github.com/cervane/cervane/internal/workload"
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/server/config"
 )
 
 const tickMS = 10
@@ -78,7 +78,7 @@ func run(parsed options) error {
 	problem := buildProblem(loaded, finderConfig)
 	if parsed.hasBound {
 		startTime := time.Now()
-		bound, isExact := netting.ComputeBound(problem)
+		bound, isExact := graph.ComputeBound(problem)
 		fmt.Printf(" of_bound=%.2f%% (bound=%s exact=%t in %.1fs)",
 			100*result.value/bound.ToFloat(), bound.Format(2), isExact, time.Since(startTime).Seconds())
 	}

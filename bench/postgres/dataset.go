@@ -3,7 +3,7 @@
 package main
 
 import (
-	"github.com/cervane/cervane/internal/workload"
+	"github.com/cervane/cervane/internal/lab/workload"
 )
 
 // leg refers to rows by integer keys, which are cheaper than Cervane's names.

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cervane/cervane/internal/workload"
+	"github.com/cervane/cervane/internal/lab/workload"
 )
 
 // maxCyclesPerSecond sizes the obligations, so that a run cannot pay them in full.

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/cervane/cervane/internal/cli"
+	"github.com/cervane/cervane/internal/operator/cli"
 )
 
 func main() {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cervane/cervane/internal/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 )
 
 func TestExampleSettlesCycle(t *testing.T) {

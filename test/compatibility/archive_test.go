@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/auth"
-	"github.com/cervane/cervane/internal/cluster/clustertest"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 

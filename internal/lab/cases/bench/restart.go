@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	restartTimeout      = 5 * time.Minute
+	restartPollInterval = 50 * time.Millisecond
+)
+
+// executeRestart fills a cluster through a short replay, and then times restarts after SIGKILL.
+func executeRestart(ctx context.Context, s *session) error {
+	day, options, err := s.prepareRun("restart", s.load)
+	if err != nil {
+		return err
+	}
+	s.observer.ObservePhase(replay.PhaseStart)
+	return replay.WithLocalCluster(ctx, options, func(local *cluster.Local) error {
+		report, err := replay.Run(ctx, local.Access, day, replay.Options{Observer: s.observer})
+		if s.addRun("restart", report); err != nil {
+			return err
+		}
+		for _, restart := range []struct {
+			figure string
+			nodes  []config.Node
+		}{
+			{"until a ledger replica serves", local.Config.ListNodes(config.RoleLedger, 1)[:1]},
+			{"until a finder has planned, all finders killed", local.Config.ListNodes(config.RoleFinder, 0)},
+			{"until all serve and a finder has planned, every node killed", local.Config.Nodes},
+		} {
+			elapsed, err := timeRestart(ctx, local, restart.nodes)
+			if err != nil {
+				return fmt.Errorf("time %s: %w", restart.figure, err)
+			}
+			s.addFigure(restart.figure, elapsed.Seconds(), "s")
+		}
+		return nil
+	})
+}
+
+// timeRestart returns the time from starting the killed nodes until they are ready and a finder is idle.
+func timeRestart(ctx context.Context, local *cluster.Local, nodes []config.Node) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	var ids []config.NodeID
+	var releases []func()
+	for _, node := range nodes {
+		ids, releases = append(ids, node.ID), append(releases, local.StopProcess(node.ID, false))
+	}
+	startTime := time.Now()
+	for _, release := range releases {
+		release()
+	}
+	if err := local.WaitUntilReady(ctx, ids...); err != nil {
+		return 0, err
+	}
+	if slices.ContainsFunc(ids, func(id config.NodeID) bool { return id.Role == config.RoleFinder }) {
+		if err := waitUntilFinderIsIdle(ctx, local); err != nil {
+			return 0, err
+		}
+	}
+	return time.Since(startTime), nil
+}
+
+// waitUntilFinderIsIdle returns when a finder has loaded every ledger and searched the whole graph.
+func waitUntilFinderIsIdle(ctx context.Context, local *cluster.Local) error {
+	clientConfig, err := local.NewClientConfig()
+	if err != nil {
+		return err
+	}
+	api, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	for {
+		status, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		if err != nil || slices.ContainsFunc(status.Finders, func(finder *pb.FinderInfo) bool { return finder.Status.GetIdle() }) {
+			return err
+		}
+		time.Sleep(restartPollInterval)
+	}
+}

@@ -1,0 +1,52 @@
+package replay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/server/auth"
+)
+
+// writeRetryTimeout is how long a write is retried beyond the day's faults.
+const writeRetryTimeout = time.Minute
+
+func (r *run) getTokenLifetime() time.Duration {
+	return dayfile.MaxAtMS*time.Millisecond + r.getStallTimeout()
+}
+
+func (r *run) connectClients() (err error) {
+	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), CAFile: r.access.GetCAFile()}
+	if clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime()); err != nil {
+		return err
+	}
+	if r.client, err = client.New(clientConfig); err != nil {
+		return err
+	}
+	if r.streamClients, err = connectToEachGateway(clientConfig); err != nil {
+		return err
+	}
+	clientConfig.RetryTimeout = r.day.getFaultPeriod() + writeRetryTimeout
+	r.loadClients, err = connectToEachGateway(clientConfig)
+	return err
+}
+
+// connectToEachGateway returns one client for each gateway, which fails over to the others.
+func connectToEachGateway(clientConfig client.Config) (clients []*client.Client, err error) {
+	for range clientConfig.Addresses {
+		connected, err := client.New(clientConfig)
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, connected)
+		clientConfig.Addresses = slices.Concat(clientConfig.Addresses[1:], clientConfig.Addresses[:1])
+	}
+	return clients, nil
+}
+
+func (r *run) disconnectClients() {
+	for _, connected := range slices.Concat(r.loadClients, r.streamClients, []*client.Client{r.client}) {
+		connected.Close()
+	}
+}

@@ -1,0 +1,111 @@
+package replay
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// output writes a run's files as its results arrive. It is safe for concurrent use.
+type output struct {
+	directory string
+	format    dayfile.Format
+
+	cycleMutex sync.Mutex
+	cycles     *dayfile.File[dayfile.CycleRow]
+	legMutex   sync.Mutex
+	legs       *dayfile.File[dayfile.LegRow]
+}
+
+// createOutput also removes an earlier run's results, which a failed run would otherwise leave in place.
+func createOutput(directory string, format dayfile.Format) (created *output, err error) {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{dayfile.ReportFile, dayfile.BalancesFile} {
+		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	created = &output{directory: directory, format: format}
+	if created.cycles, err = format.CreateCycleFile(directory); err != nil {
+		return nil, err
+	}
+	if created.legs, err = format.CreateLegFile(directory); err != nil {
+		return nil, errors.Join(err, created.cycles.Close())
+	}
+	return created, nil
+}
+
+func (o *output) writeCycle(cycle *pb.Cycle, receivedAtMS int64) {
+	row := dayfile.CycleRow{
+		// A submission that its shard never began has no hashlock.
+		CycleID: cmp.Or(cycle.CycleId, cycle.SubmissionId),
+		Outcome: formatStatus(cycle.Status), Reason: formatReason(cycle.Reason),
+		Ledger: 1, Amount: cycle.Amount, HopCount: max(int(cycle.HopCount), len(cycle.Legs)),
+		SubmittedAtMS: cycle.SubmittedAtMs, FinishedAtMS: max(cmp.Or(receivedAtMS, cycle.FinishedAtMs), cycle.SubmittedAtMs),
+	}
+	if len(cycle.Legs) > 0 {
+		row.Ledger = cycle.Legs[0].Ledger
+	}
+	o.cycleMutex.Lock()
+	defer o.cycleMutex.Unlock()
+	o.cycles.Write(row)
+	// A superseded attempt can have rows in legs.csv, which need a cycle to refer to.
+	row.Outcome, row.Reason = formatStatus(pb.CycleStatus_CYCLE_STATUS_REFUSED), supersededReason
+	for _, row.CycleID = range cycle.SupersededCycleIds {
+		o.cycles.Write(row)
+	}
+}
+
+// supersededReason marks an attempt that was cancelled so that another one could follow.
+const supersededReason = "SUPERSEDED"
+
+func (o *output) writeLeg(leg audit.LegRow) {
+	row := dayfile.LegRow{
+		CycleID: leg.GetCycleID(), LegIndex: int(leg.LegIndex), Ledger: leg.Ledger, Payer: leg.Payer, Payee: leg.Payee,
+		ObligationID: leg.ObligationID, Amount: leg.Amount, State: strings.TrimPrefix(leg.State.String(), "LEG_STATE_"),
+		TimeoutMS: leg.TimeoutMS, FinalTimeoutMS: leg.FinalTimeoutMS, ReleasedAtMS: leg.ReleasedAtMS,
+	}
+	o.legMutex.Lock()
+	defer o.legMutex.Unlock()
+	o.legs.Write(row)
+}
+
+func (o *output) closeStreams() error {
+	o.cycleMutex.Lock()
+	defer o.cycleMutex.Unlock()
+	o.legMutex.Lock()
+	defer o.legMutex.Unlock()
+	return errors.Join(o.cycles.Close(), o.legs.Close())
+}
+
+// writeResults writes balances.csv, and then report.json, whose presence marks a complete run.
+func (o *output) writeResults(accounts []*pb.Account, report *Report) error {
+	balances, err := o.format.CreateBalanceFile(o.directory)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(accounts, func(a, b *pb.Account) int {
+		return cmp.Or(strings.Compare(a.Participant, b.Participant), cmp.Compare(a.Ledger, b.Ledger))
+	})
+	for _, account := range accounts {
+		if account.Participant != swap.Issuer {
+			row := dayfile.Account{Participant: account.Participant, Ledger: account.Ledger, Balance: account.Balance}
+			balances.Write(dayfile.BalanceRow{Account: row, Reserved: account.Reserved})
+		}
+	}
+	if err := balances.Close(); err != nil {
+		return err
+	}
+	return dayfile.WriteJSON(filepath.Join(o.directory, dayfile.ReportFile), report)
+}

@@ -1,0 +1,101 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// playAndSample starts the run's clock and plays the day while it samples the use of resources.
+func (r *run) playAndSample(ctx context.Context, meter *cluster.UsageMeter) (samples []usageSample, footprints []Footprint, err error) {
+	samples = []usageSample{takeUsageSample(ctx, meter)}
+	r.startTime = r.recorder.startClock()
+	sampling, stopSampling := context.WithCancel(ctx)
+	var samplers sync.WaitGroup
+	samplers.Go(func() { samples = append(samples, r.sampleEachSecond(sampling, meter)...) })
+	samplers.Go(func() { footprints = r.sampleFootprints(sampling) })
+	err = r.playDay(ctx)
+	stopSampling()
+	samplers.Wait()
+	return append(samples, takeUsageSample(ctx, meter)), footprints, err
+}
+
+// sampleEachSecond reports each second as it ends, and returns the usage at those moments.
+func (r *run) sampleEachSecond(ctx context.Context, meter *cluster.UsageMeter) (samples []usageSample) {
+	for second := 1; wait.SleepFor(ctx, time.Duration(second)*time.Second-time.Since(r.startTime)) == nil; second++ {
+		r.options.Observer.ObserveSecond(r.recorder.getSecond(second - 1))
+		// A paused node answers late, and must not delay the next sample.
+		sampleContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 500*time.Millisecond)
+		samples = append(samples, takeUsageSample(sampleContext, meter))
+		cancel()
+	}
+	return samples
+}
+
+// playDay sends the day's traffic, injects its faults and waits for quiescence.
+func (r *run) playDay(ctx context.Context) error {
+	r.options.Observer.ObservePhase(PhaseTraffic)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.injectFaults(groupContext) })
+	// Agents and resent changes outlive the group.
+	group.Go(func() error { return r.sendEvents(ctx, groupContext) })
+	if r.day.Pool != nil {
+		group.Go(func() error { return r.submitCycles(groupContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := r.restoreGateways(ctx); err != nil {
+		return err
+	}
+	if err := r.waitForWrites(ctx); err != nil {
+		return err
+	}
+	return r.waitForQuiescence(ctx)
+}
+
+// sendEvents stops when scheduleContext ends. What it has started runs until ctx ends.
+func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
+	clock := r.newPacer()
+	for event := range r.day.Events {
+		if err := clock.waitUntilDue(scheduleContext, event.AtMS); err != nil {
+			return err
+		}
+		switch event.Action {
+		case dayfile.ActionVanish:
+			r.auditor.ObserveDeviation(event.Participant)
+			r.agents.stopAgent(event.Participant)
+		case dayfile.ActionReturn:
+			r.agents.resumeAgent(ctx, event.Participant)
+		default:
+			if err := r.writer.sendEvent(ctx, event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// waitForWrites waits for the result of every write, except on a ledger that is permanently down.
+func (r *run) waitForWrites(ctx context.Context) error {
+	timeout := r.getStallTimeout()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ledger := uint32(1); int(ledger) <= r.settings.LedgerCount; ledger++ {
+		if r.faults.isPermanentlyDown(config.RoleLedger, ledger) {
+			continue
+		}
+		if err := r.writer.waitForResults(ctx, ledger); err != nil {
+			return fmt.Errorf("wait up to %s for the writes to ledger %d: %w", timeout, ledger, err)
+		}
+	}
+	return nil
+}

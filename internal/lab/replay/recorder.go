@@ -1,0 +1,184 @@
+package replay
+
+import (
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// RampUpSeconds lets the first chains close and settle before the steady state starts.
+	RampUpSeconds = 2
+	// minSteadySeconds is the shortest period that is reported as a steady state.
+	minSteadySeconds = 2
+)
+
+// distribution collects durations in milliseconds, in constant memory.
+type distribution struct {
+	histogram *hdrhistogram.Histogram
+	maxMS     int64
+}
+
+func newDistribution() *distribution {
+	return &distribution{histogram: hdrhistogram.New(1, dayfile.MaxAtMS, 3)}
+}
+
+func (d *distribution) addDuration(durationMS int64) {
+	durationMS = min(max(durationMS, 0), dayfile.MaxAtMS)
+	d.maxMS = max(d.maxMS, durationMS)
+	_ = d.histogram.RecordValue(durationMS) // Fails only outside the range above.
+}
+
+func (d *distribution) summarizeLatency() Latency {
+	return Latency{
+		P50: min(d.histogram.ValueAtQuantile(50), d.maxMS),
+		P99: min(d.histogram.ValueAtQuantile(99), d.maxMS),
+		Max: d.maxMS,
+	}
+}
+
+// recorder accumulates what clients observe. Before start it ignores everything
+// but rejections, so set-up and a cluster's earlier history are not measured.
+type recorder struct {
+	format dayfile.Format
+	// steadyUntilSecond ends the steady state, which starts at RampUpSeconds.
+	steadyUntilSecond int
+
+	mutex     sync.Mutex
+	startTime time.Time
+	// activeUntilMS is the offset of the last posting or settlement.
+	activeUntilMS int64
+	series        []Second
+	// valuePosted and valueCleared have one entry for each ledger.
+	valuePosted, valueCleared      []money.Total
+	outcomes, refusals, rejections map[string]int64
+	supersededCount                int64
+	latency, steadyLatency         *distribution
+	// secondLatency covers the last entry of series.
+	secondLatency            *distribution
+	refusalLatency, lateness *distribution
+}
+
+func newRecorder(format dayfile.Format, length time.Duration) *recorder {
+	ledgerCount := len(format.DecimalPlaces)
+	return &recorder{
+		format: format, steadyUntilSecond: int(length.Round(time.Second).Seconds()),
+		valuePosted: make([]money.Total, ledgerCount), valueCleared: make([]money.Total, ledgerCount),
+		outcomes: map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
+		refusals: map[string]int64{}, rejections: map[string]int64{},
+		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
+		refusalLatency: newDistribution(), lateness: newDistribution(),
+	}
+}
+
+// startClock makes the present moment at_ms = 0.
+func (r *recorder) startClock() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.startTime, r.series = time.Now(), []Second{{}}
+	return r.startTime
+}
+
+// updateSecond runs update under the lock with the present second, unless the run has not started.
+func (r *recorder) updateSecond(update func(second *Second, nowMS int64)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.startTime.IsZero() {
+		return
+	}
+	nowMS := time.Since(r.startTime).Milliseconds()
+	for len(r.series) <= int(nowMS/1000) {
+		r.series[len(r.series)-1].Latency = r.secondLatency.summarizeLatency()
+		r.secondLatency.histogram.Reset()
+		r.secondLatency.maxMS = 0
+		r.series = append(r.series, Second{Second: len(r.series)})
+	}
+	update(&r.series[len(r.series)-1], nowMS)
+}
+
+func (r *recorder) recordCounts(ledger uint32, _ int64, added audit.Counts) {
+	r.updateSecond(func(second *Second, nowMS int64) {
+		second.ObligationsPosted += added.PostedObligations
+		second.ObligationsDischarged += added.DischargedObligations
+		r.valuePosted[ledger-1].Add(added.ValuePosted)
+		r.valueCleared[ledger-1].Add(added.ValueCleared)
+		if added.PostedObligations+added.ClaimedLegs > 0 {
+			r.activeUntilMS = nowMS
+		}
+	})
+}
+
+// recordOutcome counts the outcome of a cycle that became possible at scheduledMS.
+func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
+	r.updateSecond(func(second *Second, nowMS int64) {
+		r.outcomes[formatStatus(cycle.Status)]++
+		r.supersededCount += int64(len(cycle.SupersededCycleIds))
+		switch cycle.Status {
+		case pb.CycleStatus_CYCLE_STATUS_SETTLED:
+			second.CyclesSettled++
+			r.activeUntilMS = nowMS
+			r.latency.addDuration(nowMS - scheduledMS)
+			r.secondLatency.addDuration(nowMS - scheduledMS)
+			// Selecting by scheduled time keeps the cycles that finish after the steady state.
+			if scheduledMS >= RampUpSeconds*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
+				r.steadyLatency.addDuration(nowMS - scheduledMS)
+			}
+		case pb.CycleStatus_CYCLE_STATUS_REFUSED:
+			second.CyclesRefused++
+			r.refusals[formatReason(cycle.Reason)]++
+			r.refusalLatency.addDuration(nowMS - scheduledMS)
+		case pb.CycleStatus_CYCLE_STATUS_REFUNDED:
+			second.CyclesRefunded++
+		}
+	})
+}
+
+// recordLateness notes that the rows due from scheduledMS on are being sent now.
+func (r *recorder) recordLateness(scheduledMS int64) {
+	r.updateSecond(func(_ *Second, nowMS int64) { r.lateness.addDuration(nowMS - scheduledMS) })
+}
+
+func (r *recorder) recordRejection(code pb.ErrorCode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rejections[strings.TrimPrefix(code.String(), "ERROR_CODE_")]++
+}
+
+// recordRejectedSubmission counts an error, and times it as a refusal.
+func (r *recorder) recordRejectedSubmission(code pb.ErrorCode, latencyMS int64) {
+	r.recordRejection(code)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refusalLatency.addDuration(latencyMS)
+}
+
+func (r *recorder) getRejections() map[string]int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.rejections)
+}
+
+// getSecond returns a second that has ended.
+func (r *recorder) getSecond(index int) (ended Second) {
+	r.updateSecond(func(*Second, int64) { ended = r.series[index] })
+	return ended
+}
+
+func formatStatus(status pb.CycleStatus) string {
+	return strings.TrimPrefix(status.String(), "CYCLE_STATUS_")
+}
+
+func formatReason(reason pb.RefusalReason) string {
+	if reason == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
+		return ""
+	}
+	return strings.TrimPrefix(reason.String(), "REFUSAL_REASON_")
+}

@@ -1,0 +1,59 @@
+package replay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shopspring/decimal"
+
+	"github.com/cervane/cervane/internal/base/money"
+)
+
+// createReport returns everything but the use of resources and the audit.
+func (r *recorder) createReport() *Report {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.series[len(r.series)-1].Latency = r.secondLatency.summarizeLatency()
+	total := sumSeconds(r.series)
+	report := &Report{
+		Rates:       computeRates(total, float64(r.activeUntilMS+1)/1000, r.latency),
+		ValuePosted: r.sumValues(r.valuePosted), ValueCleared: r.sumValues(r.valueCleared),
+		ObligationsPosted: total.ObligationsPosted, ObligationsDischarged: total.ObligationsDischarged,
+		Outcomes: maps.Clone(r.outcomes), Refusals: maps.Clone(r.refusals), Rejections: maps.Clone(r.rejections),
+		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(), SendLateness: r.lateness.summarizeLatency(),
+		StartedAtMS: r.startTime.UnixMilli(), Series: slices.Clone(r.series),
+	}
+	if untilSecond := min(r.steadyUntilSecond, len(r.series)); untilSecond >= RampUpSeconds+minSteadySeconds {
+		steadySeconds := r.series[RampUpSeconds:untilSecond]
+		report.SteadyState = new(computeRates(sumSeconds(steadySeconds), float64(len(steadySeconds)), r.steadyLatency))
+	}
+	return report
+}
+
+func sumSeconds(seconds []Second) (total Second) {
+	for _, second := range seconds {
+		total.ObligationsPosted += second.ObligationsPosted
+		total.ObligationsDischarged += second.ObligationsDischarged
+		total.CyclesSettled += second.CyclesSettled
+	}
+	return total
+}
+
+func computeRates(total Second, durationSeconds float64, latency *distribution) Rates {
+	return Rates{
+		ObligationsDischargedPerSecond: roundToHundredths(float64(total.ObligationsDischarged) / durationSeconds),
+		CyclesSettledPerSecond:         roundToHundredths(float64(total.CyclesSettled) / durationSeconds),
+		ObligationsPostedPerSecond:     roundToHundredths(float64(total.ObligationsPosted) / durationSeconds),
+		Latency:                        latency.summarizeLatency(),
+		DurationSeconds:                durationSeconds,
+	}
+}
+
+// sumValues adds the ledgers' totals in currency units, at the finest precision among them.
+func (r *recorder) sumValues(totals []money.Total) string {
+	var sum decimal.Decimal
+	for index, total := range totals {
+		sum = sum.Add(decimal.NewFromBigInt(total.ToBigInt(), -int32(r.format.DecimalPlaces[index])))
+	}
+	return sum.StringFixed(int32(slices.Max(r.format.DecimalPlaces)))
+}

@@ -1,0 +1,86 @@
+package replay
+
+import (
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/audit"
+)
+
+// Report is the content of report.json. docs/replay.md describes each field.
+type Report struct {
+	// Rates covers the whole run, from at_ms = 0 to the last row or outcome.
+	Rates
+	// ValuePosted and ValueCleared are in currency units, as exact decimals.
+	ValuePosted  string `json:"value_posted"`
+	ValueCleared string `json:"value_cleared"`
+
+	ObligationsPosted     int64 `json:"obligations_posted"`
+	ObligationsDischarged int64 `json:"obligations_discharged"`
+	// RepeatedRows counts the rows that repeated an obligation and had no effect.
+	RepeatedRows int64 `json:"repeated_rows"`
+	// Outcomes counts cycles by outcome, Refusals the refused ones by reason, and
+	// Rejections the rows that did not take effect, by error code.
+	Outcomes   map[string]int64 `json:"outcomes"`
+	Refusals   map[string]int64 `json:"refusals"`
+	Rejections map[string]int64 `json:"rejections"`
+
+	// SupersededAttempts counts the attempts that were cancelled so that another one could follow.
+	SupersededAttempts int64 `json:"superseded_attempts"`
+
+	// RefusalLatency runs from a cycle's scheduled time to the receipt of REFUSED or of an error.
+	RefusalLatency Latency `json:"refusal_latency_ms"`
+	// SendLateness is how far the runner itself fell behind the rows' at_ms.
+	SendLateness Latency `json:"send_lateness_ms"`
+	// SteadyState leaves out the ramp-up and the drain. Only a day with a schedule of several seconds has one.
+	SteadyState *Rates `json:"steady_state,omitempty"`
+
+	SetUpSeconds          float64          `json:"set_up_seconds"`
+	PeakMemoryBytes       int64            `json:"peak_memory_bytes"`
+	PeakMemoryBytesByRole map[string]int64 `json:"peak_memory_bytes_by_role"`
+	// StartedAtMS is the Unix time of at_ms = 0.
+	StartedAtMS int64          `json:"started_at_ms"`
+	Faults      []fault.Record `json:"faults"`
+	Footprints  []Footprint    `json:"footprints,omitempty"`
+	Series      []Second       `json:"series"`
+	Audit       *audit.Report  `json:"audit"`
+}
+
+// GetMainRates returns the steady state, or the whole run if it has none.
+func (r *Report) GetMainRates() Rates {
+	if r.SteadyState != nil {
+		return *r.SteadyState
+	}
+	return r.Rates
+}
+
+// Rates describes one period of a run.
+type Rates struct {
+	ObligationsDischargedPerSecond float64 `json:"obligations_discharged_per_second"`
+	CyclesSettledPerSecond         float64 `json:"cycles_settled_per_second"`
+	ObligationsPostedPerSecond     float64 `json:"obligations_posted_per_second"`
+	// Latency runs from the at_ms of a cycle's last obligation to the receipt of SETTLED.
+	Latency Latency `json:"latency_ms"`
+	// CPUCores is the mean use of the cluster's nodes. CPUCoresByRole also has
+	// "replay", the load generator and the audit, which CPUCores leaves out.
+	CPUCores        float64            `json:"cpu_cores"`
+	CPUCoresByRole  map[string]float64 `json:"cpu_cores_by_role"`
+	DurationSeconds float64            `json:"duration_seconds"`
+}
+
+// Latency summarises a distribution in milliseconds. Quantiles have three significant digits.
+type Latency struct {
+	P50 int64 `json:"p50"`
+	P99 int64 `json:"p99"`
+	Max int64 `json:"max"`
+}
+
+// Second is what clients observed in one second of a run.
+type Second struct {
+	Second                int     `json:"second"`
+	ObligationsPosted     int64   `json:"obligations_posted"`
+	ObligationsDischarged int64   `json:"obligations_discharged"`
+	CyclesSettled         int64   `json:"cycles_settled"`
+	CyclesRefused         int64   `json:"cycles_refused"`
+	CyclesRefunded        int64   `json:"cycles_refunded"`
+	Latency               Latency `json:"latency_ms"`
+	CPUCores              float64 `json:"cpu_cores"`
+}

@@ -1,0 +1,182 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/live"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// lostNodeTimeout shortens the audit's wait for a group that may never return.
+// Every other group has just answered, in the wait for quiescence.
+const lostNodeTimeout = 10 * time.Second
+
+// Options describes what a run produces besides its Report.
+type Options struct {
+	// OutputDirectory receives the output files. With "", none is written.
+	OutputDirectory string
+	// Observer may be nil.
+	Observer Observer
+	// OnOutcome and OnLegRow, if set, receive the rows of cycles.csv and legs.csv, concurrently.
+	OnOutcome func(cycle *pb.Cycle)
+	OnLegRow  func(row audit.LegRow)
+
+	// clusterDirectory holds the nodes' data, if they run on this machine.
+	clusterDirectory string
+}
+
+// run is the state of one call of Run.
+type run struct {
+	access   *cluster.Access
+	settings config.Settings
+	day      *Day
+	options  Options
+	id       string
+	// fail ends the run with a cause.
+	fail context.CancelCauseFunc
+
+	// client makes the unary calls. loadClients write and streamClients read the
+	// audit's streams; each has its own connection, to one gateway after another.
+	streamClients []*client.Client
+	client        *client.Client
+	loadClients   []*client.Client
+	writer        *writer
+	agents        *agentSet
+	injector      *recordingInjector
+	faults        faultHistory
+
+	auditor   *audit.Auditor
+	recorder  *recorder
+	output    *output
+	startTime time.Time
+}
+
+// Run plays day against a running cluster and audits the result. A report is
+// returned whenever the audit was reached, and the error is nil only if it passed.
+func Run(ctx context.Context, access *cluster.Access, day *Day, options Options) (*Report, error) {
+	options.Observer = cmp.Or[Observer](options.Observer, silentObserver{})
+	settings := access.Config.Settings
+	r := &run{
+		access: access, settings: settings, day: day, options: options, id: "replay-" + rand.Text()[:8],
+		faults:   faultHistory{settings: settings},
+		recorder: newRecorder(NewFormat(settings), day.Length),
+	}
+	ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	r.injector = &recordingInjector{Injector: access, fail: r.fail}
+	if err := r.connectClients(); err != nil {
+		return nil, err
+	}
+	defer r.disconnectClients()
+	if options.OutputDirectory == "" {
+		report, _, err := r.playAndAudit(ctx)
+		return report, err
+	}
+	var err error
+	if r.output, err = createOutput(options.OutputDirectory, r.recorder.format); err != nil {
+		return nil, err
+	}
+	report, accounts, err := r.playAndAudit(ctx)
+	r.fail(nil)
+	if closeErr := r.output.closeStreams(); closeErr != nil || report == nil {
+		return report, errors.Join(err, closeErr)
+	}
+	return report, errors.Join(err, r.output.writeResults(accounts, report))
+}
+
+func (r *run) createAuditor() *audit.Auditor {
+	auditConfig := audit.Config{
+		LedgerCount:    r.settings.LedgerCount,
+		FirstTimeoutMS: r.settings.FirstTimeout.Milliseconds(),
+		StaggerMS:      r.settings.Stagger.Milliseconds(),
+		OnCounts:       r.recorder.recordCounts,
+		OnOutcome: func(cycle *pb.Cycle, receivedAtMS int64) {
+			r.recorder.recordOutcome(cycle, r.day.getCycleScheduledMS(cycle))
+			if r.output != nil {
+				r.output.writeCycle(cycle, receivedAtMS)
+			}
+			if r.options.OnOutcome != nil {
+				r.options.OnOutcome(cycle)
+			}
+		},
+		OnLegRow: r.options.OnLegRow,
+	}
+	if r.day.DeferAudit {
+		// The events would be counted in the seconds in which they are read.
+		auditConfig.OnCounts = nil
+	}
+	if r.output != nil {
+		auditConfig.OnLegRow = func(row audit.LegRow) {
+			r.output.writeLeg(row)
+			if r.options.OnLegRow != nil {
+				r.options.OnLegRow(row)
+			}
+		}
+	}
+	return audit.New(auditConfig)
+}
+
+func (r *run) getAuditOptions() live.Options {
+	options := live.Options{Reread: len(r.day.Faults) > 0, StreamClients: r.streamClients}
+	if slices.ContainsFunc(r.day.Faults, func(injected fault.Fault) bool {
+		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
+	}) {
+		options.UnreachableTimeout = lostNodeTimeout
+	}
+	return options
+}
+
+func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err error) {
+	meter := r.access.StartUsageMeter(ctx)
+	defer meter.Stop()
+	r.auditor = r.createAuditor()
+	getFollower := sync.OnceValue(func() *live.Follower { return live.Follow(ctx, r.client, r.auditor, r.getAuditOptions()) })
+	if !r.day.DeferAudit {
+		getFollower()
+	}
+	r.writer = newWriter(r)
+	defer r.writer.close()
+	r.agents = newAgentSet(r)
+	defer r.agents.stopAll()
+	// A cluster that this process did not start outlives the run.
+	defer func() {
+		err = errors.Join(err, r.injector.endEndless(context.WithoutCancel(ctx), func([]config.NodeID) bool { return true }))
+	}()
+
+	setUpStart := time.Now()
+	if err := r.setUp(ctx); err != nil {
+		return nil, nil, fmt.Errorf("set up: %w", err)
+	}
+	samples, footprints, playErr := r.playAndSample(ctx, meter)
+	if ctx.Err() != nil {
+		return nil, nil, context.Cause(ctx)
+	}
+
+	r.options.Observer.ObservePhase(PhaseAudit)
+	r.writer.close()
+	for _, outage := range r.faults.listOutages() {
+		r.auditor.ObserveOutage(outage)
+	}
+	result, err := getFollower().Finish(ctx)
+	if err != nil {
+		return nil, nil, errors.Join(playErr, fmt.Errorf("audit: %w", err))
+	}
+	report := r.recorder.createReport()
+	addUsage(report, samples)
+	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
+	report.RepeatedRows, report.Audit = int64(r.day.repeatedRowCount), result.Report
+	report.Faults, report.Footprints = append([]fault.Record{}, r.faults.records...), footprints
+	return report, result.Accounts, errors.Join(playErr, result.Report.GetError())
+}

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// stateCheckInterval is the distance between the indexes at which whole states are compared.
+	stateCheckInterval = 16
+	// clockTolerance covers the drift of a run.
+	clockTolerance = 50 * time.Millisecond
+)
+
+// reference is a group's single true history. It applies each entry when the
+// first member does, to a state machine that never restarts and keeps its
+// history in memory. Every member must agree with it, whatever it has been
+// through, and the checks of the protocol read their facts from it.
+type reference struct {
+	group        *group
+	stateMachine machine.StateMachine
+	history      *memory.History
+	// observe receives each entry, its responses and its record of each stream.
+	observe func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte)
+
+	index             uint64
+	timeMS            int64
+	acknowledgedIndex uint64
+	entryDigests      map[uint64]uint64
+	stateDigests      map[uint64]uint64
+	leaderByTerm      map[uint64]*incarnationState
+}
+
+func newReference(g *group, stateMachine machine.StateMachine) *reference {
+	return &reference{
+		group:        g,
+		stateMachine: stateMachine,
+		history:      memory.NewHistory(),
+		entryDigests: map[uint64]uint64{},
+		stateDigests: map[uint64]uint64{},
+		leaderByTerm: map[uint64]*incarnationState{},
+	}
+}
+
+func digestEntry(entry *machine.Entry) uint64 {
+	encoded := append(binary.LittleEndian.AppendUint64(nil, uint64(entry.TimeMS)), entry.Entropy[:]...)
+	for _, request := range entry.Requests {
+		encoded = append(append(encoded, byte(request.Caller)), request.Payload...)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+func (r *reference) digestState(stateMachine machine.StateMachine) uint64 {
+	digest := xxhash.New()
+	r.group.world.requireNoError(stateMachine.Snapshot()(digest))
+	return digest.Sum64()
+}
+
+func (r *reference) observeEntry(m *member, entry *machine.Entry) {
+	w := r.group.world
+	if entry.Index > r.index {
+		r.applyEntry(*entry)
+	}
+	if digestEntry(entry) != r.entryDigests[entry.Index] {
+		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost", m.name, entry.Index)
+	}
+	if entry.Index%stateCheckInterval == 0 && r.digestState(m.role.getStateMachine()) != r.stateDigests[entry.Index] {
+		w.failRun("determinism", "%s has another state than the reference at index=%d", m.name, entry.Index)
+	}
+}
+
+func (r *reference) applyEntry(entry machine.Entry) {
+	w := r.group.world
+	latest := w.getWallTime() + r.group.config.ClockSkew + clockTolerance
+	if entry.TimeMS < r.timeMS || entry.TimeMS > latest.Milliseconds() {
+		w.failRun("clock", "%s has time_ms=%d at index=%d, expected %d to %d", r.group.name, entry.TimeMS, entry.Index, r.timeMS, latest.Milliseconds())
+	}
+	previousIndex := r.index
+	r.index, r.timeMS = entry.Index, entry.TimeMS
+	entry.NeedsResponses = true
+	responses := r.history.Apply(r.stateMachine, &entry)
+	r.entryDigests[entry.Index] = digestEntry(&entry)
+	w.digest = w.digest*31 + r.entryDigests[entry.Index]
+	if entry.Index%stateCheckInterval == 0 {
+		r.stateDigests[entry.Index] = r.digestState(r.stateMachine)
+	}
+	var records [machine.StreamCount][]byte
+	for stream := range machine.StreamCount {
+		w.requireNoError(r.history.GetReader().ReadRecords(stream, previousIndex, func(_ uint64, record []byte) bool {
+			records[stream] = record
+			return true
+		}))
+	}
+	r.observe(&entry, responses, records)
+	for _, output := range append(responses, records[:]...) {
+		w.rules.checkSecrecy(r.group.name+" outputs", output)
+	}
+}
+
+func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
+	w := r.group.world
+	r.acknowledgedIndex = max(r.acknowledgedIndex, m.applier.GetPosition().Index)
+	if elapsed := w.now - arrivedAt; elapsed < r.group.config.CommitDelay {
+		w.failRun("commit delay", "%s acknowledges after %s, expected at least %s", m.name, elapsed, r.group.config.CommitDelay)
+	}
+}
+
+// checkMember runs after each step of a member's Core.
+func (r *reference) checkMember(m *member) {
+	w := r.group.world
+	if !m.isCaughtUp && !m.core.IsFenced() {
+		m.isCaughtUp = true
+		if index := m.applier.GetPosition().Index; index < m.startIndex {
+			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started", m.name, index, m.startIndex)
+		}
+		if r.group.damaged == m {
+			r.group.damaged = nil
+		}
+	}
+	if !m.isLeading() {
+		return
+	}
+	if status := m.core.GetStatus(m.readClocks()); status.GetLeaderId() == m.id && r.leaderByTerm[status.GetTerm()] != m.incarnationState {
+		if r.leaderByTerm[status.GetTerm()] != nil {
+			w.failRun("S8", "%s is a second leader of term=%d", m.name, status.GetTerm())
+		}
+		r.leaderByTerm[status.GetTerm()] = m.incarnationState
+		w.statistics["elections"]++
+	}
+}
+
+// compareStreams requires the member's streams to equal the reference's up to its applied index.
+func (r *reference) compareStreams(m *member) {
+	readStream := func(reader machine.HistoryReader, stream machine.Stream) (content []byte, err error) {
+		err = reader.ReadRecords(stream, 0, func(cursor uint64, record []byte) bool {
+			if cursor <= m.applier.GetPosition().Index {
+				content = append(binary.LittleEndian.AppendUint64(content, cursor), record...)
+			}
+			return true
+		})
+		return content, err
+	}
+	for stream := range machine.StreamCount {
+		expected, expectedErr := readStream(r.history.GetReader(), stream)
+		actual, err := readStream(m.store.History.GetReader(), stream)
+		if errors.Is(err, storage.ErrCorrupt) && r.group.corrupted == m {
+			return
+		}
+		r.group.world.requireNoError(errors.Join(expectedErr, err))
+		if !bytes.Equal(actual, expected) {
+			r.group.world.failRun("determinism", "%s has other records in stream=%d than the reference", m.name, stream)
+		}
+	}
+}
+
+// queryLedger reads a ledger's reference.
+func (r *reference) queryLedger(query *pb.LedgerQuery) *pb.LedgerQueryResult {
+	w := r.group.world
+	response, err := r.stateMachine.Query(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)})(r.history.GetReader())
+	w.requireNoError(err)
+	return decodeMessage[pb.LedgerQueryResult](w, response)
+}

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// attempt holds the committed facts about one swap.
+type attempt struct {
+	// record is the shard's latest version of it.
+	record                *pb.CycleRecord
+	isRevealed, isAborted bool
+	legStates             []pb.LegState
+	// The first claim, which every other ledger must learn, or 0.
+	revealLedger uint32
+	revealTimeMS int64
+}
+
+func (a *attempt) countLegs(state pb.LegState) (count int) {
+	for _, actual := range a.legStates {
+		if actual == state {
+			count++
+		}
+	}
+	return count
+}
+
+// rules checks the safety rules S1 to S7 at the moment when each could be
+// broken. Package audit checks their consequences, the five promises.
+type rules struct {
+	world *world
+	// attempts is in the order of their first commit.
+	attempts     []*attempt
+	byHashlock   map[string]*attempt
+	bySubmission map[string][]*attempt
+	// confidential holds the attempts of which no leg is claimed.
+	confidential []*attempt
+	outcomes     map[string]pb.CycleStatus
+	transferIDs  map[string]bool
+}
+
+func newRules(w *world) *rules {
+	return &rules{
+		world:        w,
+		byHashlock:   map[string]*attempt{},
+		bySubmission: map[string][]*attempt{},
+		outcomes:     map[string]pb.CycleStatus{},
+		transferIDs:  map[string]bool{},
+	}
+}
+
+func (r *rules) getAttempt(hashlock []byte) *attempt {
+	found := r.byHashlock[string(hashlock)]
+	if found == nil {
+		r.world.failRun("S2", "hashlock=%x is in use before its shard has committed it", hashlock)
+	}
+	return found
+}
+
+func (r *rules) findAttemptOfSecret(secret []byte) *attempt {
+	hashlock := sha256.Sum256(secret)
+	return r.byHashlock[string(hashlock[:])]
+}
+
+// observeRecord takes each committed version of a shard's record.
+func (r *rules) observeRecord(record *pb.CycleRecord) {
+	terms := record.GetTerms()
+	id := terms.GetSubmissionId()
+	current := r.byHashlock[string(terms.GetHashlock())]
+	if current == nil {
+		if int(terms.GetAttempt()) != len(r.bySubmission[id]) {
+			r.world.failRun("S7", "submission_id=%s begins attempt=%d after %d attempts", id, terms.GetAttempt(), len(r.bySubmission[id]))
+		}
+		for _, superseded := range r.bySubmission[id] {
+			r.recordDecision(superseded, false)
+		}
+		current = &attempt{legStates: make([]pb.LegState, len(record.GetLegs()))}
+		r.byHashlock[string(terms.GetHashlock())] = current
+		r.bySubmission[id] = append(r.bySubmission[id], current)
+		r.attempts, r.confidential = append(r.attempts, current), append(r.confidential, current)
+	}
+	current.record = record
+	switch record.GetPhase() {
+	case pb.CyclePhase_CYCLE_PHASE_REVEALED:
+		if !current.isRevealed {
+			r.world.triggerRevealFault(terms)
+		}
+		r.recordDecision(current, true)
+	case pb.CyclePhase_CYCLE_PHASE_ABORTED:
+		r.recordDecision(current, false)
+	}
+}
+
+func (r *rules) recordDecision(a *attempt, isReveal bool) {
+	a.isRevealed, a.isAborted = a.isRevealed || isReveal, a.isAborted || !isReveal
+	if a.isRevealed && a.isAborted {
+		r.world.failRun("S2", "submission_id=%s has both REVEAL and ABORT for one attempt", a.record.GetTerms().GetSubmissionId())
+	}
+}
+
+// checkCoordinatorCall runs when a driver sends request to a ledger.
+func (r *rules) checkCoordinatorCall(ledger uint32, request *pb.LedgerRequest) {
+	for _, command := range request.GetCommands() {
+		if terms := command.GetCancelSwap().GetTerms(); terms != nil && !r.getAttempt(terms.GetHashlock()).isAborted {
+			r.world.failRun("S2", "submission_id=%s is cancelled before ABORT has committed", terms.GetSubmissionId())
+		}
+		claim := command.GetClaim()
+		if claim == nil {
+			continue
+		}
+		a := r.findAttemptOfSecret(claim.GetSecret())
+		if a == nil || !a.isRevealed {
+			r.world.failRun("S2", "the secret of submission_id=%s is sent before REVEAL has committed", claim.GetSubmissionId())
+		}
+		terms := a.record.GetTerms()
+		isLastLedger := ledger == terms.GetLedgers()[len(terms.GetLedgers())-1]
+		if a.revealLedger == 0 &&
+			(claim.GetNotAfterMs() != terms.GetFirstTimeoutMs() || claim.GetFollowUp() || !isLastLedger && !terms.GetRefundGuard()) {
+			r.world.failRun("S3", "submission_id=%s has no committed claim, and its secret goes to ledger=%d with not_after_ms=%d, follow_up=%t",
+				terms.GetSubmissionId(), ledger, claim.GetNotAfterMs(), claim.GetFollowUp())
+		}
+	}
+}
+
+// checkSecrecy requires that output has no secret of a swap without a claimed leg.
+func (r *rules) checkSecrecy(source string, output []byte) {
+	for _, a := range r.confidential {
+		if bytes.Contains(output, a.record.GetSecret()) {
+			r.world.failRun("S4", "%s the secret of submission_id=%s, of which no leg is claimed", source, a.record.GetTerms().GetSubmissionId())
+		}
+	}
+}
+
+// observeLedgerEntry takes each committed entry of a ledger.
+func (r *rules) observeLedgerEntry(ledger uint32, entry *machine.Entry, responses [][]byte, batch *pb.LedgerEventBatch) {
+	w := r.world
+	for _, event := range batch.GetEvents() {
+		if transfer := event.GetTransfer(); transfer != nil {
+			if r.transferIDs[transfer.GetRequestId()] {
+				w.failRun("S7", "request_id=%s transfers twice", transfer.GetRequestId())
+			}
+			r.transferIDs[transfer.GetRequestId()] = true
+		}
+		if leg := event.GetLeg(); leg != nil {
+			r.observeLeg(ledger, event.GetTimeMs(), leg)
+		}
+	}
+	for requestIndex, request := range entry.Requests {
+		results := decodeMessage[pb.LedgerResponse](w, responses[requestIndex]).GetResults()
+		for index, command := range decodeMessage[pb.LedgerRequest](w, request.Payload).GetCommands() {
+			r.checkResult(command, results[index], entry.TimeMS)
+		}
+	}
+}
+
+func (r *rules) observeLeg(ledger uint32, timeMS int64, event *pb.LegEvent) {
+	a, status := r.getAttempt(event.GetTerms().GetHashlock()), event.GetStatus()
+	isFirstClaim := status.GetState() == pb.LegState_LEG_STATE_CLAIMED && a.revealLedger == 0
+	a.legStates[status.GetLegIndex()] = status.GetState()
+	if isFirstClaim {
+		a.revealLedger, a.revealTimeMS = ledger, timeMS
+		r.confidential = slices.DeleteFunc(r.confidential, func(other *attempt) bool { return other == a })
+	}
+	if event.GetCause() != pb.ReleaseCause_RELEASE_CAUSE_UNSPECIFIED {
+		r.world.statistics[status.GetState().String()+" by "+event.GetCause().String()]++
+	}
+}
+
+func (r *rules) checkResult(command *pb.LedgerCommand, result *pb.LedgerResult, timeMS int64) {
+	if a := r.findAttemptOfSecret(command.GetClaim().GetSecret()); a != nil && a.revealLedger == 0 {
+		r.world.statistics["rejected reveals"]++
+	}
+	reserve := command.GetReserve()
+	if len(result.GetLegs()) == 0 || reserve == nil || result.GetLegs()[0].GetState() != pb.LegState_LEG_STATE_QUEUED {
+		return
+	}
+	r.world.statistics["queued reservations"]++
+	id, payer := reserve.GetTerms().GetSubmissionId(), reserve.GetLeg().GetPayer()
+	if timeMS >= reserve.GetTerms().GetFirstTimeoutMs() {
+		r.world.failRun("S1", "submission_id=%s still waits at its first timeout", id)
+	}
+	for _, a := range r.bySubmission[id] {
+		for index, state := range a.legStates {
+			isHeld := state == pb.LegState_LEG_STATE_RESERVED || state == pb.LegState_LEG_STATE_LOCKED
+			if holder := a.record.GetLegs()[index].GetPayer(); isHeld && holder > payer {
+				r.world.failRun("S1", "submission_id=%s waits for payer=%s while it holds payer=%s", id, payer, holder)
+			}
+		}
+	}
+}
+
+// checkWatermark requires that ledger has applied every reveal that source made
+// before watermarkMS.
+func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
+	if sourceTimeMS := r.world.ledgers[source-1].reference.timeMS; watermarkMS > sourceTimeMS {
+		r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d, whose clock is at %d", ledger, watermarkMS, source, sourceTimeMS)
+	}
+	for _, a := range r.attempts {
+		if a.revealLedger != source || a.revealTimeMS >= watermarkMS {
+			continue
+		}
+		for index, leg := range a.record.GetLegs() {
+			if leg.GetLedger() == ledger && a.legStates[index] == pb.LegState_LEG_STATE_LOCKED {
+				r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d and has not applied the reveal of submission_id=%s",
+					ledger, watermarkMS, source, a.record.GetTerms().GetSubmissionId())
+			}
+		}
+	}
+}
+
+// observeOutcome takes a final status, from a shard or derived from the ledgers.
+func (r *rules) observeOutcome(cycle *pb.Cycle) {
+	id, status := cycle.GetSubmissionId(), cycle.GetStatus()
+	if previous, isKnown := r.outcomes[id]; isKnown && previous != status {
+		r.world.failRun("S6", "submission_id=%s is %s after it was %s", id, status, previous)
+	}
+	r.outcomes[id] = status
+	isClaimed := slices.ContainsFunc(r.bySubmission[id], func(a *attempt) bool {
+		return a.countLegs(pb.LegState_LEG_STATE_CLAIMED) == len(a.legStates)
+	})
+	if status == pb.CycleStatus_CYCLE_STATUS_SETTLED && !isClaimed {
+		r.world.failRun("S6", "submission_id=%s is SETTLED before every leg's claim has committed", id)
+	}
+}

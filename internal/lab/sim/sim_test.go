@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "the number of seeds of TestSeeds; 1 also prints the run's trace")
+)
+
+const defaultSeedCount = 60
+
+// requiredStatistics are events that the default seeds must reach. Without them
+// a change could leave the simulation passing and checking nothing.
+var requiredStatistics = []string{
+	"outcome: SETTLED", "outcome: REFUSED", "outcome: REFUNDED", "derived outcomes", "finder submissions",
+	"queued reservations", "rejected reveals", "LEG_STATE_CLAIMED by RELEASE_CAUSE_RELAY",
+	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
+}
+
+func TestSeeds(t *testing.T) {
+	var trace io.Writer
+	if *seedCount == 1 {
+		trace = t.Output()
+	}
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runs.Go(func() error {
+			result, err := Run(seed, trace)
+			if err != nil {
+				t.Errorf("seed %d: %v\nrepeat with: go test ./internal/lab/sim -run TestSeeds -first-seed %d -seed-count 1", seed, err, seed)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range result.Statistics {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	_ = runs.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[name], name)
+	}
+	for _, name := range requiredStatistics {
+		if totals[name] == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("no run reached %q", name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			second, _ := Run(seed, nil)
+			if first.Digest != second.Digest || !maps.Equal(first.Statistics, second.Statistics) {
+				t.Errorf("the second run gave %+v, expected %+v", second, first)
+			}
+		})
+	}
+}

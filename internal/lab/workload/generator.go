@@ -1,0 +1,209 @@
+package workload
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/cervane/cervane/internal/operator/dayfile"
+)
+
+// Generator produces the day that its parameters describe. Every iterator
+// restarts from the seed, and its memory does not grow with the day's length.
+type Generator struct {
+	parameters Parameters
+	// names holds the traders, then the backlog's lenders, then its borrowers.
+	names []string
+	// outsiderCount is the number of lenders, and of borrowers.
+	outsiderCount int
+}
+
+// New checks parameters and returns their generator.
+func New(parameters Parameters) (*Generator, error) {
+	if err := parameters.Validate(); err != nil {
+		return nil, err
+	}
+	generator := &Generator{parameters: parameters}
+	generator.addNames("p", parameters.ParticipantCount)
+	if parameters.BacklogCount > 0 && !parameters.MixBacklog {
+		generator.outsiderCount = max(parameters.ParticipantCount/20, 1)
+		generator.addNames("lender", generator.outsiderCount)
+		generator.addNames("borrower", generator.outsiderCount)
+	}
+	return generator, nil
+}
+
+func (g *Generator) addNames(prefix string, count int) {
+	// Multiplying by a prime permutes the numbers. Otherwise the busy participants
+	// would come first in the reservation order, which follows the names.
+	const prime = 15_485_863
+	digitCount := len(strconv.Itoa(count - 1))
+	for index := range count {
+		g.names = append(g.names, fmt.Sprintf("%s%0*d", prefix, digitCount, (index+count/2)*prime%count))
+	}
+}
+
+// GetParameters returns the parameters of the day.
+func (g *Generator) GetParameters() Parameters {
+	return g.parameters
+}
+
+// GetParticipant returns the name of a trader. Lower indexes are busier.
+func (g *Generator) GetParticipant(index int) string {
+	return g.names[index]
+}
+
+// GenerateEvents returns the day's postings and changes in at_ms order, without the backlog.
+func (g *Generator) GenerateEvents() iter.Seq[dayfile.Event] {
+	return func(yield func(dayfile.Event) bool) {
+		changes := newChurn(&g.parameters)
+		sequence := 0
+		for atMS, posted := range g.scheduleDebts() {
+			for change := range changes.drawUntil(atMS) {
+				if !yield(change) {
+					return
+				}
+			}
+			sequence++
+			post := g.createPost(formatID(atMS, sequence), posted, atMS)
+			changes.observePosting(posted, post)
+			if !yield(post) {
+				return
+			}
+		}
+	}
+}
+
+func (g *Generator) createPost(id string, posted debt, atMS int64) dayfile.Event {
+	return dayfile.Event{
+		AtMS: atMS, Action: dayfile.ActionPost, ID: id, Ledger: posted.ledger, Amount: posted.amount,
+		Participant: g.names[posted.debtor], Counterparty: g.names[posted.creditor],
+	}
+}
+
+// formatID puts at_ms into the ID, so that measuring latency needs no table of the day's obligations.
+func formatID(atMS int64, sequence int) string {
+	id := strconv.AppendInt(append(make([]byte, 0, 32), 't'), atMS, 10)
+	return string(strconv.AppendInt(append(id, 'n'), int64(sequence), 10))
+}
+
+// ParseScheduledMS returns the at_ms of the generated obligation id, which is 0 for the backlog.
+func ParseScheduledMS(id string) int64 {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(id, "t"), "n")
+	atMS, _ := strconv.ParseInt(digits, 10, 64)
+	return atMS
+}
+
+// scheduleDebts yields each debt of the day with its at_ms, in order.
+func (g *Generator) scheduleDebts() iter.Seq2[int64, debt] {
+	return func(yield func(int64, debt) bool) {
+		draws := newSampler(&g.parameters, streamChains)
+		durationMS, spreadMS := g.parameters.Duration.Milliseconds(), g.parameters.Spread.Milliseconds()
+		unmatchedRate := g.parameters.GetObligationRate() * g.parameters.UnmatchedShare
+		nextChainMS, nextUnmatchedMS := draws.drawGapMS(g.parameters.CyclesPerSecond), draws.drawGapMS(unmatchedRate)
+		// buckets is a ring with one entry for each millisecond of the spread.
+		buckets := make([][]debt, spreadMS+1)
+		var chain []debt
+		for nowMS := range durationMS + spreadMS {
+			current := &buckets[nowMS%(spreadMS+1)]
+			startsBeforeMS := float64(min(nowMS+1, durationMS))
+			for ; nextChainMS < startsBeforeMS; nextChainMS += draws.drawGapMS(g.parameters.CyclesPerSecond) {
+				chain = draws.drawChain(chain)
+				for _, hop := range chain {
+					bucket := &buckets[(nowMS+draws.random.Int64N(spreadMS+1))%(spreadMS+1)]
+					*bucket = append(*bucket, hop)
+				}
+			}
+			for ; nextUnmatchedMS < startsBeforeMS; nextUnmatchedMS += draws.drawGapMS(unmatchedRate) {
+				*current = append(*current, draws.drawUnmatchedDebt())
+			}
+			for _, due := range *current {
+				if !yield(nowMS, due) {
+					return
+				}
+			}
+			*current = (*current)[:0]
+		}
+	}
+}
+
+// GenerateBacklog returns the postings that precede the day. Their at_ms is 0.
+func (g *Generator) GenerateBacklog() iter.Seq[dayfile.Event] {
+	return func(yield func(dayfile.Event) bool) {
+		for index, posted := range g.drawBacklog() {
+			if !yield(g.createPost("b"+strconv.Itoa(index+1), posted, 0)) {
+				return
+			}
+		}
+	}
+}
+
+// drawBacklog yields an acyclic graph. Mixed, each debt follows the order of the
+// traders' names. Otherwise it is owed to a lender, who owes nothing, or by a
+// borrower, who is owed nothing: a dead end for searches in either direction.
+func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
+	return func(yield func(int, debt) bool) {
+		draws := newSampler(&g.parameters, streamBacklog)
+		for index := range g.parameters.BacklogCount {
+			posted := draws.drawUnmatchedDebt()
+			switch {
+			case g.parameters.MixBacklog:
+				if g.names[posted.debtor] > g.names[posted.creditor] {
+					posted.debtor, posted.creditor = posted.creditor, posted.debtor
+				}
+			case index%2 == 0:
+				posted.creditor = int32(g.parameters.ParticipantCount + draws.random.IntN(g.outsiderCount))
+			default:
+				posted.debtor = int32(g.parameters.ParticipantCount + g.outsiderCount + draws.random.IntN(g.outsiderCount))
+			}
+			if !yield(index, posted) {
+				return
+			}
+		}
+	}
+}
+
+// GenerateAccounts returns the opening balances: Liquidity times each account's debts,
+// the backlog included. It runs through the whole day to sum them.
+func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
+	return func(yield func(dayfile.Account) bool) {
+		debts := g.newDebtTable()
+		for _, posted := range g.scheduleDebts() {
+			debts.addDebt(posted)
+		}
+		for _, posted := range g.drawBacklog() {
+			debts.addDebt(posted)
+		}
+		debts.visitAccounts(yield)
+	}
+}
+
+// debtTable sums the gross debts of each participant on each ledger.
+type debtTable struct {
+	generator *Generator
+	sums      []int64
+}
+
+func (g *Generator) newDebtTable() debtTable {
+	return debtTable{generator: g, sums: make([]int64, len(g.names)*g.parameters.LedgerCount)}
+}
+
+func (t debtTable) addDebt(posted debt) {
+	t.sums[int(posted.debtor)*t.generator.parameters.LedgerCount+int(posted.ledger)-1] += posted.amount
+}
+
+func (t debtTable) visitAccounts(yield func(dayfile.Account) bool) {
+	parameters := &t.generator.parameters
+	for index, sum := range t.sums {
+		account := dayfile.Account{
+			Participant: t.generator.names[index/parameters.LedgerCount],
+			Ledger:      uint32(index%parameters.LedgerCount + 1),
+			Balance:     int64(math.Ceil(float64(sum) * parameters.Liquidity)),
+		}
+		if account.Balance > 0 && !yield(account) {
+			return
+		}
+	}
+}

@@ -1,0 +1,392 @@
+package finder_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func newWindowFixture(t *testing.T) *fixture {
+	config := newConfig()
+	config.NettingWindow = 500 * time.Millisecond
+	return newFixture(t, config)
+}
+
+func (f *fixture) expectQueued(expectedAmounts ...int64) {
+	f.t.Helper()
+	var amounts []int64
+	for _, submission := range f.queued {
+		amounts = append(amounts, submission.Amount)
+	}
+	if !slices.Equal(amounts, expectedAmounts) {
+		f.t.Fatalf("the queued cycles have amounts %v, expected %v", amounts, expectedAmounts)
+	}
+}
+
+func TestCycleStartsAtOnceWithoutWindow(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.postFunded(1, "a", "b", 30)
+	f.postFunded(2, "b", "c", 20)
+	f.postFunded(3, "c", "a", 40)
+	f.runStep()
+	f.expectQueued(20)
+}
+
+func TestWindowKeepsChainFromBeingSlicedAgainstBacklog(t *testing.T) {
+	f := newWindowFixture(t)
+	f.postFunded(1, "b", "a", 7)
+	f.runUntilIdle()
+	f.postFunded(1, "a", "b", 100)
+	f.runStep()
+	f.expectQueued()
+	f.postFunded(2, "b", "c", 100)
+	f.postFunded(3, "c", "a", 100)
+	f.runStep()
+	f.expectQueued(100)
+	f.expectCleared(300)
+}
+
+func TestIncompleteChainWaitsBeyondWindow(t *testing.T) {
+	testCases := []struct {
+		name             string
+		heardLedgerCount uint32
+		expectedWaitMS   int64
+	}{
+		{name: "every ledger is heard", heardLedgerCount: 3, expectedWaitMS: 1000},
+		{name: "a ledger is silent", heardLedgerCount: 2, expectedWaitMS: 2000},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			f := newWindowFixture(t)
+			f.postFunded(1, "c", "a", 7)
+			f.runUntilIdle()
+			f.postFunded(1, "a", "b", 100)
+			f.postFunded(2, "b", "c", 100)
+			startMS := f.nowMS
+			for len(f.queued) == 0 && f.nowMS-startMS <= testCase.expectedWaitMS {
+				for ledger := range testCase.heardLedgerCount {
+					f.deliverEvents(ledger + 1)
+				}
+				f.planCycles()
+			}
+			if f.expectQueued(7); f.nowMS-startMS != testCase.expectedWaitMS {
+				t.Errorf("the chain was sliced after %d ms, expected %d", f.nowMS-startMS, testCase.expectedWaitMS)
+			}
+		})
+	}
+}
+
+func TestBurstIsPlannedAsOneBatch(t *testing.T) {
+	f := newWindowFixture(t)
+	for ledger := uint32(1); ledger <= 3; ledger++ {
+		f.postFunded(ledger, "a", "b", 100)
+		f.postFunded(ledger, "b", "a", 90)
+		f.postFunded(ledger, "b", "c", 110)
+		f.postFunded(ledger, "c", "a", 120)
+		f.runStep()
+	}
+	f.expectCleared(900)
+}
+
+func TestNewDebtsDoNotWaitForRunningJob(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.postObligation(1, "a", "b", 10)
+	f.postObligation(1, "b", "c", 20)
+	f.deliverEvents(1)
+	f.finder.Plan(f.nowMS)
+	job := f.finder.TakeJob()
+	if job == nil {
+		t.Fatal("TakeJob() = nil, expected a job for two new debts")
+	}
+	f.postObligation(1, "c", "a", 30)
+	for range 500 / stepMS {
+		f.runStep()
+	}
+	f.expectQueued(10)
+	job.Run(f.finder.ApplyJobResult)
+	f.expectCleared(30)
+}
+
+// Two hubs with 60,000 edges each put the cycle beyond the first scan limit.
+func TestCycleBehindHubsIsFoundByExhaustiveSearch(t *testing.T) {
+	var backlog []dayfile.Obligation
+	addDebt := func(debtor, creditor string, amount int64) {
+		backlog = append(backlog, dayfile.Obligation{ID: fmt.Sprint(len(backlog)), Ledger: 1, Debtor: debtor, Creditor: creditor, Amount: amount})
+	}
+	for index := range 60_000 {
+		addDebt("b", fmt.Sprint("lender", index), 1000)
+		addDebt(fmt.Sprint("borrower", index), "a", 1000)
+	}
+	addDebt("b", "c", 5)
+	addDebt("c", "a", 6)
+	var amounts []int64
+	offline := finder.NewOffline(newConfig(), func(cycle *finder.SettledCycle) { amounts = append(amounts, cycle.Amount) })
+	offline.AddBacklog(backlog)
+	backlogErr := offline.Finish(t.Context())
+	offline.Post([]dayfile.Obligation{{ID: "last", Ledger: 1, Debtor: "a", Creditor: "b", Amount: 7}})
+	if err := errors.Join(backlogErr, offline.Finish(t.Context())); err != nil || !slices.Equal(amounts, []int64{5}) {
+		t.Errorf("amounts=%v err=%v, expected one cycle of 5", amounts, err)
+	}
+}
+
+func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var backlog []dayfile.Obligation
+	for index := range 20_000 {
+		debtor := random.IntN(2000)
+		backlog = append(backlog, dayfile.Obligation{
+			ID: fmt.Sprint(index), Ledger: 1, Debtor: fmt.Sprint(debtor), Creditor: fmt.Sprint((debtor + 1 + random.IntN(1999)) % 2000),
+			Amount: 1 + random.Int64N(1_000_000),
+		})
+	}
+	var amounts [2][]int64
+	for variant, workerCount := range []int{1, 4} {
+		config := newConfig()
+		config.WorkerCount = workerCount
+		offline := finder.NewOffline(config, func(cycle *finder.SettledCycle) { amounts[variant] = append(amounts[variant], cycle.Amount) })
+		offline.AddBacklog(backlog)
+		if err := offline.Finish(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(amounts[0]) == 0 || !slices.Equal(amounts[0], amounts[1]) {
+		t.Errorf("1 worker settled %d cycles and 4 settled %d, expected the same ones", len(amounts[0]), len(amounts[1]))
+	}
+}
+
+func TestBatchClearsMoreThanShortestCycle(t *testing.T) {
+	f := newWindowFixture(t)
+	f.postFunded(1, "a", "b", 100)
+	f.postFunded(2, "b", "a", 90)
+	f.postFunded(2, "b", "c", 110)
+	f.postFunded(3, "c", "d", 120)
+	f.postFunded(1, "d", "a", 130)
+	f.restartFinder()
+	f.expectCleared(400)
+}
+
+func TestLegPaysOldestObligationsFirst(t *testing.T) {
+	f := newFixture(t, newConfig())
+	first, second := f.postFunded(1, "a", "b", 10), f.postFunded(1, "a", "b", 25)
+	f.postFunded(1, "a", "b", 30)
+	f.postFunded(2, "b", "a", 30)
+	f.expectCleared(60)
+	legs := f.settled[0].Legs
+	actual := legs[slices.IndexFunc(legs, func(leg *pb.Leg) bool { return leg.Payer == "a" })]
+	expected := &pb.Leg{Ledger: 1, Payer: "a", Payee: "b", Allocations: []*pb.Allocation{
+		{ObligationId: first, Amount: 10}, {ObligationId: second, Amount: 20},
+	}}
+	if !proto.Equal(actual, expected) {
+		t.Errorf("leg = %v, expected %v", actual, expected)
+	}
+}
+
+func TestLegIsSplitAtAllocationLimit(t *testing.T) {
+	f := newFixture(t, newConfig())
+	for range 2*swap.MaxAllocations + 1 {
+		f.postObligation(1, "a", "b", 1)
+	}
+	f.postObligation(1, "b", "a", 1000)
+	f.expectCleared(2 * (2*swap.MaxAllocations + 1))
+	if len(f.settled) != 3 {
+		t.Errorf("%d cycles settled, expected 3", len(f.settled))
+	}
+}
+
+func TestDebtsOfOnePairMayExceedInt64(t *testing.T) {
+	f := newFixture(t, newConfig())
+	for range 20 {
+		f.postObligation(1, "a", "b", swap.MaxAmount)
+		f.postObligation(1, "b", "a", swap.MaxAmount)
+	}
+	f.runUntilIdle()
+	if open := f.getOpenState(1).Obligations; len(open) != 0 {
+		t.Errorf("%d obligations are open, expected 0", len(open))
+	}
+}
+
+func TestBlockedCycleIsRetriedWhenFundsArrive(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.postObligation(1, "a", "b", 50)
+	f.postFunded(2, "b", "a", 50)
+	f.expectCleared(0)
+	f.depositFunds(1, "a", 20)
+	f.expectCleared(40)
+	// This cycle's receipt on ledger 1 funds the rest.
+	f.postFunded(1, "c", "a", 30)
+	f.postFunded(3, "a", "c", 30)
+	f.expectCleared(160)
+}
+
+// Each of three cycles funds the next, so one minor unit could clear 10^12 one unit at a time.
+func TestCirculatingDustStops(t *testing.T) {
+	f := newFixture(t, newConfig())
+	for _, pair := range [][2]string{{"a", "b"}, {"b", "c"}, {"c", "a"}} {
+		f.postObligation(1, pair[0], pair[1], 1e12)
+		f.postObligation(2, pair[1], pair[0], 1e12)
+	}
+	f.config.SetOff = false
+	f.depositFunds(1, "a", 1)
+	f.depositFunds(2, "b", 1)
+	f.depositFunds(2, "c", 1)
+	f.restartFinder()
+	if f.runUntilIdle(); len(f.settled) == 0 || len(f.settled) > 100 {
+		t.Fatalf("%d cycles settled, expected 1 to 100", len(f.settled))
+	}
+	dustCount := len(f.settled)
+	for _, participant := range []string{"a", "b", "c"} {
+		f.depositFunds(1, participant, 1e12)
+		f.depositFunds(2, participant, 1e12)
+	}
+	if f.expectCleared(6e12); len(f.settled) > dustCount+10 {
+		t.Errorf("%d more cycles settled after funding, expected at most 10", len(f.settled)-dustCount)
+	}
+}
+
+func TestLargeAmountsGoFirstAndSmallOnesDoNotStarve(t *testing.T) {
+	config := newConfig()
+	config.MaxInFlight = 1
+	f := newFixture(t, config)
+	postPair := func(amount int64) {
+		first, second := f.newID(), f.newID()
+		f.postObligation(1, first, second, amount)
+		f.postObligation(1, second, first, amount)
+	}
+	postPair(1)
+	for range 8 {
+		postPair(1000)
+		postPair(1000)
+		f.runStep()
+		f.settleQueued()
+	}
+	smallIndex := slices.IndexFunc(f.settled, func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 })
+	if len(f.settled) != 8 || smallIndex < 1 {
+		t.Errorf("the small cycle has index %d among %d, expected an index from 1 among 8", smallIndex, len(f.settled))
+	}
+}
+
+func TestSilentParticipantIsProbedWithGrowingBackOff(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "silent", SelfLocking: proto.Bool(true)})
+	for index := range 10 {
+		f.postFunded(1, "silent", fmt.Sprint("p", index), 10)
+		f.postFunded(2, fmt.Sprint("p", index), "silent", 10)
+	}
+	f.expectCleared(0)
+	if actual := f.finder.GetStatus().BackedOffParticipants; !slices.Equal(actual, []string{"silent"}) {
+		t.Fatalf("backed_off_participants=%v, expected [silent]", actual)
+	}
+	runFor := func(durationMS int64) {
+		for endMS := f.nowMS + durationMS; f.nowMS < endMS; f.settleQueued() {
+			f.runStep()
+		}
+	}
+	// Back-offs of 2, 4, 8 and 16 s end within 40 s, each with one cycle.
+	if runFor(40_000); f.refusedCount != 14 {
+		t.Fatalf("%d cycles were refused, expected the first 10 and 4 probes", f.refusedCount)
+	}
+	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "silent", SelfLocking: proto.Bool(false)})
+	runFor(32_000)
+	f.expectCleared(200)
+}
+
+func TestCycleWithoutOutcomeIsPlannedAgainAfterFlightTimeout(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.postObligation(1, "a", "b", 10)
+	f.postObligation(1, "b", "a", 10)
+	f.runStep()
+	f.queued = nil
+	f.nowMS += f.config.FlightTimeout.Milliseconds() - 2*stepMS
+	f.runStep()
+	f.expectQueued()
+	f.expectCleared(20)
+}
+
+func TestStandbyPlansOnlyAfterTakeover(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.finder.SetActive(false)
+	f.postObligation(1, "a", "b", 10)
+	f.postObligation(1, "b", "a", 15)
+	f.runStep()
+	f.expectQueued()
+	f.finder.SetActive(true)
+	f.expectCleared(20)
+}
+
+func TestExplainNamesCause(t *testing.T) {
+	configureB := func(command *pb.ConfigureAccountCommand) func(*fixture) {
+		command.Participant = "b"
+		return func(f *fixture) { f.postFunded(2, "b", "a", 10); f.configureAccount(2, command) }
+	}
+	testCases := []struct {
+		prepare             func(*fixture)
+		expectedCause       pb.OpenCause
+		expectedParticipant string
+		expectedLedger      uint32
+	}{
+		{prepare: func(f *fixture) { f.postFunded(3, "b", "a", 10) }, expectedCause: pb.OpenCause_OPEN_CAUSE_NO_CYCLE},
+		{prepare: func(f *fixture) {
+			for index, debtor := range "bcdefghi" {
+				f.postObligation(1, string(debtor), string("cdefghia"[index]), 10)
+			}
+		}, expectedCause: pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS},
+		{prepare: func(f *fixture) { f.postObligation(2, "b", "a", 10) },
+			expectedCause: pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, expectedParticipant: "b", expectedLedger: 2},
+		{prepare: configureB(&pb.ConfigureAccountCommand{Suspended: proto.Bool(true)}),
+			expectedCause: pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, expectedParticipant: "b", expectedLedger: 2},
+		{prepare: configureB(&pb.ConfigureAccountCommand{SelfLocking: proto.Bool(true)}),
+			expectedCause: pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, expectedParticipant: "b", expectedLedger: 2},
+		{prepare: func(f *fixture) { f.postFunded(2, "b", "a", 10); f.setPaused(2, true) },
+			expectedCause: pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED, expectedLedger: 2},
+		{prepare: func(f *fixture) { f.postFunded(2, "b", "a", 10); f.finder.SetLedgerReachable(2, false) },
+			expectedCause: pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, expectedLedger: 2},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.expectedCause.String(), func(t *testing.T) {
+			config := newConfig()
+			config.Ledgers[2].Currency = "EUR"
+			f := newFixture(t, config)
+			id := f.postFunded(1, "a", "b", 10)
+			testCase.prepare(f)
+			f.expectCleared(0)
+			actual := f.finder.Explain(1, "a", id)
+			if actual.Cause != testCase.expectedCause || actual.BlockingParticipant != testCase.expectedParticipant ||
+				actual.BlockingLedger != testCase.expectedLedger {
+				t.Errorf("Explain = %v, expected participant=%q ledger=%d", actual, testCase.expectedParticipant, testCase.expectedLedger)
+			}
+		})
+	}
+}
+
+func TestExplainFollowsObligationThroughEscrowCap(t *testing.T) {
+	f := newWindowFixture(t)
+	id := f.postFunded(1, "a", "b", 10)
+	f.postFunded(2, "b", "a", 11)
+	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "b", EscrowCap: proto.Int64(5)})
+	expectCause := func(expected pb.OpenCause) {
+		t.Helper()
+		if actual := f.finder.Explain(1, "a", id); actual.GetCause() != expected {
+			t.Fatalf("Explain = %v, expected %s", actual, expected)
+		}
+	}
+	f.runStep()
+	expectCause(pb.OpenCause_OPEN_CAUSE_SCHEDULED)
+	f.nowMS += 1000
+	f.runStep()
+	expectCause(pb.OpenCause_OPEN_CAUSE_ESCROW_CAP)
+	f.settleQueued()
+	f.runStep()
+	expectCause(pb.OpenCause_OPEN_CAUSE_IN_FLIGHT)
+	f.expectCleared(20)
+	expectCause(pb.OpenCause_OPEN_CAUSE_UNSPECIFIED)
+}

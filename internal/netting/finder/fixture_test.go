@@ -1,0 +1,288 @@
+package finder_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// ledgerTimeMS stands still, so that nothing on a ledger times out.
+	ledgerTimeMS = 1_000_000
+	stepMS       = 50
+)
+
+type testLedger struct {
+	*ledger.Ledger
+	history *memory.History
+	// The finder has seen the entries up to deliveredIndex, of index.
+	index, deliveredIndex uint64
+}
+
+// fixture connects a finder to real ledger state machines. It plays the coordinator itself.
+type fixture struct {
+	t       *testing.T
+	config  finder.Config
+	finder  *finder.Finder
+	ledgers []*testLedger
+	nowMS   int64
+	idCount int
+	// queued holds the submissions that have not reached a ledger.
+	queued       []*pb.CycleSubmission
+	settled      []*pb.CycleSubmission
+	refusedCount int
+}
+
+// newConfig describes three ledgers of one currency, with set-off and no window.
+func newConfig() finder.Config {
+	return finder.Config{
+		Ledgers: slices.Repeat([]finder.LedgerConfig{{Currency: "USD"}}, 3),
+		SetOff:  true, MaxInFlight: 1000, FlightTimeout: time.Minute,
+	}
+}
+
+func newFixture(t *testing.T, config finder.Config) *fixture {
+	f := &fixture{t: t, config: config}
+	for index := range config.Ledgers {
+		state := ledger.New(ledger.Config{ID: uint32(index + 1), LedgerCount: len(config.Ledgers)})
+		f.ledgers = append(f.ledgers, &testLedger{Ledger: state, history: memory.NewHistory()})
+	}
+	f.restartFinder()
+	return f
+}
+
+func (f *fixture) newID() string {
+	f.idCount++
+	return fmt.Sprint("id", f.idCount)
+}
+
+func (f *fixture) restartFinder() {
+	f.config.Incarnation = f.newID()
+	f.finder = finder.New(f.config)
+	for index, source := range f.ledgers {
+		if _, err := finder.DecodeOpenState(uint32(index+1), f.queryOpenState(uint32(index+1)), f.finder.Apply); err != nil {
+			f.t.Fatal(err)
+		}
+		source.deliveredIndex = source.index
+	}
+	f.finder.SetActive(true)
+	f.planCycles()
+}
+
+func (f *fixture) decodeMessage(encoded []byte, message interface{ UnmarshalVT([]byte) error }) {
+	f.t.Helper()
+	if err := message.UnmarshalVT(encoded); err != nil {
+		f.t.Fatalf("decode %T: %v", message, err)
+	}
+}
+
+func (f *fixture) queryOpenState(ledgerID uint32) []byte {
+	source, query := f.ledgers[ledgerID-1], &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
+	encoded, err := source.Query(machine.Request{Caller: machine.RoleFinder, Payload: pb.Encode(query)})(source.history.GetReader())
+	if err != nil {
+		f.t.Fatalf("query ledger %d: %v", ledgerID, err)
+	}
+	return encoded
+}
+
+func (f *fixture) getOpenState(ledgerID uint32) *pb.LedgerQueryResult {
+	result := &pb.LedgerQueryResult{}
+	f.decodeMessage(f.queryOpenState(ledgerID), result)
+	return result
+}
+
+func (f *fixture) executeCommand(ledgerID uint32, caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
+	target := f.ledgers[ledgerID-1]
+	target.index++
+	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
+	entry := &machine.Entry{Index: target.index, TimeMS: ledgerTimeMS, Requests: []machine.Request{request}, NeedsResponses: true}
+	var response pb.LedgerResponse
+	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)
+	return response.Results[0]
+}
+
+func (f *fixture) postObligation(ledgerID uint32, debtor, creditor string, amount int64) (id string) {
+	id = f.newID()
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{
+		Post: &pb.PostCommand{Debtor: debtor, Id: id, Creditor: creditor, Amount: amount}}})
+	return id
+}
+
+func (f *fixture) amendObligation(ledgerID uint32, debtor, id string, amount int64) {
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{
+		Amend: &pb.AmendCommand{RequestId: f.newID(), Debtor: debtor, Id: id, Amount: amount}}})
+}
+
+func (f *fixture) cancelObligation(ledgerID uint32, debtor, id string) {
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{
+		CancelObligation: &pb.CancelObligationCommand{RequestId: f.newID(), Debtor: debtor, Id: id}}})
+}
+
+func (f *fixture) transferFunds(ledgerID uint32, payer, payee string, amount int64) {
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{
+		Transfer: &pb.TransferCommand{RequestId: f.newID(), Payer: payer, Payee: payee, Amount: amount}}})
+}
+
+func (f *fixture) depositFunds(ledgerID uint32, participant string, amount int64) {
+	f.transferFunds(ledgerID, swap.Issuer, participant, amount)
+}
+
+// postFunded posts an obligation and deposits its amount for its debtor.
+func (f *fixture) postFunded(ledgerID uint32, debtor, creditor string, amount int64) (id string) {
+	f.depositFunds(ledgerID, debtor, amount)
+	return f.postObligation(ledgerID, debtor, creditor, amount)
+}
+
+func (f *fixture) configureAccount(ledgerID uint32, command *pb.ConfigureAccountCommand) {
+	command.RequestId = f.newID()
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}})
+}
+
+func (f *fixture) setPaused(ledgerID uint32, paused bool) {
+	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{
+		SetPaused: &pb.SetPausedCommand{RequestId: f.newID(), Paused: paused}}})
+}
+
+func (f *fixture) deliverEvents(ledgerID uint32) {
+	source := f.ledgers[ledgerID-1]
+	deliver := func(cursor uint64, record []byte) bool {
+		input, err := finder.DecodeEvents(ledgerID, cursor, record)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.finder.Apply(input)
+		return true
+	}
+	if err := source.history.GetReader().ReadRecords(machine.StreamEvents, source.deliveredIndex, deliver); err != nil {
+		f.t.Fatalf("read the events of ledger %d: %v", ledgerID, err)
+	}
+	// A heartbeat.
+	deliver(source.index, nil)
+	source.deliveredIndex = source.index
+}
+
+// planCycles lets stepMS pass and queues what the finder submits.
+func (f *fixture) planCycles() {
+	f.nowMS += stepMS
+	var currencies []string
+	for _, described := range f.config.Ledgers {
+		currencies = append(currencies, described.Currency)
+	}
+	for hasWork := true; hasWork; hasWork = f.finder.HasWork() {
+		for _, submission := range f.finder.Plan(f.nowMS) {
+			if err := swap.ValidateSubmission(submission, currencies); err != nil {
+				f.t.Fatalf("submission %v is invalid: %v", submission, err)
+			}
+			f.queued = append(f.queued, submission)
+		}
+		if job := f.finder.TakeJob(); job != nil {
+			job.Run(f.finder.ApplyJobResult)
+		}
+	}
+}
+
+// runStep delivers every event and plans.
+func (f *fixture) runStep() {
+	for index := range f.ledgers {
+		f.deliverEvents(uint32(index + 1))
+	}
+	f.planCycles()
+}
+
+// attempt is one swap of a submission.
+type attempt struct {
+	submission *pb.CycleSubmission
+	terms      *pb.SwapTerms
+	secret     [32]byte
+}
+
+// lockLegs starts an attempt. If a leg is not locked, it cancels the attempt, tells the finder and returns nil.
+func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attempt {
+	secret := sha256.Sum256([]byte(f.newID()))
+	hashlock := sha256.Sum256(secret[:])
+	started := &attempt{submission: submission, secret: secret, terms: &pb.SwapTerms{
+		Hashlock: hashlock[:], SubmissionId: submission.SubmissionId, Attempt: number, Amount: submission.Amount,
+		FirstTimeoutMs: ledgerTimeMS + 30_000, StaggerMs: 30_000, LeaseUntilMs: ledgerTimeMS + 20_000,
+	}}
+	for _, leg := range swap.ArrangeLegs(submission.Legs, func(uint32) int64 { return 0 }, f.config.SetOff) {
+		started.terms.Ledgers = append(started.terms.Ledgers, leg.Ledger)
+	}
+	for index, leg := range submission.Legs {
+		legIndex := uint32(index)
+		result := f.executeCommand(leg.Ledger, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{
+			Reserve: &pb.ReserveCommand{Terms: started.terms, LegIndex: legIndex, Leg: leg, Lock: true}}})
+		if result.Error != nil {
+			f.t.Fatalf("reserve leg %v: %v", leg, result.Error)
+		}
+		if status := result.Legs[0]; status.State != pb.LegState_LEG_STATE_LOCKED {
+			if status.AwaitsPayer {
+				status.Reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
+			}
+			f.cancelLegs(started, false)
+			f.refusedCount++
+			f.finder.ApplyOutcome(&pb.Cycle{
+				SubmissionId: submission.SubmissionId, Status: pb.CycleStatus_CYCLE_STATUS_REFUSED,
+				Reason: status.Reason, Legs: submission.Legs, BlockingLegIndex: &legIndex,
+			})
+			return nil
+		}
+	}
+	return started
+}
+
+func (f *fixture) cancelLegs(cancelled *attempt, isSuperseded bool) {
+	for _, ledgerID := range cancelled.terms.Ledgers {
+		f.executeCommand(ledgerID, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
+			Terms: cancelled.terms, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Superseded: isSuperseded}}})
+	}
+}
+
+func (f *fixture) claimLegs(locked *attempt) {
+	for _, ledgerID := range locked.terms.Ledgers {
+		f.executeCommand(ledgerID, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{
+			Claim: &pb.ClaimCommand{Secret: locked.secret[:], SubmissionId: locked.terms.SubmissionId}}})
+	}
+	f.settled = append(f.settled, locked.submission)
+}
+
+func (f *fixture) settleQueued() {
+	for _, submission := range f.queued {
+		if locked := f.lockLegs(submission, 0); locked != nil {
+			f.claimLegs(locked)
+		}
+	}
+	f.queued = nil
+}
+
+func (f *fixture) runUntilIdle() {
+	f.t.Helper()
+	for range 5000 {
+		f.settleQueued()
+		if f.runStep(); f.finder.GetStatus().Idle {
+			return
+		}
+	}
+	f.t.Fatalf("the finder is not idle: %v", f.finder.GetStatus())
+}
+
+// expectCleared runs until the finder is idle, and checks the value of all the settled legs.
+func (f *fixture) expectCleared(expected int64) {
+	f.t.Helper()
+	f.runUntilIdle()
+	var actual int64
+	for _, submission := range f.settled {
+		actual += submission.Amount * int64(len(submission.Legs))
+	}
+	if actual != expected {
+		f.t.Fatalf("value cleared=%d in %v, expected %d", actual, f.settled, expected)
+	}
+}

@@ -1,0 +1,382 @@
+// Package graph holds the graph algorithms of multilateral netting: the
+// search for one fundable cycle, the maximum circulation, and its decomposition
+// into cycles. It knows nothing of obligations, clocks or I/O, and it is
+// deterministic.
+//
+// A cycle is fundable if it has at most swap.MaxHops hops and distinct
+// participants, and each payer either has cash on the ledger of its outgoing hop
+// or, with set-off, is paid on that same ledger.
+package graph
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// Ledger is a ledger's index, which is its ID minus one.
+type Ledger uint8
+
+// LedgerSet has bit i set if it contains the Ledger i.
+type LedgerSet uint64
+
+// AllLedgers contains every ledger.
+const AllLedgers = ^LedgerSet(0)
+
+// AsSet returns the set that contains only l.
+func (l Ledger) AsSet() LedgerSet {
+	return 1 << (l & 63)
+}
+
+// Contains reports whether ledger is in s.
+func (s LedgerSet) Contains(ledger Ledger) bool {
+	return s&ledger.AsSet() != 0
+}
+
+// Account identifies one participant's funds on one ledger.
+type Account struct {
+	Participant int32
+	Ledger      Ledger
+}
+
+// Layer is a subset of the edges that is searched by itself.
+type Layer uint8
+
+const (
+	// LayerMature holds the edges that any cycle may use.
+	LayerMature Layer = iota
+	// LayerRecent holds the edges that still wait for the rest of their chain.
+	LayerRecent
+	// layerHidden holds edges that only FindMatchingCycle uses. It has no arcs.
+	layerHidden
+)
+
+// Edge is everything that Debtor owes Creditor on one ledger.
+type Edge struct {
+	// Capacity is the amount that new cycles may use. Searches ignore an edge without capacity.
+	Capacity         int64
+	Debtor, Creditor int32
+	Ledger           Ledger
+	Layer            Layer
+}
+
+// GetPayerAccount returns the account that pays the edge.
+func (e Edge) GetPayerAccount() Account {
+	return Account{e.Debtor, e.Ledger}
+}
+
+// GetPayeeAccount returns the account that the edge pays.
+func (e Edge) GetPayeeAccount() Account {
+	return Account{e.Creditor, e.Ledger}
+}
+
+// Cycle lists edges in payment order.
+type Cycle struct {
+	edges    [swap.MaxHops]int32
+	hopCount uint8
+}
+
+// Append adds an edge to a cycle of fewer than swap.MaxHops hops.
+func (c *Cycle) Append(edge int32) {
+	c.edges[c.hopCount] = edge
+	c.hopCount++
+}
+
+// GetEdges returns the edges. The result aliases c.
+func (c *Cycle) GetEdges() []int32 {
+	return c.edges[:c.hopCount]
+}
+
+type direction uint8
+
+const (
+	forward direction = iota
+	backward
+)
+
+// arc is an edge as seen from one endpoint. It repeats what a search filters
+// on, so that scanning a participant's edges reads one contiguous block.
+type arc struct {
+	neighbor, edge int32
+	magnitude      magnitude
+	ledger         Ledger
+}
+
+// magnitude is an amount rounded down to 8 significant bits. It preserves order.
+type magnitude uint16
+
+func getMagnitude(amount int64) magnitude {
+	return magnitude(math.Float32bits(float32(amount)) >> 16)
+}
+
+type edgeRecord struct {
+	Edge
+	// positions holds the indexes of the edge's arcs in its endpoints' lists, by direction.
+	positions [2]int32
+	// matchAmount is the key of the edge in Network.matches.
+	matchAmount int64
+}
+
+func (e *edgeRecord) isLinked() bool {
+	return e.Capacity > 0 && e.Layer != layerHidden
+}
+
+func (e *edgeRecord) getEndpoint(side direction) int32 {
+	if side == forward {
+		return e.Debtor
+	}
+	return e.Creditor
+}
+
+type participantRecord struct {
+	arcs    [layerHidden][2]compact.List
+	blocked LedgerSet
+	// funded holds the ledgers with cash of at least Network.fundedAmount. It
+	// spares most searches the cash itself, and makes the record one cache line.
+	funded LedgerSet
+}
+
+// Network is a debt graph with the cash of its accounts. It holds no pointer
+// for each edge or participant. Searches may read it concurrently.
+type Network struct {
+	ledgerCount  int
+	setOff       bool
+	edges        compact.Slab[edgeRecord]
+	participants []participantRecord
+	arcs         compact.Arena[arc]
+	// blockedCount counts the blocked accounts. It is usually 0, which spares IsBlocked two cache misses.
+	blockedCount int
+	// cash has ledgerCount elements for each participant.
+	cash []int64
+	// fundedAmount is at most the MinAmount of any query.
+	fundedAmount int64
+	// matches indexes the edges with capacity by debtor and matchAmount.
+	matches compact.HashIndex
+}
+
+// NewNetwork returns an empty network of at most 64 ledgers.
+func NewNetwork(ledgerCount int, setOff bool) *Network {
+	return &Network{ledgerCount: ledgerCount, setOff: setOff, fundedAmount: 1}
+}
+
+// AddParticipant returns the index of a new participant without edges or cash.
+func (n *Network) AddParticipant() int32 {
+	n.participants = append(n.participants, participantRecord{})
+	n.cash = append(n.cash, make([]int64, n.ledgerCount)...)
+	return int32(len(n.participants) - 1)
+}
+
+// GetCash returns the amount that new cycles may take from account.
+func (n *Network) GetCash(account Account) int64 {
+	return n.getCashRow(account.Participant)[account.Ledger]
+}
+
+// SetCash sets the amount that new cycles may take from account.
+func (n *Network) SetCash(account Account, amount int64) {
+	n.getCashRow(account.Participant)[account.Ledger] = amount
+	record := &n.participants[account.Participant]
+	if record.funded &^= account.Ledger.AsSet(); amount >= n.fundedAmount {
+		record.funded |= account.Ledger.AsSet()
+	}
+}
+
+func (n *Network) setFundedAmount(amount int64) {
+	n.fundedAmount = amount
+	for participant := range int32(len(n.participants)) {
+		for ledger, cash := range n.getCashRow(participant) {
+			n.SetCash(Account{participant, Ledger(ledger)}, cash)
+		}
+	}
+}
+
+func (n *Network) getCashRow(participant int32) []int64 {
+	return n.cash[int(participant)*n.ledgerCount:][:n.ledgerCount]
+}
+
+// GetBlocked returns the ledgers on which participant may neither pay nor be paid.
+func (n *Network) GetBlocked(participant int32) LedgerSet {
+	return n.participants[participant].blocked
+}
+
+// SetBlocked replaces the ledgers on which participant may neither pay nor be paid.
+func (n *Network) SetBlocked(participant int32, ledgers LedgerSet) {
+	record := &n.participants[participant]
+	n.blockedCount += bits.OnesCount64(uint64(ledgers)) - bits.OnesCount64(uint64(record.blocked))
+	record.blocked = ledgers
+}
+
+// IsBlocked reports whether an endpoint of edge is blocked on its ledger.
+func (n *Network) IsBlocked(edge Edge) bool {
+	return n.blockedCount > 0 && (n.GetBlocked(edge.Debtor) | n.GetBlocked(edge.Creditor)).Contains(edge.Ledger)
+}
+
+// IsCycleBlocked reports whether IsBlocked holds for an edge of cycle.
+func (n *Network) IsCycleBlocked(cycle *Cycle) bool {
+	return slices.ContainsFunc(cycle.GetEdges(), func(index int32) bool { return n.IsBlocked(n.GetEdge(index)) })
+}
+
+// AddEdge returns the index of a new edge. Indexes of removed edges are reused.
+func (n *Network) AddEdge(edge Edge) int32 {
+	capacity := edge.Capacity
+	edge.Capacity = 0
+	index := n.edges.Add(edgeRecord{Edge: edge})
+	n.SetCapacity(index, capacity)
+	return index
+}
+
+// RemoveEdge deletes an edge. GetEdge then returns a zero Edge for its index.
+func (n *Network) RemoveEdge(index int32) {
+	n.SetCapacity(index, 0)
+	n.edges.Remove(index)
+}
+
+// GetEdge returns the edge at an index below GetEdgeSlotCount.
+func (n *Network) GetEdge(index int32) Edge {
+	return n.edges.Get(index).Edge
+}
+
+// GetEdgeCount returns the number of edges, with or without capacity.
+func (n *Network) GetEdgeCount() int {
+	return n.edges.GetCount()
+}
+
+// GetEdgeSlotCount returns one more than the greatest index that an edge has had.
+func (n *Network) GetEdgeSlotCount() int32 {
+	return n.edges.GetSlotCount()
+}
+
+// SetCapacity changes the capacity of an edge.
+func (n *Network) SetCapacity(index int32, capacity int64) {
+	edge := n.edges.Get(index)
+	previous := edge.Capacity
+	if capacity == previous {
+		return
+	}
+	edge.Capacity = capacity
+	n.updateMatchAmount(index, previous)
+	switch {
+	case edge.Layer == layerHidden:
+	case previous == 0:
+		n.linkEdge(index)
+	case capacity == 0:
+		n.unlinkEdge(index)
+	case getMagnitude(previous) != getMagnitude(capacity):
+		for side := range backward + 1 {
+			n.getArcs(edge.getEndpoint(side), edge.Layer, side)[edge.positions[side]].magnitude = getMagnitude(capacity)
+		}
+	}
+}
+
+// SetLayer moves an edge to layer.
+func (n *Network) SetLayer(index int32, layer Layer) {
+	edge := n.edges.Get(index)
+	if edge.Layer == layer {
+		return
+	}
+	if edge.isLinked() {
+		n.unlinkEdge(index)
+	}
+	if edge.Layer = layer; edge.isLinked() {
+		n.linkEdge(index)
+	}
+}
+
+// NeedsCash reports whether the payer of the hop at hopIndex pays with cash, and not by set-off.
+func (n *Network) NeedsCash(cycle *Cycle, hopIndex int) bool {
+	edges := cycle.GetEdges()
+	previous := edges[(hopIndex+len(edges)-1)%len(edges)]
+	return !n.setOff || n.edges.Get(previous).Ledger != n.edges.Get(edges[hopIndex]).Ledger
+}
+
+// GetLimits returns the least capacity on cycle and the least cash of the
+// accounts that it draws on. The cycle's amount is at most the smaller one.
+func (n *Network) GetLimits(cycle *Cycle) (debtLimit, cashLimit int64) {
+	debtLimit, cashLimit = math.MaxInt64, math.MaxInt64
+	for hopIndex, index := range cycle.GetEdges() {
+		edge := n.edges.Get(index)
+		debtLimit = min(debtLimit, edge.Capacity)
+		if n.NeedsCash(cycle, hopIndex) {
+			cashLimit = min(cashLimit, n.GetCash(edge.GetPayerAccount()))
+		}
+	}
+	return debtLimit, cashLimit
+}
+
+// PayCycle subtracts amount from the edges of cycle and from the cash of its
+// payers. It passes each account that is due to receive amount to credit.
+func (n *Network) PayCycle(cycle *Cycle, amount int64, credit func(payee Account)) {
+	for hopIndex, index := range cycle.GetEdges() {
+		edge := n.GetEdge(index)
+		n.SetCapacity(index, edge.Capacity-amount)
+		if n.NeedsCash(cycle, hopIndex) {
+			n.SetCash(edge.GetPayerAccount(), n.GetCash(edge.GetPayerAccount())-amount)
+		}
+		if n.NeedsCash(cycle, (hopIndex+1)%int(cycle.hopCount)) {
+			credit(edge.GetPayeeAccount())
+		}
+	}
+}
+
+// IsSimpleCycle reports whether the edges of cycle form a ring of distinct participants.
+func (n *Network) IsSimpleCycle(cycle *Cycle) bool {
+	var debtors [swap.MaxHops]int32
+	edges := cycle.GetEdges()
+	payee := n.edges.Get(edges[len(edges)-1]).Creditor
+	for hopIndex, index := range edges {
+		edge := n.edges.Get(index)
+		for _, earlier := range debtors[:hopIndex] {
+			if earlier == edge.Debtor {
+				return false
+			}
+		}
+		if edge.Debtor != payee {
+			return false
+		}
+		debtors[hopIndex], payee = edge.Debtor, edge.Creditor
+	}
+	return true
+}
+
+// ListEdges visits the edges of LayerMature, with capacity, that account pays.
+// The network must not change during the iteration.
+func (n *Network) ListEdges(account Account) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for _, next := range n.getArcs(account.Participant, LayerMature, forward) {
+			if next.ledger == account.Ledger && !yield(next.edge) {
+				return
+			}
+		}
+	}
+}
+
+func (n *Network) getArcs(participant int32, layer Layer, side direction) []arc {
+	return n.arcs.Get(n.participants[participant].arcs[layer][side])
+}
+
+func (n *Network) linkEdge(index int32) {
+	edge := n.edges.Get(index)
+	for side := range backward + 1 {
+		list := &n.participants[edge.getEndpoint(side)].arcs[edge.Layer][side]
+		position := list.GetLength()
+		n.arcs.Resize(list, position+1)[position] = arc{
+			neighbor: edge.getEndpoint(1 - side), edge: index, magnitude: getMagnitude(edge.Capacity), ledger: edge.Ledger,
+		}
+		edge.positions[side] = int32(position)
+	}
+}
+
+func (n *Network) unlinkEdge(index int32) {
+	edge := n.edges.Get(index)
+	for side := range backward + 1 {
+		list := &n.participants[edge.getEndpoint(side)].arcs[edge.Layer][side]
+		arcs := n.arcs.Get(*list)
+		last := arcs[len(arcs)-1]
+		arcs[edge.positions[side]] = last
+		n.edges.Get(last.edge).positions[side] = edge.positions[side]
+		n.arcs.Resize(list, len(arcs)-1)
+	}
+}

@@ -1,0 +1,227 @@
+package audit
+
+import (
+	"fmt"
+	"go/build"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestAuditPassesCorrectHistory(t *testing.T) {
+	testCases := map[string]func(h *testHistory){
+		"settled ring":       func(h *testHistory) { h.settleCycle("c", 1, 2, 3) },
+		"set-off":            func(h *testHistory) { h.settleCycle("c", 1, 1, 1, 2, 3, 3, 2, 1) },
+		"ring on one ledger": func(h *testHistory) { h.settleCycle("c", 2, 2, 2) },
+		"superseded attempt": func(h *testHistory) {
+			first := h.prepareCycle("c", 1, 2, 3)
+			h.addSubmission(first, testAmount)
+			h.moveLegs(first, locked, 0)
+			h.moveLegs(first, refunded, 0)
+			second := h.createAttempt(first, "c", 1)
+			h.moveAllLegs(second, reserved, locked, claimed)
+			h.addOutcome(second, statusSettled)
+			h.addOutcome(second, statusSettled)
+		},
+		"cancellation while pending": func(h *testHistory) {
+			cycle := h.prepareCycle("c", 1, 2)
+			h.addAmendment(1, "c-0", 3*testAmount)
+			h.moveAllLegs(cycle, reserved)
+			h.addCancellation(1, "c-0")
+			h.moveAllLegs(cycle, released)
+			h.addOutcome(cycle, statusRefused)
+		},
+		"refund exactly at the bound": func(h *testHistory) { refundLate(h, h.prepareCycle("c", 1, 2), 0) },
+		"guarded claim after the timeout": func(h *testHistory) {
+			cycle := h.prepareCycle("c", 1, 2)
+			h.moveAllLegs(cycle, locked)
+			h.moveLegs(cycle, claimed, 1)
+			h.nowMS = getFinalTimeoutMS(cycle.terms) + 1
+			h.moveLegs(cycle, claimed, 0)
+			h.addOutcome(cycle, statusSettled)
+		},
+		"claim after the final state, whose other lock was not read": func(h *testHistory) {
+			cycle := h.prepareCycle("c", 1, 2)
+			statusCursor := h.ledgers[2].getCursor()
+			h.editFinalState = func(status *pb.LedgerStatus, _ *[]*pb.Account) bool {
+				if status.Ledger == 2 {
+					status.Cursor, status.EventCursor = statusCursor, statusCursor
+				}
+				return true
+			}
+			h.moveLegs(cycle, locked, 1)
+			h.moveLegs(cycle, claimed, 1)
+		},
+		"identical second reading that goes further": func(h *testHistory) {
+			h.settleCycle("c", 1, 2)
+			later := &pb.LedgerEventBatch{Ledger: 1, Cursor: 1000, Events: []*pb.LedgerEvent{{}}}
+			h.rereadBatches = append(append(h.rereadBatches, h.ledgers[1].batches...), later)
+		},
+	}
+	for name, build := range testCases {
+		t.Run(name, func(t *testing.T) {
+			history := newTestHistory()
+			build(history)
+			history.assertVerdict(t, "")
+		})
+	}
+}
+
+func TestAuditListsOverdueEscrowsThatOutagesExplain(t *testing.T) {
+	const releasedAtMS = testStartMS + 120_000 + 100_000
+	testCases := map[string][]Outage{
+		"ledger outage": {{Ledger: 3, StartMS: testStartMS, EndMS: releasedAtMS - 5_000}},
+		"consecutive outages": {
+			{Ledger: 2, StartMS: testStartMS + 140_000, EndMS: releasedAtMS - 5_000},
+			{Ledger: 3, StartMS: testStartMS, EndMS: testStartMS + 130_000},
+		},
+		"watcher lag": {{Kind: OutageLag, StartMS: testStartMS, LagMS: 190_000}},
+	}
+	for name, outages := range testCases {
+		t.Run(name, func(t *testing.T) {
+			history := newTestHistory()
+			for _, outage := range outages {
+				outage.Description = name
+				history.addOutage(outage)
+			}
+			refundLate(history, history.prepareCycle("c", 1, 2, 3), 100_000)
+			report := history.assertVerdict(t, "")
+			var text strings.Builder
+			if err := WriteReport(&text, report); err != nil {
+				t.Fatal(err)
+			}
+			if count := strings.Count(text.String(), "was released 100000 ms after bound_ms=1120000 ("+name+")"); count != 3 {
+				t.Errorf("report lists %d explained escrows, expected 3:\n%s", count, text.String())
+			}
+		})
+	}
+}
+
+func TestAuditAcceptsLedgerThatNeverReturns(t *testing.T) {
+	history := newTestHistory()
+	history.addOutage(Outage{Ledger: 2, StartMS: testStartMS})
+	history.editFinalState = func(status *pb.LedgerStatus, _ *[]*pb.Account) bool { return status.Ledger != 2 }
+	history.moveAllLegs(history.prepareCycle("c", 1, 2), locked)
+	history.nowMS += 500_000
+	report := history.assertVerdict(t, "")
+	if len(report.Overdue) != 1 || report.Overdue[0].Resolved || len(report.LateOutcomes) != 1 || len(report.UnreadLedgers) != 1 {
+		t.Errorf("report = %+v, expected one held escrow, one late outcome and one unread ledger", report)
+	}
+}
+
+func TestAuditAcceptsLossOfDeviatingParticipant(t *testing.T) {
+	history := newTestHistory()
+	splitCycle(history, history.prepareCycle("c", 1, 2, 3))
+	history.addRecord(func(a *Auditor) { a.ObserveDeviation("p1") })
+	if report := history.assertVerdict(t, ""); len(report.DeviationLosses) != 1 {
+		t.Errorf("DeviationLosses = %q, expected one", report.DeviationLosses)
+	}
+}
+
+func TestAuditorYieldsRowsCountsAndOutcomes(t *testing.T) {
+	history := newTestHistory()
+	var rows []string
+	var counts Counts
+	outcomeCount := 0
+	history.config.OnLegRow = func(row LegRow) {
+		rows = append(rows, fmt.Sprintf("%s %s %d %d %d", row.ObligationID, row.State,
+			row.TimeoutMS-testStartMS, row.FinalTimeoutMS-testStartMS, row.ReleasedAtMS))
+	}
+	history.config.OnCounts = func(_ uint32, _ int64, added Counts) { counts.Add(added) }
+	history.config.OnOutcome = func(*pb.Cycle, int64) { outcomeCount++ }
+	history.addOutcome(history.settleCycle("a", 1, 2), statusSettled)
+	history.moveLegs(history.prepareCycle("b", 1, 2), locked, 0)
+
+	report := history.runAudit(false)
+	expectedRows := "a-0 LEG_STATE_CLAIMED 60000 60000 1000000, a-1 LEG_STATE_CLAIMED 30000 60000 1000000, b-0 LEG_STATE_LOCKED 60000 60000 0"
+	if actual := strings.Join(rows, ", "); actual != expectedRows {
+		t.Errorf("rows = %s, expected %s", actual, expectedRows)
+	}
+	expectedCounts := Counts{Events: 15, PostedObligations: 4, DischargedObligations: 2, ValuePosted: 400, ValueCleared: 200, LockedLegs: 3, ClaimedLegs: 2}
+	if counts != expectedCounts || report.Counts != expectedCounts {
+		t.Errorf("callback counts = %+v, report counts = %+v, expected %+v", counts, report.Counts, expectedCounts)
+	}
+	if outcomeCount != 1 || report.Outcomes["SETTLED"] != 1 || report.InFlightCycleCount != 1 {
+		t.Errorf("outcome_count=%d outcomes=%v in_flight=%d, expected 1 each", outcomeCount, report.Outcomes, report.InFlightCycleCount)
+	}
+}
+
+func createSettledHistory(cycleCount int) *testHistory {
+	history := newTestHistory()
+	for index := range cycleCount {
+		history.settleCycle(fmt.Sprintf("finder/1/%d", index), 1, 2, 3, 2)
+	}
+	return history
+}
+
+// feedConcurrently feeds each ledger's stream and the client records from its own goroutine.
+func (h *testHistory) feedConcurrently(auditor *Auditor) {
+	var group sync.WaitGroup
+	for _, ledger := range h.ledgers[1:] {
+		group.Go(func() {
+			for _, batch := range ledger.batches {
+				auditor.ObserveBatch(batch)
+			}
+		})
+	}
+	for _, record := range h.clientRecords {
+		record(auditor)
+	}
+	group.Wait()
+}
+
+func TestAuditorForgetsConcludedState(t *testing.T) {
+	history := createSettledHistory(2000)
+	auditor := New(history.config)
+	history.feedConcurrently(auditor)
+	retainedCount := 0
+	for _, ledger := range auditor.ledgers {
+		retainedCount += len(ledger.obligations) + len(ledger.openLegs) + len(ledger.writes.unacknowledged) + len(ledger.writes.unapplied)
+	}
+	for index := range auditor.cycles.shards {
+		retainedCount += len(auditor.cycles.shards[index].open)
+	}
+	if violationCount := auditor.GetViolationCount(); retainedCount != 0 || violationCount != 0 {
+		t.Errorf("retained_count=%d violation_count=%d, expected 0 and 0", retainedCount, violationCount)
+	}
+}
+
+func TestRecentMapIsBounded(t *testing.T) {
+	recent := newRecentMap[int](10)
+	for key := range 1000 {
+		recent.put(fingerprint(key), key)
+	}
+	_, hasOld := recent.get(979)
+	if value, hasRecent := recent.get(990); hasOld || !hasRecent || value != 990 {
+		t.Errorf("has_old=%t has_recent=%t value=%d, expected false, true and 990", hasOld, hasRecent, value)
+	}
+}
+
+func TestAuditImportsNoImplementationPackage(t *testing.T) {
+	const module = "github.com/cervane/cervane/"
+	allowed := map[string]bool{module + "proto/cervane/v1": true, module + "client": true, module + "internal/operator/audit": true}
+	for _, directory := range []string{".", "live"} {
+		description, err := build.ImportDir(directory, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range description.Imports {
+			if strings.HasPrefix(path, module) && (!allowed[path] || directory == "." && path == module+"client") {
+				t.Errorf("package %s imports %s, expected only the public API", description.Name, path)
+			}
+		}
+	}
+}
+
+func BenchmarkAuditor(b *testing.B) {
+	history := createSettledHistory(50_000)
+	var eventCount int64
+	for b.Loop() {
+		auditor := New(history.config)
+		history.feedConcurrently(auditor)
+		eventCount += auditor.GetCounts().Events
+	}
+	b.ReportMetric(float64(eventCount)/b.Elapsed().Seconds(), "events/s")
+}

@@ -1,0 +1,167 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/audit"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const statusRetryInterval = 200 * time.Millisecond
+
+// Result is the end of an audit.
+type Result struct {
+	Report *audit.Report
+	// Accounts holds the final accounts, the issuer's included, by ledger.
+	Accounts []*pb.Account
+}
+
+// Finish reads everything that has happened so far, stops the follower and
+// finishes the auditor. A broken promise is a result; an error means that the
+// history could not be read.
+func (f *Follower) Finish(ctx context.Context) (*Result, error) {
+	defer context.AfterFunc(ctx, func() { f.fail(context.Cause(ctx)) })()
+	<-f.started
+	defer func() {
+		f.fail(errFinished)
+		f.outcomes.stopTasks()
+		f.events.stopTasks()
+	}()
+	result, err := f.readToEnd(f.failure)
+	if f.failure.Err() != nil {
+		return nil, context.Cause(f.failure)
+	}
+	return result, err
+}
+
+func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
+	// A ledger that does not answer within the timeout is left out from here on.
+	status, err := f.readStatus(ctx, slices.Repeat([]bool{true}, len(f.ledgers)))
+	if err != nil {
+		return nil, err
+	}
+	for index, shard := range status.Shards {
+		f.waitForCursor(ctx, f.shards[index], shard.GetStatus().GetEventCursor())
+	}
+	readable := f.waitForLedgers(ctx, status)
+	f.resolveOutcomes(ctx)
+	f.outcomes.stopTasks()
+	endMS := time.Now().UnixMilli()
+
+	// Auditor.ObserveFinalState explains the order of these readings.
+	finalStatus, err := f.readStatus(ctx, readable)
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := f.readAccounts(ctx, finalStatus)
+	if err != nil {
+		return nil, err
+	}
+	if status, err = f.readStatus(ctx, readable); err != nil {
+		return nil, err
+	}
+	readable = f.waitForLedgers(ctx, status)
+	f.events.stopTasks()
+
+	var rereads errgroup.Group
+	for index, ledger := range finalStatus.Ledgers {
+		if ledger.Status == nil || !readable[index] {
+			continue
+		}
+		f.auditor.ObserveFinalState(ledger.Status, accounts[index])
+		if f.options.Reread {
+			rereads.Go(func() error { return f.rereadLedger(ctx, uint32(index+1)) })
+		}
+	}
+	if err := rereads.Wait(); err != nil {
+		return nil, err
+	}
+	return &Result{Report: f.auditor.Finish(endMS), Accounts: slices.Concat(accounts...)}, nil
+}
+
+// readStatus repeats the reading until every expected ledger answers or the
+// unreachable timeout passes.
+func (f *Follower) readStatus(ctx context.Context, expected []bool) (*pb.ClusterStatus, error) {
+	deadline := time.Now().Add(f.options.UnreachableTimeout)
+	for {
+		status, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		if err != nil && (!client.GetError(err).Retryable || time.Now().After(deadline)) {
+			return nil, fmt.Errorf("read the cluster's status: %w", err)
+		}
+		isComplete := err == nil
+		for index, ledger := range status.GetLedgers() {
+			isComplete = isComplete && (ledger.Status != nil || !expected[index])
+		}
+		if isComplete || err == nil && time.Now().After(deadline) {
+			return status, nil
+		}
+		if err := sleepFor(ctx, statusRetryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForLedgers reports, for each ledger, whether its stream reached status.
+func (f *Follower) waitForLedgers(ctx context.Context, status *pb.ClusterStatus) []bool {
+	reached := make([]bool, len(f.ledgers))
+	for index, ledger := range status.Ledgers {
+		reached[index] = ledger.Status != nil && f.waitForCursor(ctx, f.ledgers[index], ledger.Status.EventCursor)
+	}
+	return reached
+}
+
+func (f *Follower) readAccounts(ctx context.Context, status *pb.ClusterStatus) ([][]*pb.Account, error) {
+	accounts := make([][]*pb.Account, len(status.Ledgers))
+	var readings errgroup.Group
+	for index, ledger := range status.Ledgers {
+		if ledger.Status == nil {
+			continue
+		}
+		readings.Go(func() error {
+			request := &pb.ListAccountsRequest{Ledger: uint32(index + 1), Limit: client.MaxBatchItems}
+			for account, err := range f.api.IterateAccounts(ctx, request) {
+				if err != nil {
+					return fmt.Errorf("read the accounts of ledger=%d: %w", request.Ledger, err)
+				}
+				accounts[index] = append(accounts[index], account)
+			}
+			return nil
+		})
+	}
+	return accounts, readings.Wait()
+}
+
+func (f *Follower) rereadLedger(ctx context.Context, ledger uint32) error {
+	lastCursor := f.auditor.GetCursor(ledger)
+	if lastCursor == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(f.options.UnreachableTimeout, func() {
+		cancel(fmt.Errorf("no batch for %s", f.options.UnreachableTimeout))
+	})
+	defer silence.Stop()
+	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: f.ledgers[ledger-1].startCursor}
+	err := f.getStreamClient(ledger).FollowLedger(ctx, request, func(batch *pb.LedgerEventBatch) error {
+		silence.Reset(f.options.UnreachableTimeout)
+		f.auditor.ObserveRereadBatch(batch)
+		if batch.Cursor >= lastCursor {
+			return errFinished
+		}
+		return nil
+	})
+	if errors.Is(err, errFinished) {
+		return nil
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("reread the events of ledger=%d: %w", ledger, err)
+}

@@ -1,0 +1,202 @@
+// Package live feeds an auditor from a running cluster, through the public API.
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/audit"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// DefaultUnreachableTimeout covers the restart of a whole group.
+const DefaultUnreachableTimeout = 30 * time.Second
+
+// Options tunes a Follower.
+type Options struct {
+	// Reread makes Finish read every ledger's history a second time and compare
+	// it with the first reading, which shows that no crash has changed it.
+	Reread bool
+	// UnreachableTimeout is how long Finish waits for a ledger that does not
+	// answer. 0 selects DefaultUnreachableTimeout.
+	UnreachableTimeout time.Duration
+	// StreamClients, if not empty, carry the streams in turn, which spreads them
+	// over gateways and connections. Queries use the follower's own client.
+	StreamClients []*client.Client
+}
+
+// Follower reads every ledger's events and every shard's outcomes from their
+// beginning or from audit.Config.SinceMS, and queries the outcomes that no shard delivers.
+type Follower struct {
+	api       *client.Client
+	auditor   *audit.Auditor
+	options   Options
+	startedAt time.Time
+
+	// failure ends with the first error that is not retryable as its cause.
+	failure context.Context
+	fail    context.CancelCauseFunc
+
+	// started is closed once the fields below are set.
+	started  chan struct{}
+	network  *pb.Network
+	ledgers  []*streamPosition
+	shards   []*streamPosition
+	events   *taskGroup
+	outcomes *taskGroup
+}
+
+// Follow starts to feed auditor. The api client needs an operator's token. The
+// follower runs until Finish returns or ctx ends.
+func Follow(ctx context.Context, api *client.Client, auditor *audit.Auditor, options Options) *Follower {
+	if options.UnreachableTimeout == 0 {
+		options.UnreachableTimeout = DefaultUnreachableTimeout
+	}
+	f := &Follower{api: api, auditor: auditor, options: options, startedAt: time.Now(), started: make(chan struct{})}
+	f.failure, f.fail = context.WithCancelCause(ctx)
+	f.events, f.outcomes = f.newTaskGroup(), f.newTaskGroup()
+	go func() {
+		defer close(f.started)
+		if err := f.startStreams(); err != nil {
+			f.fail(err)
+		}
+	}()
+	return f
+}
+
+func (f *Follower) startStreams() (err error) {
+	if f.network, err = f.api.GetNetwork(f.failure, &pb.GetNetworkRequest{}); err != nil {
+		return fmt.Errorf("read the network: %w", err)
+	}
+	for range f.network.Ledgers {
+		f.ledgers = append(f.ledgers, newStreamPosition())
+	}
+	for range f.network.ShardCount {
+		f.shards = append(f.shards, newStreamPosition())
+	}
+	for index := range f.ledgers {
+		f.events.startTask(func(ctx context.Context) error { return f.followLedger(ctx, uint32(index+1)) })
+	}
+	for index := range f.shards {
+		f.outcomes.startTask(func(ctx context.Context) error { return f.followShard(ctx, uint32(index+1)) })
+	}
+	if !f.auditor.GetConfig().Detached {
+		f.outcomes.startTask(f.pollMissingOutcomes)
+	}
+	return nil
+}
+
+func (f *Follower) followLedger(ctx context.Context, ledger uint32) error {
+	position := f.ledgers[ledger-1]
+	startCursor, err := f.findStartCursor(ctx, f.followLedgerRecords(ledger))
+	if err != nil {
+		return fmt.Errorf("find the start of ledger=%d: %w", ledger, err)
+	}
+	f.auditor.ObserveSkippedHistory(ledger, startCursor)
+	position.startCursor = startCursor
+	position.cursor.Store(startCursor)
+	err = f.getStreamClient(ledger).FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}, func(batch *pb.LedgerEventBatch) error {
+		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
+			return err
+		}
+		f.auditor.ObserveBatch(batch)
+		position.cursor.Store(batch.Cursor)
+		return nil
+	})
+	return fmt.Errorf("read the events of ledger=%d: %w", ledger, err)
+}
+
+func (f *Follower) getStreamClient(group uint32) *client.Client {
+	if len(f.options.StreamClients) == 0 {
+		return f.api
+	}
+	return f.options.StreamClients[int(group-1)%len(f.options.StreamClients)]
+}
+
+func (f *Follower) followShard(ctx context.Context, shard uint32) error {
+	position := f.shards[shard-1]
+	cursor, err := f.findStartCursor(ctx, f.followShardRecords(shard))
+	for err == nil {
+		position.cursor.Store(cursor)
+		err = f.readOutcomes(ctx, shard, cursor)
+		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED || position.timeMS.Load() == 0 {
+			break
+		}
+		// Every replica of the shard came back with an old disk, so its cursors
+		// start again from an earlier one. Resume by time: the auditor compares
+		// an outcome that is told again, and one that is skipped gets queried.
+		if err = sleepFor(ctx, statusRetryInterval); err == nil {
+			cursor, err = findCursorAtTime(ctx, f.followShardRecords(shard), position.timeMS.Load()-maxLeadMS)
+		}
+	}
+	return fmt.Errorf("read the outcomes of shard=%d: %w", shard, err)
+}
+
+func (f *Follower) readOutcomes(ctx context.Context, shard uint32, afterCursor uint64) error {
+	position := f.shards[shard-1]
+	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: afterCursor}
+	return f.getStreamClient(shard).FollowCycles(ctx, request, func(batch *pb.StreamCyclesResponse) error {
+		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
+			return err
+		}
+		nowMS := time.Now().UnixMilli()
+		for _, cycle := range batch.Cycles {
+			f.observeOutcome(cycle, nowMS)
+		}
+		position.cursor.Store(batch.Cursor)
+		return nil
+	})
+}
+
+// observeOutcome judges a cycle by the time of its receipt only if this client
+// could have been waiting for it.
+func (f *Follower) observeOutcome(cycle *pb.Cycle, receivedAtMS int64) {
+	if f.auditor.GetConfig().Detached || cycle.FirstTimeoutMs != 0 && cycle.FirstTimeoutMs < f.startedAt.UnixMilli() {
+		receivedAtMS = 0
+	}
+	f.auditor.ObserveOutcome(cycle, receivedAtMS)
+}
+
+// taskGroup is a set of goroutines that stop together. One that ends earlier
+// fails the follower.
+type taskGroup struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	fail   context.CancelCauseFunc
+	tasks  sync.WaitGroup
+}
+
+func (f *Follower) newTaskGroup() *taskGroup {
+	ctx, cancel := context.WithCancel(f.failure)
+	return &taskGroup{ctx: ctx, cancel: cancel, fail: f.fail}
+}
+
+func (g *taskGroup) startTask(task func(context.Context) error) {
+	g.tasks.Go(func() {
+		if err := task(g.ctx); g.ctx.Err() == nil {
+			g.fail(err)
+		}
+	})
+}
+
+func (g *taskGroup) stopTasks() {
+	g.cancel()
+	g.tasks.Wait()
+}
+
+// errFinished ends a follower, or one of its streams, that has done its work.
+var errFinished = errors.New("the audit has finished")
+
+// sleepFor is the audit's own, because the audit imports no implementation package.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

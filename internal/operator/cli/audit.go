@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/live"
+)
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Check the five promises against a running cluster's history",
+		Long: `Read every ledger's events and every shard's outcomes, and recompute the five promises.
+It needs an operator's token, and can run under load. The exit status is 0 only if every promise holds.`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	var options live.Options
+	var outageTexts []string
+	var sinceText string
+	command.Flags().StringVar(&sinceText, "since", "", "audit from this `date` or RFC 3339 time (default: all retained history)")
+	command.Flags().BoolVar(&options.Reread, "reread", false, "read the ledgers' histories twice and compare the readings")
+	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout, "how long to wait for a ledger that does not answer")
+	command.Flags().StringArrayVar(&outageTexts, "outage", nil,
+		"a known outage of a whole ledger that may explain OVERDUE escrows, as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
+	command.RunE = connection.withSession(func(s *session) error {
+		sinceMS, err := parseSinceFlag(s, sinceText)
+		if err != nil {
+			return err
+		}
+		auditor := audit.New(audit.Config{
+			LedgerCount: len(s.network.Ledgers), FirstTimeoutMS: s.network.FirstTimeoutMs, StaggerMS: s.network.MinStaggerMs,
+			Detached: true, SinceMS: sinceMS,
+		})
+		for _, text := range outageTexts {
+			outage, err := parseOutage(s, text)
+			if err != nil {
+				return err
+			}
+			auditor.ObserveOutage(outage)
+		}
+		result, err := live.Follow(s.ctx, s.api, auditor, options).Finish(s.ctx)
+		if err != nil {
+			return err
+		}
+		report := result.Report
+		err = printResult(command, report, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged; %d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
+				report.Counts.Events, formatTime(report.SinceMS), report.Counts.PostedObligations, report.Counts.DischargedObligations,
+				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"], report.InFlightCycleCount)
+			_ = audit.WriteReport(writer, report) // printResult reports the writer's error.
+		})
+		if err == nil && !report.Passed {
+			return errors.New("the audit failed")
+		}
+		return err
+	})
+	return command
+}
+
+func parseSinceFlag(s *session, text string) (int64, error) {
+	nowMS := time.Now().UnixMilli()
+	earliestMS := live.GetEarliestSinceMS(s.network, nowMS)
+	if earliestMS > nowMS {
+		// Every cycle would be left out, and the audit would pass without checking any.
+		return 0, fmt.Errorf("history_retention=%s is too short to hold a whole cycle", time.Duration(s.network.RetentionMs)*time.Millisecond)
+	}
+	sinceMS, err := parseTimeFlag("since", text)
+	if sinceMS != 0 && (sinceMS < earliestMS || sinceMS > nowMS) {
+		return 0, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now", text, formatTime(earliestMS))
+	}
+	return max(sinceMS, earliestMS), err
+}
+
+func parseOutage(s *session, text string) (outage audit.Outage, err error) {
+	fields := append(strings.Split(text, ","), "")
+	ledger, err := strconv.ParseUint(fields[0], 10, 32)
+	if err != nil || len(fields) < 3 || len(fields) > 4 || fields[1] == "" {
+		return outage, fmt.Errorf("--outage %q: expected LEDGER,START[,END]", text)
+	}
+	outage = audit.Outage{Kind: audit.OutageLedger, Ledger: uint32(ledger), Description: "outage " + text}
+	if _, err = s.getLedger(outage.Ledger); err != nil {
+		return outage, fmt.Errorf("--outage %q: %w", text, err)
+	}
+	if outage.StartMS, err = parseTimeFlag("outage", fields[1]); err != nil {
+		return outage, err
+	}
+	if outage.EndMS, err = parseTimeFlag("outage", fields[2]); err == nil && outage.EndMS != 0 && outage.EndMS <= outage.StartMS {
+		err = fmt.Errorf("--outage %q: END is not after START", text)
+	}
+	return outage, err
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/lab/cases/bench"
+	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cluster"
+)
+
+// drawSeed returns a seed that is new for each run and short enough to retype.
+func drawSeed() uint64 {
+	return rand.Uint64N(1_000_000)
+}
+
+func newBenchCommand() *cobra.Command {
+	var commands []*cobra.Command
+	for _, benchCase := range bench.ListCases(drawSeed()) {
+		commands = append(commands, newBenchCaseCommand(benchCase))
+	}
+	return newGroupCommand("bench", "Measure one case on fresh local clusters, with an audit", commands...)
+}
+
+func newBenchCaseCommand(benchCase bench.Case) *cobra.Command {
+	var (
+		local       cluster.Options
+		clusterPath string
+		isQuiet     bool
+	)
+	command := &cobra.Command{
+		Use:   benchCase.Name,
+		Short: benchCase.Summary,
+		Long:  fmt.Sprintf("%s.\nTarget: %s.", benchCase.Summary, benchCase.Target),
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			progress := command.ErrOrStderr()
+			if isQuiet {
+				progress = io.Discard
+			}
+			result, err := executeBenchCase(command.Context(), benchCase, clusterPath, local, replay.NewProgressPrinter(progress))
+			if result == nil || len(result.Runs) == 0 {
+				return err
+			}
+			return errors.Join(err, printResult(command, result, func(writer io.Writer) { writeBenchResult(writer, result) }))
+		},
+	}
+	flags, load := command.Flags(), &benchCase.Load
+	addWorkloadFlags(flags, &load.Parameters)
+	flags.Lookup("seed").DefValue = "a new one"
+	flags.BoolVar(&load.Submit, "submit", load.Submit, "submit ready-made cycles instead of running a finder")
+	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency, "submitted cycles in flight; 0 submits at --rate in an open loop")
+	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize, "distinct chains that the submitted cycles pay in instalments")
+	flags.BoolVar(&load.DeferAudit, "defer-audit", false, "with --submit, read the ledgers' events after the traffic, to spare the client's CPU")
+	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
+	addLocalClusterFlags(command, &local)
+	if benchCase.IsSingleRun() {
+		addRunningClusterFlag(command, &clusterPath)
+	}
+	return command
+}
+
+func executeBenchCase(ctx context.Context, benchCase bench.Case, clusterPath string, local cluster.Options, observer replay.Observer) (*bench.Result, error) {
+	if clusterPath == "" {
+		return benchCase.Execute(ctx, local, observer)
+	}
+	access, err := cluster.Open(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	defer access.Close()
+	return benchCase.ExecuteOnCluster(ctx, access, observer)
+}
+
+func writeBenchResult(writer io.Writer, result *bench.Result) {
+	for _, run := range result.Runs {
+		fmt.Fprintf(writer, "\nRun\t%s, seed %d, set-up %.1f s\n", run.Name, result.Seed, run.Report.SetUpSeconds)
+		replay.WriteFigures(writer, run.Report)
+		replay.WriteFootprints(writer, run.Report)
+		verdict := "passed"
+		if !run.Report.Audit.Passed {
+			verdict = "FAILED"
+		}
+		fmt.Fprintf(writer, "Audit\t%s\n", verdict)
+	}
+	fmt.Fprintf(writer, "\nTarget: %s\n", result.Target)
+	for _, figure := range result.Figures {
+		fmt.Fprintf(writer, "%s\t%s %s\n", figure.Name, strings.TrimSuffix(fmt.Sprintf("%.1f", figure.Value), ".0"), figure.Unit)
+	}
+}

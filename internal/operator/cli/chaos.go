@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/cervane/cervane/internal/lab/cases/chaos"
+	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+func newChaosCommand() *cobra.Command {
+	var (
+		local   cluster.Options
+		options replay.Options
+		meanGap time.Duration
+	)
+	parameters := workload.NewDefaultParameters()
+	parameters.Seed, parameters.Duration, parameters.CyclesPerSecond = drawSeed(), 30*time.Second, getAffordableRate()
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Run a seeded schedule of faults under load, and audit the promises",
+		Long: `Start a local cluster, send generated traffic, and inject overlapping faults of every kind while
+busy participants vanish and return. The timeouts are short, so that the faults make escrows
+expire: ` + strings.Join(chaos.ShortTimeouts, ", ") + `.
+A seed repeats the traffic and the schedule; the timing of the processes differs from run to run.`,
+		Example: "  cervane chaos --seed 7\n  cervane chaos --duration 5m --fault-gap 1s --set ledger_count=4",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			repeatCommand := formatRepeatCommand(command, parameters)
+			local.Overrides = slices.Concat(chaos.ShortTimeouts, local.Overrides)
+			settings, err := config.NewSettings(local.Overrides...)
+			if err != nil {
+				return err
+			}
+			day, err := chaos.NewDay(parameters, settings, meanGap)
+			if err != nil {
+				return err
+			}
+			progress := command.ErrOrStderr()
+			fmt.Fprintf(progress, "Seed %d: %d faults in %s\n\n", parameters.Seed, len(day.Faults), parameters.Duration)
+			options.Observer = replay.NewProgressPrinter(progress)
+			report, err := replay.RunLocal(command.Context(), local, day, options)
+			err = errors.Join(err, printRunReport(command, report))
+			fmt.Fprintf(progress, "\nRepeat with: %s\n", repeatCommand)
+			return err
+		},
+	}
+	addWorkloadFlags(command.Flags(), &parameters)
+	command.Flags().Lookup("seed").DefValue = "a new one"
+	command.Flags().DurationVar(&meanGap, "fault-gap", 2*time.Second, "mean time between the starts of two faults")
+	command.Flags().StringVar(&options.OutputDirectory, "output", "", "also write the results of a replay to this `directory`")
+	addLocalClusterFlags(command, &local)
+	return command
+}
+
+// formatRepeatCommand spells out the seed and the rate, whose defaults vary, and every flag that shapes the run.
+func formatRepeatCommand(command *cobra.Command, parameters workload.Parameters) string {
+	text := fmt.Sprintf("%s --seed=%d --rate=%g", command.CommandPath(), parameters.Seed, parameters.CyclesPerSecond)
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if slices.Contains([]string{"seed", "rate", "output", "data-directory"}, flag.Name) {
+			return
+		}
+		values := []string{flag.Value.String()}
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			text += fmt.Sprintf(" --%s=%s", flag.Name, value)
+		}
+	})
+	return text
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/operator/cluster"
+)
+
+func newClusterSetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "set KEY=VALUE...",
+		Short:   "Change settings in every copy of the cluster file",
+		Example: "  cervane cluster set lock_timeout=5s && cervane cluster restart",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, overrides []string, access *cluster.Access) error {
+		if err := access.ChangeSettings(overrides); err != nil {
+			return err
+		}
+		return printResult(command, overrides, func(writer io.Writer) {
+			fmt.Fprintln(writer, `Saved. On separate machines, copy each hosts/HOST again. Then run "cervane cluster restart".`)
+		})
+	})
+	return command
+}

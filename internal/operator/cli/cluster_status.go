@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// nodeRow is one node in the output of "cluster status".
+type nodeRow struct {
+	Name           config.NodeID `json:"name"`
+	Address        string        `json:"address"`
+	MetricsAddress string        `json:"metrics_address"`
+	Ready          bool          `json:"ready"`
+	NotReadyReason string        `json:"not_ready_reason,omitempty"`
+	Leader         bool          `json:"leader"`
+	Term           uint64        `json:"term"`
+	AppliedIndex   uint64        `json:"applied_index"`
+	ProcessID      int64         `json:"process_id"`
+	CPUSeconds     float64       `json:"cpu_seconds"`
+	ResidentBytes  int64         `json:"resident_bytes"`
+	Version        string        `json:"version"`
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	var waitTimeout time.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each node's readiness, leadership and resource use",
+		Long:  "Ask each node directly. The exit status is 0 only if every node is ready.",
+		Args:  cobra.NoArgs,
+	}
+	flag := addClusterFlag(command)
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this `duration` until every node is ready")
+	command.RunE = flag.withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
+		if waitTimeout > 0 {
+			ctx, cancel := context.WithTimeout(command.Context(), waitTimeout)
+			defer cancel()
+			// The table below shows what is still not ready.
+			_ = access.WaitUntilReady(ctx)
+		}
+		rows, notReadyCount := listNodeRows(command.Context(), access)
+		if err := printResult(command, rows, func(writer io.Writer) { writeNodeRows(writer, rows) }); err != nil {
+			return err
+		}
+		if notReadyCount > 0 {
+			return fmt.Errorf("%d of %d nodes are not ready", notReadyCount, len(rows))
+		}
+		return nil
+	})
+	return command
+}
+
+func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, notReadyCount int) {
+	statuses := access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs())
+	for _, node := range access.Config.Nodes {
+		status := statuses[node.ID]
+		row := nodeRow{
+			Name:           node.ID,
+			Address:        node.Address,
+			MetricsAddress: node.MetricsAddress,
+			NotReadyReason: status.GetNotReadyReason(),
+			Leader:         status.GetLeader(),
+			Term:           status.GetTerm(),
+			AppliedIndex:   status.GetAppliedIndex(),
+			ProcessID:      status.GetProcessId(),
+			CPUSeconds:     status.GetCpuSeconds(),
+			ResidentBytes:  status.GetResidentBytes(),
+			Version:        status.GetVersion(),
+		}
+		if status == nil {
+			row.NotReadyReason = "unreachable"
+		}
+		if row.Ready = row.NotReadyReason == ""; !row.Ready {
+			notReadyCount++
+		}
+		rows = append(rows, row)
+	}
+	return rows, notReadyCount
+}
+
+func writeNodeRows(writer io.Writer, rows []nodeRow) {
+	fmt.Fprintln(writer, "NODE\tADDRESS\tTERM\tAPPLIED\tPID\tCPU\tMEMORY\tSTATE")
+	for _, row := range rows {
+		state := row.NotReadyReason
+		if row.Ready {
+			state = "ready"
+		}
+		if row.Leader {
+			state += ", leader"
+		}
+		fmt.Fprintf(writer, "%s\t%s\t%d\t%d\t%d\t%.1f s\t%d MiB\t%s\n",
+			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds, row.ResidentBytes>>20, state)
+	}
+}

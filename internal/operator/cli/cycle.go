@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var cycleTable = messageTable[*pb.Cycle]{
+	columns: []tableColumn{{"SUBMISSION", 32}, {"STATUS", 8}, {"REASON", 16}, {"AMOUNT", 16}, {"HOPS", 0}, {"SUBMITTED", 24}, {"DURATION", 0}},
+	getCells: func(s *session, c *pb.Cycle) []any {
+		duration := "-"
+		if c.SubmittedAtMs != 0 && c.FinishedAtMs != 0 {
+			duration = fmt.Sprintf("%d ms", c.FinishedAtMs-c.SubmittedAtMs)
+		}
+		return []any{
+			c.SubmissionId, formatEnum(c.Status, "CYCLE_STATUS_"), formatEnum(c.Reason, "REFUSAL_REASON_"),
+			formatCycleAmount(s, c), c.HopCount, formatTime(c.SubmittedAtMs), duration,
+		}
+	},
+}
+
+// formatCycleAmount returns "-" if no leg is known, because the legs give the currency.
+func formatCycleAmount(s *session, cycle *pb.Cycle) string {
+	for _, leg := range cycle.Legs {
+		if leg.Ledger != 0 {
+			return s.formatAmount(leg.Ledger, cycle.Amount) + " " + s.getCurrency(leg.Ledger)
+		}
+	}
+	return "-"
+}
+
+func newCycleCommand() *cobra.Command {
+	group := newGroupCommand("cycle", "Submit and look up cycles")
+	connection := addConnectionFlags(group)
+	group.AddCommand(newCycleSubmitCommand(connection), newCycleGetCommand(connection), newCycleListCommand(connection), newCycleWatchCommand(connection))
+	return group
+}
+
+// findCycle looks id up as a submission ID and, if it has that form, as a cycle ID.
+func findCycle(s *session, id string) (*pb.Cycle, error) {
+	cycle, err := s.api.GetCycle(s.ctx, &pb.GetCycleRequest{SubmissionId: id})
+	if _, formError := swap.ParseCycleID(id); formError == nil && err != nil {
+		if byCycleID, err := s.api.GetCycle(s.ctx, &pb.GetCycleRequest{CycleId: id}); client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return byCycleID, err
+		}
+	}
+	return cycle, err
+}
+
+func newCycleGetCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "get {SUBMISSION_ID | CYCLE_ID}",
+		Short: "Show a cycle and the states of its legs",
+		Args:  cobra.ExactArgs(1),
+		RunE: connection.withSession(func(s *session) error {
+			cycle, err := findCycle(s, s.arguments[0])
+			if err != nil {
+				return err
+			}
+			return printCycle(s, cycle)
+		}),
+	}
+}
+
+func printCycle(s *session, cycle *pb.Cycle) error {
+	return printResult(s.command, cycle, func(writer io.Writer) {
+		for index, cell := range cycleTable.getCells(s, cycle) {
+			if cell != "-" {
+				writeCells(writer, cycleTable.columns[index].title, cell)
+			}
+		}
+		writeCells(writer, "CYCLE ID", cmp.Or(cycle.CycleId, "-"))
+		if cycle.BlockingLegIndex != nil {
+			writeCells(writer, "BLOCKING LEG", *cycle.BlockingLegIndex)
+		}
+		if len(cycle.AwaitedLedgers) > 0 {
+			writeCells(writer, "AWAITED LEDGERS", cycle.AwaitedLedgers)
+		}
+		writeLegs(writer, cycle)
+	})
+}
+
+// writeLegs skips the legs that are unknown or that the token may not see.
+func writeLegs(writer io.Writer, cycle *pb.Cycle) {
+	states := map[int]string{}
+	for _, status := range cycle.LegStatuses {
+		states[int(status.LegIndex)] = formatEnum(status.State, "LEG_STATE_")
+		if len(status.AwaitedLedgers) > 0 {
+			states[int(status.LegIndex)] += fmt.Sprintf(", OVERDUE, awaits ledgers %v", status.AwaitedLedgers)
+		}
+	}
+	writeCells(writer, "\nLEG", "LEDGER", "PAYER", "PAYEE", "OBLIGATIONS", "FUNDING", "TIMEOUT", "STATE")
+	for index, leg := range cycle.Legs {
+		if leg.Payer == "" {
+			continue
+		}
+		var obligationIDs []string
+		for _, allocation := range leg.Allocations {
+			obligationIDs = append(obligationIDs, allocation.ObligationId)
+		}
+		funding, timeoutMS := "cash", cycle.FirstTimeoutMs+int64(len(cycle.Legs)-1-index)*cycle.StaggerMs
+		if leg.SetOff {
+			funding = "set-off"
+		}
+		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, strings.Join(obligationIDs, ","), funding, formatTime(timeoutMS), cmp.Or(states[index], "-"))
+	}
+}
+
+func newCycleListCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List cycles in flight, then finished ones, shard by shard", Args: cobra.NoArgs}
+	request := &pb.ListCyclesRequest{}
+	var statusName, selectionName string
+	var limit uint32
+	addLimitFlag(command, &limit)
+	command.Flags().StringVar(&request.Participant, "participant", "", "only cycles of this participant `ID`")
+	command.Flags().StringVar(&statusName, "status", "", "only cycles with this `status`: pending, in_doubt, settled, refused, refunded or partial")
+	command.Flags().StringVar(&selectionName, "select", "", "only this `selection`: in_flight, finished (oldest first) or recent (newest first)")
+	command.RunE = connection.withSession(func(s *session) error {
+		status, err := parseEnumFlag("status", statusName, "CYCLE_STATUS_", pb.CycleStatus_value)
+		if err != nil {
+			return err
+		}
+		selection, err := parseEnumFlag("select", selectionName, "CYCLE_SELECTION_", pb.CycleSelection_value)
+		if err != nil {
+			return err
+		}
+		request.Status, request.Selection, request.Limit = pb.CycleStatus(status), pb.CycleSelection(selection), getPageLimit(limit)
+		return cycleTable.printList(s, s.api.IterateCycles(s.ctx, request), limit)
+	})
+	return command
+}
+
+func newCycleWatchCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "watch [SUBMISSION_ID | CYCLE_ID]",
+		Short: "Print a cycle's changes until its outcome; without an ID, every new outcome (operators only)",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: connection.withSession(func(s *session) error {
+			if len(s.arguments) == 0 {
+				return printNewOutcomes(s)
+			}
+			cycle, err := findCycle(s, s.arguments[0])
+			if err != nil {
+				return err
+			}
+			return printWatch(s, cycleTable, func() (*connect.ServerStreamForClient[pb.Cycle], error) {
+				return s.api.WatchCycle(s.ctx, &pb.GetCycleRequest{SubmissionId: cycle.SubmissionId})
+			})
+		}),
+	}
+}
+
+func printNewOutcomes(s *session) error {
+	var printing sync.Mutex
+	printMessage := cycleTable.newStreamPrinter(s)
+	shards, ctx := errgroup.WithContext(s.ctx)
+	for index := range s.network.ShardCount {
+		shards.Go(func() error {
+			return s.api.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: index + 1, FromTip: true}, func(batch *pb.StreamCyclesResponse) error {
+				printing.Lock()
+				defer printing.Unlock()
+				for _, cycle := range batch.Cycles {
+					if err := printMessage(cycle); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return s.ignoreInterrupt(shards.Wait())
+}

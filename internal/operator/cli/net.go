@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/netplan"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+func newNetCommand() *cobra.Command {
+	var options netplan.Options
+	var overrides []string
+	command := &cobra.Command{
+		Use:   "net OBLIGATIONS_CSV --output OUTPUT_DIRECTORY",
+		Short: "Plan the netting of a file of obligations, without a cluster",
+		Long: "Run the finder on all the obligations of a file at once. Write the planned cycles to legs.csv, and the value\n" +
+			"cleared, its upper bound, the cash used and each participant's residual position to report.json.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			options.ObligationsFile = arguments[0]
+			if options.Settings, err = config.NewSettings(overrides...); err != nil {
+				return err
+			}
+			finder.TuneCollector()
+			compact.AdviseHugePages()
+			report, err := netplan.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return printResult(command, report, func(writer io.Writer) { writeNetSummary(writer, report, options.OutputDirectory) })
+		},
+	}
+	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for legs.csv and report.json")
+	command.Flags().StringVar(&options.AccountsFile, "accounts", "", "CSV `file` of balances (default: each debtor holds its gross debts)")
+	addOverrideFlag(command, &overrides)
+	// Marking fails only for an unknown flag.
+	_ = command.MarkFlagRequired("output")
+	return command
+}
+
+func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory string) {
+	fmt.Fprintf(writer, "Obligations\t%d, of which %d fully discharged\n", report.ObligationCount, report.DischargedObligationCount)
+	fmt.Fprintf(writer, "Cycles\t%d, with %d legs, planned in %.3f s\n", report.CycleCount, report.LegCount, report.PlanningSeconds)
+	for _, figures := range append([]netplan.CurrencyReport{report.CurrencyReport}, report.OtherCurrencies...) {
+		fmt.Fprintf(writer, "Value posted\t%s %s\n", figures.ValuePosted, figures.Currency)
+		fmt.Fprintf(writer, "Upper bound\t%s %s\n", figures.UpperBound, figures.Currency)
+		if figures.FundedUpperBound != figures.UpperBound {
+			fmt.Fprintf(writer, "Bound with these balances\t%s %s\n", figures.FundedUpperBound, figures.Currency)
+		}
+		fmt.Fprintf(writer, "Value cleared\t%s %s (%.2f%% of the bound)\n", figures.ValueCleared, figures.Currency, 100*figures.ClearedShare)
+		fmt.Fprintf(writer, "Cash used\t%s %s\n", figures.CashUsed, figures.Currency)
+	}
+	fmt.Fprintf(writer, "Output\t%s\n", outputDirectory)
+}

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/server/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var options node.Options
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run one ledger, coordinator, finder or gateway process",
+		Long: `Run one process of a cluster until SIGINT or SIGTERM.
+
+The node file names the process, and "cervane cluster init" writes it.
+Logs go to standard error, as JSON.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), options) },
+	}
+	options.BindFlags(command.Flags())
+	command.AddCommand(newNodeReplaceCommand())
+	return command
+}

@@ -1,0 +1,243 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxListedRowErrors bounds the output for a file that is wrong throughout.
+	maxListedRowErrors = 1000
+	// importStallTimeout is how long the import goes on without any final result.
+	importStallTimeout = 30 * time.Second
+	// importMaxInFlight covers 200,000 rows/s at the slowest standard commit
+	// delay, and leaves the ledgers' queues room for other clients.
+	importMaxInFlight = 50_000
+)
+
+// importSummary is the result of "obligation import".
+type importSummary struct {
+	// RowCount is the number of distinct valid rows.
+	RowCount         int `json:"row_count"`
+	RepeatedRowCount int `json:"repeated_row_count"`
+	// Totals holds the sum of those rows for each currency, as a decimal.
+	Totals             map[string]string `json:"totals"`
+	PostedCount        int               `json:"posted_count"`
+	AlreadyPostedCount int               `json:"already_posted_count"`
+	ErrorCount         int               `json:"error_count"`
+	Errors             []importError     `json:"errors"`
+}
+
+type importError struct {
+	Row     int    `json:"row"`
+	Message string `json:"message"`
+}
+
+func (s *importSummary) addError(rowError *dayfile.RowError) {
+	if s.ErrorCount++; s.ErrorCount <= maxListedRowErrors {
+		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: rowError.Error()})
+	}
+}
+
+func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Post the debts in a CSV file",
+		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
+
+The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
+Posting is idempotent, so an import that was interrupted can simply be repeated.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var dryRun bool
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and print its totals, but post nothing")
+	command.RunE = connection.withSession(func(s *session) error {
+		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
+		obligations, err := job.loadFile()
+		if err != nil {
+			return err
+		}
+		if job.summary.ErrorCount > 0 {
+			err = fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", job.path, job.summary.ErrorCount)
+		} else if !dryRun {
+			err = job.postAll(obligations)
+		}
+		return errors.Join(job.printSummary(), err)
+	})
+	return command
+}
+
+type importJob struct {
+	*session
+	path    string
+	summary importSummary
+}
+
+// loadFile returns the file's obligations, or lists its invalid rows in the summary.
+func (j *importJob) loadFile() ([]dayfile.Obligation, error) {
+	book, err := j.getFileFormat().LoadObligations(j.path)
+	if firstError, isRowError := errors.AsType[*dayfile.RowError](err); isRowError {
+		if j.listInvalidRows(); j.summary.ErrorCount == 0 {
+			j.summary.addError(firstError) // Two rows conflict, or the file is a pipe.
+		}
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	identity, err := j.api.GetIdentity(j.ctx, &pb.GetIdentityRequest{})
+	if err != nil {
+		return nil, err
+	}
+	totals := map[string]*money.Total{}
+	for _, ledger := range j.network.Ledgers {
+		totals[ledger.Currency] = &money.Total{}
+	}
+	for _, obligation := range book.Obligations {
+		if identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT && obligation.Debtor != identity.Subject {
+			j.summary.addError(&dayfile.RowError{
+				File: j.path, Row: obligation.Row, Column: "debtor", Value: obligation.Debtor,
+				Cause: fmt.Errorf("the token can post only the debts of %q", identity.Subject),
+			})
+		}
+		totals[j.getCurrency(obligation.Ledger)].Add(obligation.Amount)
+	}
+	for _, ledger := range j.network.Ledgers {
+		if total := totals[ledger.Currency]; *total != (money.Total{}) {
+			j.summary.Totals[ledger.Currency] = total.Format(int(ledger.DecimalPlaces))
+		}
+	}
+	j.summary.RowCount, j.summary.RepeatedRowCount = len(book.Obligations), book.RepeatedRowCount
+	return book.Obligations, nil
+}
+
+// listInvalidRows reads a regular file again, because loading stops at its first error.
+func (j *importJob) listInvalidRows() {
+	if info, err := os.Stat(j.path); err != nil || !info.Mode().IsRegular() {
+		return
+	}
+	file, err := os.Open(j.path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	for _, err := range j.getFileFormat().ScanObligations(j.path, file) {
+		if rowError, isRowError := errors.AsType[*dayfile.RowError](err); isRowError {
+			j.summary.addError(rowError)
+		}
+	}
+}
+
+// postAll sends the rows in rounds, for as long as some get a final result: a
+// rate limit may hold a row back for longer than the SDK retries it.
+func (j *importJob) postAll(obligations []dayfile.Obligation) error {
+	ctx, cancel := context.WithCancelCause(j.ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(importStallTimeout, func() { cancel(fmt.Errorf("no row was answered for %s", importStallTimeout)) })
+	defer stall.Stop()
+	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
+	defer bar.Close()
+
+	unanswered := make([]*dayfile.Obligation, len(obligations))
+	for index := range obligations {
+		unanswered[index] = &obligations[index]
+	}
+	for len(unanswered) > 0 {
+		var err error
+		unanswered, err = j.postRound(ctx, unanswered, func() {
+			stall.Reset(importStallTimeout)
+			_ = bar.Add(1) // A failure to draw does not concern the import.
+		})
+		if err != nil {
+			missingCount := j.summary.RowCount - j.summary.PostedCount - j.summary.AlreadyPostedCount - j.summary.ErrorCount
+			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import", cmp.Or(context.Cause(ctx), err), missingCount)
+		}
+	}
+	if j.summary.ErrorCount > 0 {
+		return fmt.Errorf("%s: rejected_row_count=%d; the other rows are posted", j.path, j.summary.ErrorCount)
+	}
+	return nil
+}
+
+// postRound sends rows and returns those whose error is retryable.
+func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, onAnswer func()) (unanswered []*dayfile.Obligation, err error) {
+	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
+	defer writer.Close()
+	for _, row := range rows {
+		post := &pb.PostObligationRequest{Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount}
+		err = writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: post}}, func(result *pb.WriteResult) {
+			switch {
+			case result.Error.GetRetryable():
+				unanswered = append(unanswered, row)
+				return
+			case result.Error != nil:
+				j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: row.ID, Cause: result.Error})
+			case result.Duplicate:
+				j.summary.AlreadyPostedCount++
+			default:
+				j.summary.PostedCount++
+			}
+			onAnswer()
+		})
+		if err != nil {
+			return
+		}
+	}
+	err = writer.Flush(ctx)
+	return
+}
+
+// newProgressBar returns a bar that draws only on a terminal.
+func newProgressBar(output io.Writer, total int) *progressbar.ProgressBar {
+	file, isFile := output.(*os.File)
+	return progressbar.NewOptions(total,
+		progressbar.OptionSetWriter(output),
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(file.Fd()))),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionShowCount(),
+		progressbar.OptionShowIts(),
+		progressbar.OptionSetItsString("rows"),
+		progressbar.OptionClearOnFinish(),
+	)
+}
+
+func (j *importJob) printSummary() error {
+	summary := &j.summary
+	slices.SortFunc(summary.Errors, func(a, b importError) int { return cmp.Compare(a.Row, b.Row) })
+	return printResult(j.command, summary, func(writer io.Writer) {
+		for _, rowError := range summary.Errors {
+			fmt.Fprintln(j.command.ErrOrStderr(), rowError.Message)
+		}
+		if unlistedCount := summary.ErrorCount - len(summary.Errors); unlistedCount > 0 {
+			fmt.Fprintf(j.command.ErrOrStderr(), "and %d more rows\n", unlistedCount)
+		}
+		if summary.RowCount == 0 && summary.ErrorCount > 0 {
+			return
+		}
+		writeCells(writer, "Rows", summary.RowCount)
+		if summary.RepeatedRowCount > 0 {
+			writeCells(writer, "Repeated rows, skipped", summary.RepeatedRowCount)
+		}
+		for _, currency := range slices.Sorted(maps.Keys(summary.Totals)) {
+			writeCells(writer, "Total "+currency, summary.Totals[currency])
+		}
+		writeCells(writer, "Posted", summary.PostedCount)
+		writeCells(writer, "Already posted", summary.AlreadyPostedCount)
+		writeCells(writer, "Errors", summary.ErrorCount)
+	})
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+func newReplayCommand() *cobra.Command {
+	var (
+		options     replay.Options
+		local       cluster.Options
+		clusterPath string
+	)
+	command := &cobra.Command{
+		Use:   "replay DIRECTORY --output OUTPUT_DIRECTORY",
+		Short: "Run a recorded or generated day against a cluster, and audit it",
+		Long: `Run the day in DIRECTORY (obligations.csv, and optionally accounts.csv, changes.csv and
+faults.json) against a fresh local cluster, or against --cluster. Each row is sent at its at_ms,
+whether or not the cluster keeps up. The command writes cycles.csv, legs.csv, balances.csv and
+report.json, and exits with 0 only if the audit passes.`,
+		Example: "  cervane workload generate --output day --duration 10s\n  cervane replay day --output results",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.OutputDirectory == "" {
+				return errors.New("--output is required: name the directory for the results")
+			}
+			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
+			var report *replay.Report
+			var err error
+			if clusterPath == "" {
+				report, err = replayLocally(command, arguments[0], local, options)
+			} else {
+				report, err = replayOnCluster(command, arguments[0], clusterPath, options)
+			}
+			return errors.Join(err, printRunReport(command, report))
+		},
+	}
+	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for the results (required)")
+	addLocalClusterFlags(command, &local)
+	addRunningClusterFlag(command, &clusterPath)
+	return command
+}
+
+// addRunningClusterFlag defines --cluster as the alternative to the flags of addLocalClusterFlags.
+// It has no default, so that test traffic never reaches a cluster that the user did not name.
+func addRunningClusterFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "cluster", "", "use the running cluster of this cluster `file` instead of a fresh one")
+	for _, name := range []string{"set", "data-directory", "enable-pprof"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+}
+
+// addLocalClusterFlags defines the flags of a command that starts its own cluster.
+func addLocalClusterFlags(command *cobra.Command, options *cluster.Options) {
+	addOverrideFlag(command, &options.Overrides)
+	command.Flags().StringVar(&options.Directory, "data-directory", "", "keep the cluster in this `directory` instead of a temporary one")
+	command.Flags().BoolVar(&options.EnablePprof, "enable-pprof", false, "serve Go profiles on each node's metrics address")
+}
+
+func replayLocally(command *cobra.Command, directory string, local cluster.Options, options replay.Options) (*replay.Report, error) {
+	settings, err := config.NewSettings(local.Overrides...)
+	if err != nil {
+		return nil, err
+	}
+	day, err := replay.LoadDay(directory, settings)
+	if err != nil {
+		return nil, err
+	}
+	return replay.RunLocal(command.Context(), local, day, options)
+}
+
+func replayOnCluster(command *cobra.Command, directory, clusterPath string, options replay.Options) (*replay.Report, error) {
+	access, err := cluster.Open(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	defer access.Close()
+	day, err := replay.LoadDay(directory, access.Config.Settings)
+	if err != nil {
+		return nil, err
+	}
+	return replay.Run(command.Context(), access, day, options)
+}
+
+// printRunReport prints nothing for a run that did not reach its audit.
+func printRunReport(command *cobra.Command, report *replay.Report) error {
+	if report == nil {
+		return nil
+	}
+	return printResult(command, report, func(writer io.Writer) { replay.WriteSummary(writer, report) })
+}

@@ -1,0 +1,179 @@
+// Package cluster creates, runs and administers whole clusters: a local one as
+// child processes, or the files for separate machines.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/server/transport"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// adminTimeout bounds one call to a node, which may be paused.
+	adminTimeout = time.Second
+	pollInterval = 50 * time.Millisecond
+	// toolTokenLifetime outlasts any one command. The token is never stored.
+	toolTokenLifetime = 7 * 24 * time.Hour
+)
+
+// Access is the operator's access to a cluster, from its cluster file and the
+// credentials directory beside it.
+type Access struct {
+	Config *config.Cluster
+	// ClusterFile is the path of the cluster file.
+	ClusterFile string
+
+	layout      layout
+	credentials *auth.Credentials
+	network     *transport.Network
+	issuer      *auth.TokenIssuer
+	injector    fault.Injector
+}
+
+// Open reads a cluster's files; it connects to nodes on demand. The path may
+// also name the directory of the cluster file.
+func Open(path string) (*Access, error) {
+	layout := locateLayout(path)
+	cluster, err := config.LoadCluster(layout.clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := auth.LoadCredentials(layout.getOperatorCredentials())
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := auth.LoadTokenIssuer(layout.getOperatorCredentials())
+	if err != nil {
+		return nil, err
+	}
+	access := &Access{
+		Config:      cluster,
+		ClusterFile: layout.clusterFile,
+		layout:      layout,
+		network:     transport.NewNetwork(cluster, credentials, nil),
+		issuer:      issuer,
+		credentials: credentials,
+	}
+	if cluster.SupervisorAddress != "" {
+		access.injector = fault.NewSupervisorClient(access.network.GetConnection(auth.AdminID))
+	} else {
+		access.injector = fault.NewController(cluster.Settings, access, nil)
+	}
+	return access, nil
+}
+
+// Close closes the connections to the nodes.
+func (a *Access) Close() { a.network.Close() }
+
+// GetGatewayAddresses returns the HOST:PORT of each gateway's public API.
+func (a *Access) GetGatewayAddresses() []string {
+	var addresses []string
+	for _, gateway := range a.Config.ListNodes(config.RoleGateway, 0) {
+		addresses = append(addresses, gateway.APIAddress)
+	}
+	return addresses
+}
+
+// GetCAFile returns the path of the certificates that verify the gateways.
+func (a *Access) GetCAFile() string {
+	return filepath.Join(a.layout.getOperatorCredentials(), auth.CAFileName)
+}
+
+// IssueToken signs a token for the public API.
+func (a *Access) IssueToken(scope auth.Scope, subject string, lifetime time.Duration) (string, auth.Claims, error) {
+	return a.issuer.IssueToken(scope, subject, lifetime)
+}
+
+// NewClientConfig returns what the SDK needs to act as an operator.
+func (a *Access) NewClientConfig() (client.Config, error) {
+	token, _, err := a.IssueToken(auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime)
+	return client.Config{Addresses: a.GetGatewayAddresses(), CAFile: a.GetCAFile(), Token: token}, err
+}
+
+// NewGroupClient returns a client of a ledger or shard, with the admin's role.
+// The caller closes it.
+func (a *Access) NewGroupClient(role config.Role, group uint32) *replica.Client {
+	return replica.NewClient(replica.ClientConfig{
+		Group:   config.NodeID{Role: role, Group: group}.GetGroupName(),
+		Members: a.network.GetGroupConnections(role, group),
+	})
+}
+
+// StartFault implements fault.Injector.
+func (a *Access) StartFault(ctx context.Context, injected fault.Fault) (fault.Injection, error) {
+	return a.injector.StartFault(ctx, injected)
+}
+
+// EndFault implements fault.Injector.
+func (a *Access) EndFault(ctx context.Context, id uint64) error { return a.injector.EndFault(ctx, id) }
+
+// SetFaultState implements fault.Nodes.
+func (a *Access) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	if _, err := pb.NewFaultServiceClient(a.network.GetConnection(id)).SetFaultState(ctx, state); err != nil {
+		return fmt.Errorf("set the faults of %s, which must run with --enable-faults: %w", id, err)
+	}
+	return nil
+}
+
+// GetNodeStatuses returns the status of each of the nodes that answers.
+func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[config.NodeID]*pb.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	var (
+		group    sync.WaitGroup
+		mutex    sync.Mutex
+		statuses = map[config.NodeID]*pb.NodeStatus{}
+	)
+	for _, id := range ids {
+		group.Go(func() {
+			status, err := pb.NewAdminServiceClient(a.network.GetConnection(id)).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[id] = status
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}
+
+// WaitUntilReady returns when each of the nodes, or of all nodes if there are
+// none, has reported that it is ready.
+func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error {
+	if len(ids) == 0 {
+		ids = a.Config.Settings.ListNodeIDs()
+	}
+	// A reason outlasts a last poll that ctx cuts short.
+	reasons := map[config.NodeID]string{}
+	for {
+		statuses := a.GetNodeStatuses(ctx, ids)
+		var pendingIDs []config.NodeID
+		for _, id := range ids {
+			if status := statuses[id]; status == nil || status.NotReadyReason != "" {
+				pendingIDs = append(pendingIDs, id)
+				reasons[id] = cmp.Or(status.GetNotReadyReason(), reasons[id], "no answer")
+			}
+		}
+		if ids = pendingIDs; len(ids) == 0 {
+			return nil
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("%d nodes are not ready, among them %s (%s): %w", len(ids), ids[0], reasons[ids[0]], context.Cause(ctx))
+		}
+	}
+}

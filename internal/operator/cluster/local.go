@@ -1,0 +1,224 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// startTimeout covers a restart with a large state on a small machine.
+	startTimeout = 3 * time.Minute
+	// maxRecordedCrashes bounds the memory that a crash loop takes.
+	maxRecordedCrashes = 100
+)
+
+// Options describes a local cluster.
+type Options struct {
+	// Directory is created if needed. If it holds a cluster, that one restarts.
+	Directory string
+	// Overrides are "KEY=VALUE" changes to the standard profile, or to the
+	// settings of the existing cluster.
+	Overrides []string
+	// APIPort fixes the port of the first gateway; 0 selects a free one.
+	APIPort uint16
+	// Executable is the cervane binary; the default is the running program.
+	Executable   string
+	EnableFaults bool
+	EnablePprof  bool
+	// Logger, which may be nil, receives crashes.
+	Logger *slog.Logger
+}
+
+// Crash is an exit of a node that no fault or shutdown asked for. A node also
+// exits by design when its disk is full; it is restarted in either case.
+type Crash struct {
+	Node      config.NodeID
+	Cause     error
+	LogOutput string
+}
+
+// Error implements the error interface.
+func (c Crash) Error() string {
+	return fmt.Sprintf("node %s exited (%v):\n%s", c.Node, c.Cause, c.LogOutput)
+}
+
+// Local is a cluster of child processes that listen on loopback. They end with
+// this process, however it ends.
+type Local struct {
+	*Access
+
+	options     Options
+	lockFile    *os.File
+	ports       portReservations
+	processes   map[config.NodeID]*process
+	supervisors sync.WaitGroup
+	server      *grpc.Server
+	failStart   context.CancelCauseFunc
+	stopOnce    sync.Once
+
+	mutex   sync.Mutex
+	crashes []Crash
+}
+
+// Start returns when every node is ready. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (*Local, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	local := &Local{options: options, processes: map[config.NodeID]*process{}}
+	ctx, local.failStart = context.WithCancelCause(ctx)
+	err := local.launchNodes()
+	if err == nil {
+		err = local.WaitUntilReady(ctx)
+	}
+	if err != nil {
+		local.Kill()
+		return nil, fmt.Errorf("start the cluster in %s: %w", options.Directory, err)
+	}
+	return local, nil
+}
+
+func (l *Local) launchNodes() (err error) {
+	if l.options.Executable == "" {
+		if l.options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	layout := newLayout(l.options.Directory)
+	if err := l.prepareDirectory(layout); err != nil {
+		return err
+	}
+	if l.Access, err = Open(layout.clusterFile); err != nil {
+		return err
+	}
+	for _, node := range l.Config.Nodes {
+		l.processes[node.ID] = newProcess(l.buildArguments(node.ID), l.GetLogPath(node.ID), func(cause error, logOutput string) {
+			l.recordCrash(Crash{Node: node.ID, Cause: cause, LogOutput: logOutput})
+		})
+	}
+	if l.options.EnableFaults {
+		if err := l.serveFaults(); err != nil {
+			return err
+		}
+	}
+	for _, process := range l.processes {
+		l.supervisors.Go(process.superviseChild)
+	}
+	return nil
+}
+
+func (l *Local) buildArguments(id config.NodeID) []string {
+	arguments := []string{l.options.Executable, "node", "--config", l.layout.getNodePath(id, nodeFileName), "--supervised"}
+	if l.options.EnableFaults {
+		arguments = append(arguments, "--enable-faults")
+	}
+	if l.options.EnablePprof {
+		arguments = append(arguments, "--enable-pprof")
+	}
+	return arguments
+}
+
+func (l *Local) serveFaults() error {
+	listener, err := net.Listen("tcp", l.Config.SupervisorAddress)
+	if err != nil {
+		return err
+	}
+	l.injector = fault.NewController(l.Config.Settings, l, l)
+	l.server = l.network.NewServer()
+	fault.RegisterSupervisor(l.server, l.injector)
+	// If Serve fails, the callers of the supervisor get the error.
+	go func() { _ = l.server.Serve(listener) }()
+	return nil
+}
+
+func (l *Local) recordCrash(crash Crash) {
+	l.failStart(crash)
+	if l.options.Logger != nil {
+		l.options.Logger.Warn("node exited and will restart", "node", crash.Node, "cause", crash.Cause, "log", l.GetLogPath(crash.Node))
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.crashes) < maxRecordedCrashes {
+		l.crashes = append(l.crashes, crash)
+	}
+}
+
+// GetCrashes returns the first unrequested exits since Start.
+func (l *Local) GetCrashes() []Crash {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.crashes)
+}
+
+// GetLogPath returns the file that receives a node's output.
+func (l *Local) GetLogPath(id config.NodeID) string { return l.layout.getNodePath(id, logFileName) }
+
+// GetDataDirectory implements fault.Processes.
+func (l *Local) GetDataDirectory(id config.NodeID) string {
+	return config.GetReplicaDirectory(l.layout.getNodePath(id, dataDirectoryName))
+}
+
+// StopProcess implements fault.Processes.
+func (l *Local) StopProcess(id config.NodeID, graceful bool) (release func()) {
+	return l.processes[id].stopChild(graceful)
+}
+
+// PauseProcess implements fault.Processes.
+func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.processes[id].pauseChild() }
+
+// SetFaultState implements fault.Nodes. A node that is down starts with the
+// state, and one that is paused or starting gets it as soon as it answers.
+func (l *Local) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
+	process := l.processes[id]
+	process.setFaultState(state)
+	isDelivered := func(ctx context.Context) bool {
+		return !process.needsFaultState(state) || l.Access.SetFaultState(ctx, id, state) == nil
+	}
+	firstAttempt, cancel := context.WithTimeout(ctx, adminTimeout/4)
+	defer cancel()
+	if !isDelivered(firstAttempt) {
+		go func() {
+			for !isDelivered(context.Background()) {
+				time.Sleep(pollInterval)
+			}
+		}()
+	}
+	return nil
+}
+
+// Stop shuts every node down gracefully and waits for it. The data stays.
+func (l *Local) Stop() { l.stopOnce.Do(func() { l.terminateNodes(true) }) }
+
+// Kill is Stop with SIGKILL, which is faster and loses nothing that was acknowledged.
+func (l *Local) Kill() { l.stopOnce.Do(func() { l.terminateNodes(false) }) }
+
+func (l *Local) terminateNodes(graceful bool) {
+	if l.server != nil {
+		l.server.Stop()
+	}
+	var group sync.WaitGroup
+	for _, process := range l.processes {
+		group.Go(func() { process.endSupervision(graceful) })
+	}
+	group.Wait()
+	l.supervisors.Wait()
+	if l.Access != nil {
+		l.Close()
+	}
+	l.ports.releaseAll()
+	if l.lockFile != nil {
+		// The file is empty; closing it only releases the lock.
+		_ = l.lockFile.Close()
+	}
+}

@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const (
+	manifestFileName = "backup.json"
+	manifestVersion  = 1
+)
+
+// Manifest describes a backup: one snapshot of each group, with no leg open in any.
+type Manifest struct {
+	Version    int       `json:"version"`
+	ClusterID  string    `json:"cluster_id"`
+	CapturedAt time.Time `json:"captured_at"`
+	// PauseMS is how long the backup kept new cycles paused.
+	PauseMS int64           `json:"pause_ms"`
+	Groups  []GroupSnapshot `json:"groups"`
+}
+
+// GroupSnapshot describes one file of a backup.
+type GroupSnapshot struct {
+	Group string `json:"group"`
+	Bytes int64  `json:"bytes"`
+	// SHA256 ties the file to this backup; one from another backup would split cycles.
+	SHA256 string `json:"sha256"`
+	// Cursor divides a ledger's leg events exactly into those that the snapshot
+	// holds and later ones. The snapshot also holds every other event up to it.
+	Cursor uint64 `json:"cursor,omitempty"`
+}
+
+func (s GroupSnapshot) getPath(directory string) string {
+	return filepath.Join(directory, s.Group+".snapshot")
+}
+
+// listGroups returns the first member of each ledger, then of each shard.
+func listGroups(settings config.Settings) []config.NodeID {
+	return slices.DeleteFunc(settings.ListNodeIDs(), func(id config.NodeID) bool {
+		return !id.Role.IsReplicated() || id.Member != 1
+	})
+}
+
+func newManifest(cluster *config.Cluster) *Manifest {
+	manifest := &Manifest{Version: manifestVersion, ClusterID: cluster.ID}
+	for _, id := range listGroups(cluster.Settings) {
+		manifest.Groups = append(manifest.Groups, GroupSnapshot{Group: id.GetGroupName()})
+	}
+	return manifest
+}
+
+func (m *Manifest) saveFile(directory string) error {
+	content, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
+}
+
+// Backup is a directory that CreateBackup wrote.
+type Backup struct {
+	Manifest
+	Settings  config.Settings
+	directory string
+}
+
+// OpenBackup reads a backup's manifest and settings. Restore verifies the snapshots.
+func OpenBackup(directory string) (*Backup, error) {
+	path := filepath.Join(directory, manifestFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	backup := &Backup{directory: directory}
+	if err := json.Unmarshal(content, &backup.Manifest); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if backup.Version != manifestVersion {
+		return nil, fmt.Errorf("%s: version=%d: expected %d", path, backup.Version, manifestVersion)
+	}
+	cluster, err := config.LoadCluster(filepath.Join(directory, config.ClusterFileName))
+	if err != nil {
+		return nil, err
+	}
+	isSameGroup := func(a, b GroupSnapshot) bool { return a.Group == b.Group }
+	if cluster.ID != backup.ClusterID || !slices.EqualFunc(backup.Groups, newManifest(cluster).Groups, isSameGroup) {
+		return nil, fmt.Errorf("%s does not list exactly the groups of the %s beside it", path, config.ClusterFileName)
+	}
+	backup.Settings = cluster.Settings
+	return backup, nil
+}

@@ -1,0 +1,30 @@
+package cluster
+
+import "github.com/cervane/cervane/internal/server/config"
+
+// ChangeSettings applies "KEY=VALUE" overrides to every copy of the cluster
+// file. A node uses them from its next start.
+func (a *Access) ChangeSettings(overrides []string) error {
+	cluster, err := changeSettings(*a.Config, overrides)
+	if err != nil {
+		return err
+	}
+	if err := a.layout.saveCluster(cluster); err != nil {
+		return err
+	}
+	a.Config = cluster
+	return nil
+}
+
+// changeSettings refuses a change that the cluster's data does not allow.
+func changeSettings(cluster config.Cluster, overrides []string) (*config.Cluster, error) {
+	settings, err := cluster.Settings.WithOverrides(overrides...)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.Settings.ValidateChange(settings); err != nil {
+		return nil, err
+	}
+	cluster.Settings = settings
+	return &cluster, nil
+}

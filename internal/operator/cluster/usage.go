@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const usageSampleInterval = time.Second
+
+// Usage is what a set of nodes has consumed since its meter started.
+type Usage struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// PeakMemoryBytes is the highest sampled sum of the nodes' resident sets. It
+	// counts the pages of the shared executable once for each process.
+	PeakMemoryBytes int64 `json:"peak_memory_bytes"`
+}
+
+// UsageReport is the usage of a whole cluster.
+type UsageReport struct {
+	Usage
+	ByRole  map[config.Role]Usage `json:"by_role"`
+	Elapsed time.Duration         `json:"-"`
+}
+
+// UsageMeter accounts for the CPU time and memory of every node, across
+// restarts, by asking each node once a second. A killed process loses the CPU
+// time since its last sample.
+type UsageMeter struct {
+	access    *Access
+	startTime time.Time
+	cancel    context.CancelFunc
+	sampler   sync.WaitGroup
+
+	mutex       sync.Mutex
+	lastSamples map[config.NodeID]cpuSample
+	total       Usage
+	byRole      map[config.Role]Usage
+}
+
+type cpuSample struct {
+	startedAtMS int64
+	cpuSeconds  float64
+}
+
+// StartUsageMeter counts from now until the meter is stopped or ctx ends.
+func (a *Access) StartUsageMeter(ctx context.Context) *UsageMeter {
+	meter := &UsageMeter{
+		access:      a,
+		startTime:   time.Now(),
+		lastSamples: map[config.NodeID]cpuSample{},
+		byRole:      map[config.Role]Usage{},
+	}
+	ctx, meter.cancel = context.WithCancel(ctx)
+	meter.takeSample(ctx)
+	meter.sampler.Go(func() {
+		for wait.SleepUnlessDone(ctx, usageSampleInterval) {
+			meter.takeSample(ctx)
+		}
+	})
+	return meter
+}
+
+// GetUsage takes a sample and returns the usage so far.
+func (m *UsageMeter) GetUsage(ctx context.Context) UsageReport {
+	elapsed := time.Since(m.startTime)
+	m.takeSample(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return UsageReport{Usage: m.total, ByRole: maps.Clone(m.byRole), Elapsed: elapsed}
+}
+
+// Stop ends the periodic sampling.
+func (m *UsageMeter) Stop() {
+	m.cancel()
+	m.sampler.Wait()
+}
+
+func (m *UsageMeter) takeSample(ctx context.Context) {
+	statuses := m.access.GetNodeStatuses(ctx, m.access.Config.Settings.ListNodeIDs())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var totalBytes int64
+	bytesByRole := map[config.Role]int64{}
+	for id, status := range statuses {
+		cpuSeconds := m.advanceCPUSample(id, cpuSample{startedAtMS: status.StartedAtMs, cpuSeconds: status.CpuSeconds})
+		totalBytes += status.ResidentBytes
+		bytesByRole[id.Role] += status.ResidentBytes
+		m.total = m.total.addSample(cpuSeconds, totalBytes)
+		m.byRole[id.Role] = m.byRole[id.Role].addSample(cpuSeconds, bytesByRole[id.Role])
+	}
+}
+
+// advanceCPUSample returns the CPU time that sample adds to what is known of a node.
+func (m *UsageMeter) advanceCPUSample(id config.NodeID, sample cpuSample) float64 {
+	previous, isKnown := m.lastSamples[id]
+	switch {
+	case !isKnown && sample.startedAtMS < m.startTime.UnixMilli():
+		previous = sample
+	case sample.startedAtMS > previous.startedAtMS:
+		previous.cpuSeconds = 0
+	case sample.startedAtMS < previous.startedAtMS || sample.cpuSeconds < previous.cpuSeconds:
+		// A concurrent, later sample has been counted.
+		return 0
+	}
+	m.lastSamples[id] = sample
+	return sample.cpuSeconds - previous.cpuSeconds
+}
+
+func (u Usage) addSample(cpuSeconds float64, memoryBytes int64) Usage {
+	return Usage{CPUSeconds: u.CPUSeconds + cpuSeconds, PeakMemoryBytes: max(u.PeakMemoryBytes, memoryBytes)}
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// retryInterval separates the attempts of one call at the same leader.
+	retryInterval = 20 * time.Millisecond
+	// memberTimeout bounds a call to a member that may be paused.
+	memberTimeout = time.Second
+)
+
+var acceptLargeMessages = grpc.MaxCallRecvMsgSize(MaxMessageBytes)
+
+// Client reaches a group through its leader. It is safe for concurrent use.
+type Client struct {
+	config  ClientConfig
+	members []pb.GroupServiceClient
+	ctx     context.Context
+	cancel  context.CancelFunc
+	leaders *leaderTracker
+	// commands holds the submitted commands that have no reply yet.
+	commands     *commandTable
+	startSending sync.Once
+}
+
+// NewClient returns a client that connects on first use.
+func NewClient(config ClientConfig) *Client {
+	config.SubmitTimeout = cmp.Or(config.SubmitTimeout, defaultSubmitTimeout)
+	c := &Client{config: config, commands: newCommandTable()}
+	for _, connection := range config.Members {
+		c.members = append(c.members, pb.NewGroupServiceClient(connection))
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.leaders = newLeaderTracker(c.ctx, c.members)
+	return c
+}
+
+// Close fails the outstanding calls with ErrUnavailable. It does not close the
+// connections.
+func (c *Client) Close() { c.cancel() }
+
+// HasLeader reports, without I/O, whether a connected member claims to lead. A
+// group that is paused as a whole still counts as having a leader.
+func (c *Client) HasLeader() bool { return c.leaders.getLeader().member != nil }
+
+// Query returns the state machine's response. It retries until ctx ends, and then
+// fails with ErrUnavailable. A *pb.Error or machine.ErrCursorExpired from the
+// state machine is passed on.
+func (c *Client) Query(ctx context.Context, payload []byte, consistency Consistency) ([]byte, error) {
+	if err := checkPayloadSize(payload); err != nil {
+		return nil, err
+	}
+	var response bytes.Buffer
+	query := &pb.GroupQuery{Payload: payload, AllowStale: consistency == Stale}
+	err := c.retryCall(ctx, query.GetAllowStale(), func(ctx context.Context, member pb.GroupServiceClient) error {
+		response.Reset()
+		stream, err := member.Query(ctx, query)
+		if err != nil {
+			return err
+		}
+		return copyChunks(&response, stream)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.Bytes(), nil
+}
+
+func copyChunks(writer io.Writer, stream grpc.ServerStreamingClient[pb.GroupChunk]) error {
+	for {
+		chunk, err := stream.Recv()
+		if err == io.EOF { //nolint:errorlint // gRPC returns io.EOF itself.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := writer.Write(chunk.GetData()); err != nil {
+			return err
+		}
+	}
+}
+
+// ExportSnapshot writes a snapshot that includes every command acknowledged
+// before the call. It needs machine.RoleAdmin. After an error, what it wrote is
+// incomplete.
+func (c *Client) ExportSnapshot(ctx context.Context, writer io.Writer) error {
+	var copyErr error
+	err := c.retryCall(ctx, false, func(ctx context.Context, member pb.GroupServiceClient) error {
+		stream, err := member.ExportSnapshot(ctx, &pb.GroupEmpty{})
+		if err != nil {
+			return err
+		}
+		first, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		// Another attempt cannot take back what has been written.
+		if _, copyErr = writer.Write(first.GetData()); copyErr == nil {
+			copyErr = copyChunks(writer, stream)
+		}
+		return nil
+	})
+	if copyErr != nil {
+		return fmt.Errorf("export snapshot of %s: %w", c.config.Group, copyErr)
+	}
+	return err
+}
+
+// GetStatus returns each member's status, by member ID - 1.
+func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	statuses := make([]*pb.MemberStatus, len(c.members))
+	var calls sync.WaitGroup
+	for index, member := range c.members {
+		calls.Go(func() {
+			status, err := member.GetStatus(ctx, &pb.GroupEmpty{})
+			if err != nil {
+				status = &pb.MemberStatus{MemberId: uint64(index + 1), Error: err.Error()}
+			}
+			statuses[index] = status
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+// retryCall runs attempt at the leader until it succeeds, fails permanently or
+// ctx ends. A change of leader cancels the attempt. If allowsFollowers is set, the
+// members take turns while there is no leader.
+func (c *Client) retryCall(ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error) error {
+	var lastErr error
+	for attemptCount := 0; ctx.Err() == nil && c.ctx.Err() == nil; attemptCount++ {
+		leader := c.leaders.getLeader()
+		member := leader.member
+		if member == nil && !allowsFollowers {
+			select {
+			case <-leader.ctx.Done():
+			case <-ctx.Done():
+			}
+			continue
+		}
+		attemptCtx, cancel := context.WithCancel(ctx)
+		stopWatching := context.AfterFunc(leader.ctx, cancel)
+		if member == nil {
+			member = c.members[attemptCount%len(c.members)]
+			time.AfterFunc(memberTimeout, cancel)
+		}
+		lastErr = attempt(attemptCtx, member)
+		isCancelled := attemptCtx.Err() != nil
+		stopWatching()
+		cancel()
+		if lastErr == nil {
+			return nil
+		}
+		if isCancelled {
+			continue
+		}
+		if permanent := getPermanentError(lastErr); permanent != nil {
+			return fmt.Errorf("%s: %w", c.config.Group, permanent)
+		}
+		wait.SleepUnlessDone(ctx, retryInterval)
+	}
+	return c.newUnavailableError(cmp.Or(ctx.Err(), c.ctx.Err()), lastErr)
+}
+
+// newUnavailableError adds the last failure of an attempt or, failing that, of a
+// connection to a member.
+func (c *Client) newUnavailableError(cause, lastErr error) error {
+	err := fmt.Errorf("%s: %w: %w", c.config.Group, ErrUnavailable, cause)
+	if lastErr = cmp.Or(lastErr, c.leaders.getLastError()); lastErr != nil {
+		return fmt.Errorf("%w (last failure: %s)", err, lastErr.Error())
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var (
+	errSubmitTimeout = errors.New("no reply within the submit timeout")
+	errResentRefused = errors.New("the leader is overloaded, and an earlier copy of the command may have taken effect")
+)
+
+// Submit sends a command without blocking, and takes ownership of payload. After
+// a failover it resends the unanswered commands in their order, so a command can
+// be applied more than once and must be idempotent.
+func (c *Client) Submit(payload []byte, priority Priority, callback Callback) {
+	c.startSending.Do(func() {
+		go c.sendCommands()
+		go c.expireCommands()
+	})
+	err := checkPayloadSize(payload)
+	if err == nil {
+		err = c.commands.addCommand(&pb.GroupCommand{Payload: payload, HighPriority: priority == PriorityHigh},
+			time.Now().Add(c.config.SubmitTimeout), callback)
+	}
+	if err != nil {
+		go callback(nil, fmt.Errorf("%s: %w", c.config.Group, err))
+	}
+}
+
+// Execute is Submit that waits for the response.
+func (c *Client) Execute(ctx context.Context, payload []byte, priority Priority) ([]byte, error) {
+	type result struct {
+		response []byte
+		err      error
+	}
+	done := make(chan result, 1)
+	c.Submit(payload, priority, func(response []byte, err error) { done <- result{response, err} })
+	select {
+	case finished := <-done:
+		return finished.response, finished.err
+	case <-ctx.Done():
+		return nil, c.newUnavailableError(ctx.Err(), nil)
+	}
+}
+
+// sendCommands keeps one Submit stream open to the leader.
+func (c *Client) sendCommands() {
+	for c.ctx.Err() == nil {
+		// The call ends early only on a refusal, which a new certificate can cure.
+		c.leaders.setLastError(c.retryCall(c.ctx, false, c.runSubmitStream))
+		wait.SleepUnlessDone(c.ctx, watchRetryInterval)
+	}
+}
+
+func (c *Client) runSubmitStream(ctx context.Context, member pb.GroupServiceClient) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := member.Submit(ctx, acceptLargeMessages)
+	if err != nil {
+		return err
+	}
+	go func() { cancel(c.receiveReplies(stream)) }()
+	if c.writeCommands(ctx, stream) != nil {
+		// The receiver is about to get the reason, which is the status of the stream.
+		wait.SleepUnlessDone(ctx, retryInterval)
+		cancel(status.Error(codes.Unavailable, "send failed"))
+	}
+	return context.Cause(ctx)
+}
+
+// writeCommands sends every unanswered command, and then each new one, until ctx ends.
+func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_SubmitClient) error {
+	var commands []*pb.GroupCommand
+	for nextID := uint64(0); ctx.Err() == nil; {
+		copyCount := c.config.Faults.getCopyCount()
+		if commands, nextID = c.commands.takeUnsent(nextID, copyCount); len(commands) == 0 {
+			select {
+			case <-c.commands.added:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		for range copyCount {
+			if err := stream.Send(&pb.GroupCommandBatch{Commands: commands}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// receiveReplies returns when the stream must be replaced.
+func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, reply := range batch.GetReplies() {
+			if reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_NOT_LEADER {
+				return status.Error(codes.Unavailable, "member is not the leader")
+			}
+			switch call, isPending := c.commands.removeCommand(reply.GetId()); {
+			case !isPending:
+			case reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_OK:
+				call.callback(reply.GetResponse(), nil)
+			case call.sendCount > 1:
+				call.callback(nil, c.newUnavailableError(errResentRefused, nil))
+			default:
+				call.callback(nil, fmt.Errorf("%s: %w", c.config.Group, ErrOverloaded))
+			}
+		}
+	}
+}
+
+// expireCommands fails each command at its deadline, and all of them at Close.
+// The deadlines ascend, so it wakes about once per timeout while replies arrive.
+func (c *Client) expireCommands() {
+	for c.ctx.Err() == nil {
+		expired, nextDeadline := c.commands.removeExpired(time.Now())
+		for _, call := range expired {
+			call.callback(nil, c.newUnavailableError(errSubmitTimeout, nil))
+		}
+		if nextDeadline.IsZero() {
+			wait.SleepUnlessDone(c.ctx, c.config.SubmitTimeout)
+		} else {
+			wait.SleepUnlessDone(c.ctx, time.Until(nextDeadline))
+		}
+	}
+	for _, call := range c.commands.close() {
+		call.callback(nil, c.newUnavailableError(c.ctx.Err(), nil))
+	}
+}

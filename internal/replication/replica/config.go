@@ -1,0 +1,188 @@
+// Package replica runs one member of a replicated group, and is the client of
+// such a group. Ledgers and coordinator shards both use it.
+//
+// Package core makes every decision and performs no I/O. This package supplies
+// its goroutines, timers, disk and gRPC streams. See docs/replication.md.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+)
+
+const (
+	// MaxPayloadBytes bounds one command or query.
+	MaxPayloadBytes = 8 << 20
+	// MaxMessageBytes bounds one gRPC message. The server that a Node registers
+	// with must accept messages of this size.
+	MaxMessageBytes = 64 << 20
+
+	// The default batch window is half of the commit delay, within these limits.
+	minDefaultBatchWindow = 4 * time.Millisecond
+	maxDefaultBatchWindow = 10 * time.Millisecond
+
+	defaultElectionTimeout = 600 * time.Millisecond
+	defaultRetention       = 24 * time.Hour
+	defaultSnapshotBytes   = 32 << 20
+	defaultSubmitTimeout   = 3 * time.Second
+)
+
+// Caller is the authenticated sender of an RPC.
+type Caller struct {
+	Role machine.Role
+	// Group is the Config.Group of a ledger or coordinator process, else empty.
+	Group string
+}
+
+// Hooks connect a role to its state machine. Each may be nil. They run under
+// the state lock, so they may read the state machine and call Node.Submit or
+// Client.Submit, and must not block or call Node.WithState.
+type Hooks struct {
+	// OnApplied follows each entry, on every member and during replay. It must
+	// not retain entry.
+	OnApplied func(entry *machine.Entry)
+	// OnLeadership reports that the member has become a leader that has applied
+	// every entry of earlier terms and one with the present time, or has ceased
+	// to be one. Values alternate, starting with true.
+	OnLeadership func(isLeader bool)
+}
+
+// Faults inject failures in tests. Each may be nil, and must be safe for
+// concurrent use.
+type Faults struct {
+	// GetClockOffset is added to this process's wall clock.
+	GetClockOffset func() time.Duration
+	// GetCopyCount is called for each outgoing message: 0 loses it, 1 sends it
+	// and 2 duplicates it.
+	GetCopyCount func() int
+}
+
+func (f Faults) getCopyCount() int {
+	if f.GetCopyCount == nil {
+		return 1
+	}
+	return f.GetCopyCount()
+}
+
+// Config describes one member. A zero duration or size selects its default,
+// except for CommitDelay and ClockSkew.
+type Config struct {
+	// Group names the group, such as "ledger-3".
+	Group string
+	// MemberID is in 1..len(Members).
+	MemberID uint64
+	// Members holds a connection to each member, by member ID - 1. The element
+	// of this member is not used.
+	Members []grpc.ClientConnInterface
+	// Directory holds the member's data, on FS or, if FS is nil, on the
+	// operating system's file system. The member also creates an empty file
+	// beside it, with the suffix ".initialized".
+	Directory    string
+	FS           vfs.FS
+	StateMachine machine.StateMachine
+	Hooks        Hooks
+	// Identify authenticates the sender of an incoming RPC.
+	Identify func(ctx context.Context) (Caller, error)
+
+	// CommitDelay is the minimum time from a command's arrival to its effect.
+	CommitDelay time.Duration
+	// BatchWindow is the minimum interval between entries.
+	BatchWindow time.Duration
+	// ElectionTimeout is the minimum silence after which a leader is replaced.
+	ElectionTimeout time.Duration
+	// Retention is how long history is kept, in group time.
+	Retention time.Duration
+	// SnapshotBytes is the growth of the log that triggers a snapshot.
+	SnapshotBytes int64
+	// ClockSkew is added to the median of the members' wall clocks.
+	ClockSkew time.Duration
+	// ClockDriftPPM is the rate error of the group's clock, in parts per
+	// million, counted from the group's first entry.
+	ClockDriftPPM int64
+
+	Faults Faults
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// validateAndFillDefaults validates the configuration and fills in its defaults.
+func (c *Config) validateAndFillDefaults() error {
+	if c.MemberID < 1 || c.MemberID > uint64(len(c.Members)) {
+		return fmt.Errorf("configure %s: member_id=%d, expected 1 to %d", c.Group, c.MemberID, len(c.Members))
+	}
+	if min(c.CommitDelay, c.BatchWindow, c.ElectionTimeout, c.Retention) < 0 {
+		return fmt.Errorf("configure %s: commit_delay=%s, batch_window=%s, election_timeout=%s, retention=%s, expected none to be negative",
+			c.Group, c.CommitDelay, c.BatchWindow, c.ElectionTimeout, c.Retention)
+	}
+	c.BatchWindow = cmp.Or(c.BatchWindow, min(max(c.CommitDelay/2, minDefaultBatchWindow), maxDefaultBatchWindow))
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, defaultElectionTimeout)
+	c.Retention = cmp.Or(c.Retention, defaultRetention)
+	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return nil
+}
+
+func (c *Config) getStorageOptions() storage.Options {
+	return storage.Options{FS: c.FS, Directory: c.Directory, Group: c.Group, Member: c.MemberID}
+}
+
+// ClientConfig describes a connection to a group.
+type ClientConfig struct {
+	// Group names the group in errors.
+	Group string
+	// Members holds a connection to each member, by member ID - 1.
+	Members []grpc.ClientConnInterface
+	// SubmitTimeout bounds the wait for a command's reply, over any number of
+	// failovers. It must exceed the commit delay. The default is 3 s.
+	SubmitTimeout time.Duration
+	// Faults.GetCopyCount applies to batches of submitted commands.
+	Faults Faults
+}
+
+// Priority decides what is refused first under overload.
+type Priority uint8
+
+const (
+	// PriorityNormal is for new work.
+	PriorityNormal Priority = iota
+	// PriorityHigh is for commands that finish work: claims, relays, cancels and
+	// decisions. They go first in their entry, and bypass the bound on new work.
+	PriorityHigh
+)
+
+// Consistency selects who answers a query.
+type Consistency uint8
+
+const (
+	// Linearizable queries are answered by the leader after a quorum round.
+	Linearizable Consistency = iota
+	// Stale queries are answered by any member that has caught up since it started.
+	Stale
+)
+
+// Callback receives the response to a command, or one of this package's errors.
+// It is called once, never from inside Submit and never under the state lock.
+// It may call Submit, and must not block: later replies wait for it.
+type Callback func(response []byte, err error)
+
+// RecordHandler receives the records of a subscription in cursor order. An empty
+// record is a heartbeat: every record up to cursor has been delivered, and the
+// group's clock has reached timeMS. A heartbeat may repeat the previous cursor.
+// The handler may retain record and must not modify it.
+type RecordHandler func(cursor uint64, timeMS int64, record []byte) error
+
+// CursorTip starts a subscription at the leader's last applied entry. The first
+// record is then a heartbeat with that cursor.
+const CursorTip = ^uint64(0)

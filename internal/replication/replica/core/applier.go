@@ -1,0 +1,191 @@
+package core
+
+import (
+	"fmt"
+	"io"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+)
+
+// entryOverheadBytes stands for the fixed cost of replaying an entry, so that an
+// idle group also takes snapshots.
+const entryOverheadBytes = 512
+
+type taskKind uint8
+
+const (
+	taskApply taskKind = iota
+	taskRead
+	taskFail
+	taskGainLeadership
+	taskLoseLeadership
+)
+
+// Task is one step of an Applier.
+type Task struct {
+	kind     taskKind
+	entry    *raftpb.Entry
+	commands []Command
+	reads    []ReadBarrier
+}
+
+// ApplierConfig connects an Applier to its state machine. replica.Hooks
+// documents the two hooks, which may be nil.
+type ApplierConfig struct {
+	StateMachine machine.StateMachine
+	OnApplied    func(entry *machine.Entry)
+	OnLeadership func(isLeader bool)
+	// SnapshotBytes is the size of the entries after which a snapshot is due.
+	SnapshotBytes int64
+}
+
+// Applier owns the state machine and the history. It is not safe for concurrent
+// use, but may run concurrently with its Core.
+type Applier struct {
+	config             ApplierConfig
+	store              *storage.Store
+	position           Position
+	bytesSinceSnapshot int64
+}
+
+// NewApplier restores the state machine from store's snapshot, if it has one.
+func NewApplier(config ApplierConfig, store *storage.Store) (*Applier, error) {
+	applier := &Applier{config: config, store: store}
+	if store.GetSnapshotMetadata() == nil {
+		return applier, nil
+	}
+	return applier, applier.restoreSnapshot()
+}
+
+// GetPosition describes the last applied entry.
+func (a *Applier) GetPosition() Position { return a.position }
+
+// Run executes task. The caller then calls complete, without any lock that a
+// callback may need. After an error the member must stop.
+func (a *Applier) Run(task Task) (complete func(), err error) {
+	switch task.kind {
+	case taskApply:
+		// A snapshot that was installed meanwhile includes the entry.
+		if task.entry.GetIndex() <= a.position.Index {
+			return task.Fail, nil
+		}
+		responses, err := a.applyEntry(task.entry, len(task.commands) > 0)
+		if err != nil {
+			return task.Fail, fmt.Errorf("apply entry at index=%d: %w", task.entry.GetIndex(), err)
+		}
+		return func() {
+			for index, command := range task.commands {
+				command.Done(responses[index], nil)
+			}
+		}, nil
+	case taskRead:
+		return func() {
+			for _, barrier := range task.reads {
+				barrier(nil)
+			}
+		}, nil
+	case taskGainLeadership, taskLoseLeadership:
+		if a.config.OnLeadership != nil {
+			a.config.OnLeadership(task.kind == taskGainLeadership)
+		}
+	}
+	return task.Fail, nil
+}
+
+// Fail answers the task's commands and reads with ErrNotLeader. A member that
+// stops calls it in place of Applier.Run.
+func (t Task) Fail() {
+	for _, command := range t.commands {
+		command.Done(nil, ErrNotLeader)
+	}
+	for _, barrier := range t.reads {
+		barrier(ErrNotLeader)
+	}
+}
+
+func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]byte, error) {
+	a.position.Index, a.position.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
+	a.bytesSinceSnapshot += int64(len(raftEntry.GetData())) + entryOverheadBytes
+	history := a.store.History
+	if len(raftEntry.GetData()) == 0 {
+		// Raft's first entry of a term has no time, and is hidden from the state machine.
+		history.BeginEntry(a.position.Index, a.position.TimeMS, 0)
+		return nil, history.EndEntry()
+	}
+	logEntry, err := decodeEntry(raftEntry.GetData())
+	if err != nil {
+		return nil, err
+	}
+	// Successive leaders' estimates differ, so monotonicity is enforced here.
+	a.position.TimeMS = max(a.position.TimeMS, logEntry.GetTimeMs())
+	if a.position.OriginMS == 0 {
+		a.position.OriginMS = a.position.TimeMS
+	}
+	entry := &machine.Entry{
+		Index:          a.position.Index,
+		TimeMS:         a.position.TimeMS,
+		Entropy:        [entropyBytes]byte(logEntry.GetEntropy()),
+		Requests:       make([]machine.Request, len(logEntry.GetRequests())),
+		NeedsResponses: needsResponses,
+	}
+	for index, request := range logEntry.GetRequests() {
+		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
+	}
+	history.BeginEntry(entry.Index, entry.TimeMS, logEntry.GetHorizonMs())
+	responses := a.config.StateMachine.Apply(entry, history)
+	if err := history.EndEntry(); err != nil {
+		return nil, err
+	}
+	if a.config.OnApplied != nil {
+		a.config.OnApplied(entry)
+	}
+	return responses, nil
+}
+
+// Install replaces the state, the history and the log with the Snapshot of a Write.
+func (a *Applier) Install(staged *storage.StagedSnapshot) error {
+	if err := a.store.InstallSnapshot(staged); err != nil {
+		return fmt.Errorf("install snapshot at index=%d: %w", staged.Metadata.GetIndex(), err)
+	}
+	return a.restoreSnapshot()
+}
+
+func (a *Applier) restoreSnapshot() error {
+	metadata := a.store.GetSnapshotMetadata()
+	err := a.store.ReadSnapshotState(func(reader io.Reader) error {
+		header, err := readSnapshotHeader(reader)
+		if err != nil {
+			return err
+		}
+		a.position = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm(), TimeMS: header.TimeMS, OriginMS: header.OriginMS}
+		a.bytesSinceSnapshot = 0
+		return a.config.StateMachine.Restore(reader)
+	})
+	if err != nil {
+		return fmt.Errorf("restore snapshot at index=%d: %w", metadata.GetIndex(), err)
+	}
+	return nil
+}
+
+// IsSnapshotDue reports whether the log has grown enough since the last snapshot.
+func (a *Applier) IsSnapshotDue() bool { return a.bytesSinceSnapshot >= a.config.SnapshotBytes }
+
+// BeginSnapshot captures the state. The caller must call commit, which may run
+// concurrently with later tasks, before it begins another snapshot.
+func (a *Applier) BeginSnapshot() (commit func() error) {
+	position := a.position
+	a.bytesSinceSnapshot = 0
+	writeState := a.config.StateMachine.Snapshot()
+	pending := a.store.BeginSnapshot(&raftpb.SnapshotMetadata{Index: new(position.Index), Term: new(position.Term)})
+	return func() error {
+		return pending.Commit(func(writer io.Writer) error {
+			if err := writeSnapshotHeader(writer, position); err != nil {
+				return err
+			}
+			return writeState(writer)
+		})
+	}
+}

@@ -1,0 +1,244 @@
+package core
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// never is a deadline that does not arrive.
+	never = time.Duration(math.MaxInt64)
+
+	// A leader ticks, and sends a heartbeat, this many times per election timeout.
+	ticksPerElectionTimeout = 6
+	// A leader steps down after this many ticks without a quorum. It exceeds the
+	// election timeout because stepping down only stops a leader from admitting
+	// commands that cannot commit, whereas a false alarm costs an election.
+	checkQuorumTicks = 10
+
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 512
+	maxInflightBytes    = 16 << 20
+	// maxApplyingBytes bounds the committed entries in memory. They include
+	// those that wait out the commit delay.
+	maxApplyingBytes = 64 << 20
+)
+
+// Core is one member of a group. It is not safe for concurrent use.
+type Core struct {
+	config Config
+	store  *storage.Store
+	raft   *raft.RawNode
+	random *rand.Rand
+	now    Instant
+	output Output
+	// err is the storage failure that ended the Core.
+	err error
+
+	// These fields mirror Raft as of its last Ready. last covers entries that
+	// are not durable yet.
+	state     raft.SoftState
+	hardState *raftpb.HardState
+	last      logPosition
+
+	applied Position
+	// incoming is the snapshot that ReceiveSnapshot is offering to Raft.
+	incoming *storage.StagedSnapshot
+
+	peers      []*peer
+	fence      fence
+	election   election
+	leadership leadership
+	batcher    batcher
+	pipeline   pipeline
+	reads      reads
+}
+
+// peer is what a member knows about another member.
+type peer struct {
+	id uint64
+	// wallOffset estimates the peer's wall clock less this member's monotonic clock.
+	wallOffset    time.Duration
+	hasWallOffset bool
+	// incarnation is that of the peer's latest answer.
+	incarnation uint64
+	// answer is the peer's first answer in the fence's current survey.
+	answer *pb.MemberReport
+
+	lastHeardAt  time.Duration
+	lastAppendAt time.Duration
+	// offeredCommit is the highest commit index of an append that Raft has
+	// addressed to the peer.
+	offeredCommit uint64
+}
+
+// New returns a fenced member. applied is the position of a new Applier on store.
+func New(config Config, store *storage.Store, applied Position, now Instant) (*Core, error) {
+	var seed [24]byte
+	if _, err := io.ReadFull(config.Entropy, seed[:]); err != nil {
+		return nil, fmt.Errorf("read entropy: %w", err)
+	}
+	raftStorage := &raftStorage{store: store, memberCount: config.MemberCount}
+	last, err := raftStorage.getLastPosition()
+	if err != nil {
+		return nil, err
+	}
+	c := &Core{
+		config:    config,
+		store:     store,
+		random:    rand.New(rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))),
+		now:       now,
+		hardState: raftStorage.getHardState(),
+		last:      last,
+		applied:   applied,
+	}
+	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
+		if id != config.MemberID {
+			c.peers = append(c.peers, &peer{id: id})
+		}
+	}
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        config.MemberID,
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage,
+		Applied:                   applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{config.Logger},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft: %w", err)
+	}
+	c.pipeline.earliestDueAt = now.Monotonic + config.CommitDelay
+	c.postponeElection()
+	c.startFence(binary.LittleEndian.Uint64(seed[16:]) | 1)
+	return c, nil
+}
+
+// Receive handles a message from a peer.
+func (c *Core) Receive(now Instant, message Message) {
+	c.now = now
+	sender := c.getPeer(message.From)
+	switch {
+	case sender == nil:
+	case message.Report != nil:
+		c.receiveReport(sender, message.Report)
+	case message.Raft.GetFrom() == sender.id && isPeerMessageType(message.Raft.GetType()):
+		c.receiveRaft(sender, message.Raft)
+	}
+}
+
+// isPeerMessageType excludes local types, forwarded requests, which no member
+// sends, and MsgSnap, which is meaningless without its data.
+func isPeerMessageType(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
+	if !c.passesFence(message) {
+		return
+	}
+	sender.lastHeardAt = c.now.Monotonic
+	c.observeForElection(message)
+	c.stepRaft(message)
+}
+
+// ReportUnreachable tells Raft that messages to the peer were discarded.
+func (c *Core) ReportUnreachable(now Instant, peerID uint64) {
+	c.now = now
+	c.callRaft(func() { c.raft.ReportUnreachable(peerID) })
+}
+
+// Advance runs what is due at now and returns the work that has accumulated.
+// After an error the member must stop.
+func (c *Core) Advance(now Instant) (Output, error) {
+	c.now = now
+	c.drainRaft()
+	c.askPeers()
+	c.runElectionTimer()
+	c.runLeaderTimer()
+	c.drainRaft()
+	c.proposeBatches()
+	c.issueReads()
+	c.drainRaft()
+	c.releaseEntries()
+	c.releaseReads()
+	output := c.output
+	c.output = Output{}
+	return output, c.err
+}
+
+// GetDeadline returns the monotonic time of the next Advance if no input comes first.
+func (c *Core) GetDeadline() time.Duration {
+	return min(c.fence.nextQuestionAt, c.getElectionDeadline(), c.getLeaderDeadline(),
+		c.getBatchDeadline(), c.getReleaseDeadline())
+}
+
+// GetStatus returns the member's view of itself.
+func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
+	c.now = now
+	role := pb.MemberRole_MEMBER_ROLE_CANDIDATE
+	switch {
+	case c.leadership.isReady:
+		role = pb.MemberRole_MEMBER_ROLE_LEADER
+	case c.leadership.isLeading:
+		role = pb.MemberRole_MEMBER_ROLE_LEADER_ELECT
+	case c.state.RaftState == raft.StateFollower:
+		role = pb.MemberRole_MEMBER_ROLE_FOLLOWER
+	}
+	return &pb.MemberStatus{
+		MemberId:         c.config.MemberID,
+		Role:             role,
+		Term:             c.hardState.GetTerm(),
+		LeaderId:         c.state.Lead,
+		Fenced:           c.IsFenced(),
+		AwaitedMemberIds: c.getAwaitedMemberIDs(),
+		LastIndex:        c.last.index,
+		CommitIndex:      c.hardState.GetCommit(),
+		AppliedIndex:     c.applied.Index,
+		SnapshotIndex:    c.store.GetSnapshotMetadata().GetIndex(),
+		TimeMs:           c.applied.TimeMS,
+		ClockErrorMs:     (now.Wall - c.getMedianWallTime()).Milliseconds(),
+		PendingBytes:     uint64(c.batcher.pendingBytes),
+	}
+}
+
+func (c *Core) getPeer(id uint64) *peer {
+	for _, candidate := range c.peers {
+		if candidate.id == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// Close returns the tasks of every unanswered command and read that is not in
+// an Output yet. The driver calls their Fail method, and the Core no further.
+func (c *Core) Close() []Task {
+	c.failCommands()
+	c.failReads()
+	return c.output.Tasks
+}

@@ -1,0 +1,175 @@
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+)
+
+const (
+	testEpoch           = 1_800_000_000 * time.Second
+	testElectionTimeout = 600 * time.Millisecond
+	testBatchWindow     = 10 * time.Millisecond
+	// testStep is the time that a message, a write or a task takes.
+	testStep = time.Millisecond
+)
+
+// appliedRequest is what a recordingMachine saw of one request.
+type appliedRequest struct {
+	payload string
+	timeMS  int64
+	at      time.Duration
+}
+
+type recordingMachine struct {
+	machine.StateMachine
+	group    *testGroup
+	requests []appliedRequest
+}
+
+func (m *recordingMachine) Apply(entry *machine.Entry, _ machine.History) [][]byte {
+	for _, request := range entry.Requests {
+		m.requests = append(m.requests, appliedRequest{string(request.Payload), entry.TimeMS, m.group.now})
+	}
+	return make([][]byte, len(entry.Requests))
+}
+
+type testMember struct {
+	disk    vfs.FS
+	store   *storage.Store
+	core    *Core
+	applier *Applier
+	state   *recordingMachine
+	pending Output
+	inbox   []Message
+
+	leadershipCalls []bool
+	// A paused member does nothing. A member with a stalled disk or state machine does everything else.
+	isPaused, isDiskStalled, isApplyStalled bool
+}
+
+// testGroup runs three members in lockstep, without goroutines.
+type testGroup struct {
+	t       *testing.T
+	config  Config
+	now     time.Duration
+	members []*testMember
+	// observe sees each message, and returns false to lose it.
+	observe func(Message) bool
+}
+
+func startGroup(t *testing.T, config Config) *testGroup {
+	config.MemberCount, config.BatchWindow, config.ElectionTimeout = 3, testBatchWindow, testElectionTimeout
+	config.Entropy, config.Logger = rand.NewChaCha8([32]byte{}), slog.New(slog.DiscardHandler)
+	g := &testGroup{t: t, config: config, members: make([]*testMember, 3), observe: func(Message) bool { return true }}
+	for id := range uint64(3) {
+		g.startMember(id+1, vfs.NewMem())
+	}
+	g.runFor(2 * time.Second)
+	return g
+}
+
+func (g *testGroup) getInstant() Instant { return Instant{Monotonic: g.now, Wall: testEpoch + g.now} }
+
+// startMember replaces the member's process.
+func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
+	if previous := g.members[id-1]; previous != nil {
+		g.requireNoError(previous.store.Close())
+	}
+	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
+	var err error
+	m.store, err = storage.Open(storage.Options{FS: disk, Directory: "data", Group: "group", Member: id, Synchronous: true})
+	g.requireNoError(err)
+	m.applier, err = NewApplier(ApplierConfig{
+		StateMachine: m.state,
+		OnLeadership: func(isLeader bool) { m.leadershipCalls = append(m.leadershipCalls, isLeader) },
+	}, m.store)
+	g.requireNoError(err)
+	config := g.config
+	config.MemberID = id
+	m.core, err = New(config, m.store, m.applier.GetPosition(), g.getInstant())
+	g.requireNoError(err)
+	g.members[id-1] = m
+	return m
+}
+
+func (g *testGroup) runFor(duration time.Duration) {
+	for end := g.now + duration; g.now < end; {
+		g.now += testStep
+		var messages []Message
+		for _, m := range g.members {
+			if !m.isPaused {
+				messages = append(messages, g.stepMember(m)...)
+			}
+		}
+		for _, message := range messages {
+			if receiver := g.members[message.To-1]; g.observe(message) {
+				receiver.inbox = append(receiver.inbox, message)
+			}
+		}
+	}
+}
+
+func (g *testGroup) stepMember(m *testMember) []Message {
+	now := g.getInstant()
+	for _, message := range m.inbox {
+		m.core.Receive(now, message)
+	}
+	m.inbox = nil
+	if len(m.pending.Writes) > 0 && !m.isDiskStalled {
+		g.requireNoError(Persist(m.store, m.pending.Writes))
+		m.core.FinishWrites(now, m.pending.Writes)
+		m.pending.Writes = nil
+	}
+	output, err := m.core.Advance(now)
+	g.requireNoError(err)
+	m.pending.Writes, m.pending.Tasks = append(m.pending.Writes, output.Writes...), append(m.pending.Tasks, output.Tasks...)
+	if !m.isApplyStalled {
+		for _, task := range m.pending.Tasks {
+			complete, err := m.applier.Run(task)
+			g.requireNoError(err)
+			complete()
+		}
+		m.core.FinishTasks(now, m.pending.Tasks, m.applier.GetPosition())
+		m.pending.Tasks = nil
+	}
+	return output.Messages
+}
+
+// getRoles returns the one running member that leads, and the others.
+func (g *testGroup) getRoles() (leader *testMember, followers []*testMember) {
+	g.t.Helper()
+	for _, m := range g.members {
+		if _, isLeading := m.core.GetLeadership(); isLeading && !m.isPaused {
+			leader = m
+		} else {
+			followers = append(followers, m)
+		}
+	}
+	if len(followers) != 2 {
+		g.t.Fatalf("the group has %d leaders, expected 1", 3-len(followers))
+	}
+	return leader, followers
+}
+
+// submitCommand returns the refusal. An admitted command must not fail.
+func (g *testGroup) submitCommand(m *testMember, payload []byte, isHighPriority bool) error {
+	return m.core.Submit(g.getInstant(), Command{
+		Request:      machine.Request{Payload: payload},
+		HighPriority: isHighPriority,
+		Done:         func(_ []byte, err error) { g.requireNoError(err) },
+	})
+}
+
+func (g *testGroup) requireNoError(err error) {
+	g.t.Helper()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+}

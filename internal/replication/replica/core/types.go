@@ -1,0 +1,113 @@
+// Package core holds every decision of a replica: Raft, the restart fence, the
+// group clock, batching, the commit delay and admission.
+//
+// It starts no goroutine, reads no clock and draws no global randomness, so the
+// simulation replays it from a seed. A driver gives a Core its inputs, calls
+// Advance, and carries out the Output: messages go to peers in any order, Writes
+// go to Persist in order, and Tasks go to an Applier in order. The three may
+// overlap; the driver reports back with FinishWrites and FinishTasks.
+package core
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var (
+	// ErrNotLeader reports that the member does not lead. A command that it had
+	// already proposed may still take effect.
+	ErrNotLeader = errors.New("member is not the leader")
+	// ErrOverloaded reports a command or read barrier that was not admitted.
+	ErrOverloaded = errors.New("group is overloaded")
+)
+
+// Config has no defaults. replica.Config documents the fields that it shares.
+type Config struct {
+	MemberID    uint64
+	MemberCount int
+	// CampaignOffset rotates the order in which members campaign, which is by ID.
+	// It is equal on all members of a group.
+	CampaignOffset  uint64
+	CommitDelay     time.Duration
+	BatchWindow     time.Duration
+	ElectionTimeout time.Duration
+	Retention       time.Duration
+	ClockSkew       time.Duration
+	ClockDriftPPM   int64
+	// HasServedBefore is true if there is evidence, outside the store, that the
+	// group has existed. It then never starts again from an empty log.
+	HasServedBefore bool
+	// Entropy supplies the entries' entropy, the incarnation and election jitter.
+	// It must not fail.
+	Entropy io.Reader
+	Logger  *slog.Logger
+}
+
+// Instant is one reading of the member's two clocks.
+type Instant struct {
+	// Monotonic has an arbitrary origin, and keeps running while the process is paused.
+	Monotonic time.Duration
+	// Wall is the time since the Unix epoch. It may be wrong, and may step.
+	Wall time.Duration
+}
+
+// Message travels between members. Exactly one of Raft and Report is set.
+type Message struct {
+	From, To uint64
+	Raft     *raftpb.Message
+	Report   *pb.MemberReport
+}
+
+// Command is a request to log and apply.
+type Command struct {
+	Request      machine.Request
+	HighPriority bool
+	// Done is called once, by the completion of a Task, if the command was admitted.
+	Done func(response []byte, err error)
+}
+
+// ReadBarrier is called once, by the completion of a Task. If err is nil, the
+// state machine includes every command that was acknowledged before the barrier
+// was added, so a query that runs from then on is linearizable.
+type ReadBarrier func(err error)
+
+// Write is one update of the Raft log.
+type Write struct {
+	// Snapshot, if set, goes to Applier.Install before the Write goes to Persist.
+	Snapshot  *storage.StagedSnapshot
+	hardState *raftpb.HardState
+	entries   []*raftpb.Entry
+	// responses may be delivered once the write is durable.
+	responses []*raftpb.Message
+}
+
+// SnapshotTransfer asks the driver to deliver the latest snapshot to the peer's
+// ReceiveSnapshot, and then to call FinishSnapshotTransfer.
+type SnapshotTransfer struct {
+	To   uint64
+	Term uint64
+}
+
+// Output is the work that Advance hands to the driver.
+type Output struct {
+	Messages  []Message
+	Transfers []SnapshotTransfer
+	Writes    []Write
+	Tasks     []Task
+}
+
+// Position describes the last entry that an Applier has applied.
+type Position struct {
+	Index, Term uint64
+	TimeMS      int64
+	// OriginMS is the time of the group's first entry, or 0 before it.
+	OriginMS int64
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (n *Node) readClocks() core.Instant {
+	now := time.Now()
+	wall := time.Duration(now.UnixNano())
+	if n.config.Faults.GetClockOffset != nil {
+		wall += n.config.Faults.GetClockOffset()
+	}
+	return core.Instant{Monotonic: now.Sub(n.startedAt), Wall: wall}
+}
+
+// driveCore gives the Core an input and dispatches its output. It returns false,
+// without running input, if the member has stopped.
+func (n *Node) driveCore(input func(now core.Instant)) bool {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	now := n.readClocks()
+	input(now)
+	output, err := n.core.Advance(now)
+	if err != nil {
+		n.cancel(err)
+	}
+	n.tasks.push(output.Tasks...)
+	n.writes.push(output.Writes...)
+	for _, message := range output.Messages {
+		n.peers[message.To].enqueueMessage(message)
+	}
+	for _, transfer := range output.Transfers {
+		n.peers[transfer.To].startTransfer(transfer)
+	}
+
+	// A timer that fires too early is harmless, and cheaper than a reset for each message.
+	if deadline := n.core.GetDeadline(); deadline < n.timerDeadline || n.timerDeadline <= now.Monotonic {
+		n.timerDeadline = deadline
+		n.timer.Reset(deadline - now.Monotonic)
+	}
+	if term, isLeader := n.core.GetLeadership(); term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() {
+		n.leadership = &pb.GroupLeadership{Term: term, IsLeader: isLeader}
+		close(n.leadershipChanged)
+		n.leadershipChanged = make(chan struct{})
+	}
+	if !n.core.IsFenced() && !n.isCaughtUp.Swap(true) {
+		n.workers.Go(n.writeMarker)
+	}
+	return true
+}
+
+func (n *Node) runTimer() {
+	for {
+		select {
+		case <-n.timer.C:
+			n.driveCore(func(core.Instant) { n.timerDeadline = 0 })
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// runWrites persists the log. The writes that accumulate during one
+// synchronization share the next.
+func (n *Node) runWrites() {
+	for backlog := n.writes.waitForItems(n.ctx); backlog != nil; backlog = n.writes.waitForItems(n.ctx) {
+		for len(backlog) > 0 {
+			var writes []core.Write
+			writes, backlog = core.SplitWrites(backlog)
+			if err := n.persistWrites(writes); err != nil {
+				n.cancel(err)
+				return
+			}
+			n.driveCore(func(now core.Instant) { n.core.FinishWrites(now, writes) })
+		}
+	}
+}
+
+func (n *Node) persistWrites(writes []core.Write) error {
+	if staged := writes[0].Snapshot; staged != nil {
+		if !n.withApplier(func() error { return n.applier.Install(staged) }) {
+			return errStopped
+		}
+		n.metrics.countSnapshot("installed")
+		n.config.Logger.Info("installed the leader's snapshot", "index", staged.Metadata.GetIndex())
+	}
+	startedAt := time.Now()
+	if err := core.Persist(n.store, writes); err != nil {
+		return fmt.Errorf("write Raft log: %w", err)
+	}
+	n.metrics.writeSeconds.Observe(time.Since(startedAt).Seconds())
+	return nil
+}
+
+// withApplier runs action under the state lock, and reports whether it ran and
+// succeeded. A failure stops the member before anyone else sees the state.
+func (n *Node) withApplier(action func() error) bool {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	err := action()
+	if err != nil {
+		n.cancel(err)
+	}
+	return err == nil
+}
+
+// maxTasksPerReport keeps the Core's view of a long backlog current.
+const maxTasksPerReport = 32
+
+func (n *Node) runTasks() {
+	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
+		for tasks := range slices.Chunk(backlog, maxTasksPerReport) {
+			startedAt := time.Now()
+			var position core.Position
+			for _, task := range tasks {
+				complete := task.Fail
+				n.withApplier(func() (err error) {
+					complete, err = n.applier.Run(task)
+					position = n.applier.GetPosition()
+					if n.applier.IsSnapshotDue() {
+						wait.NotifyWaiter(n.snapshotDue)
+					}
+					return err
+				})
+				complete()
+			}
+			n.metrics.applySeconds.Add(time.Since(startedAt).Seconds())
+			n.driveCore(func(now core.Instant) { n.core.FinishTasks(now, tasks, position) })
+		}
+	}
+}
+
+func (n *Node) runSnapshots() {
+	for {
+		select {
+		case <-n.snapshotDue:
+			n.takeSnapshot(false)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// takeSnapshot writes a snapshot if one is due or isForced is set, and compacts
+// the log. A failure stops the member.
+func (n *Node) takeSnapshot(isForced bool) {
+	n.snapshotMutex.Lock()
+	defer n.snapshotMutex.Unlock()
+	var previousIndex uint64
+	var commit func() error
+	n.withApplier(func() error {
+		previousIndex = n.store.GetSnapshotMetadata().GetIndex()
+		if (isForced || n.applier.IsSnapshotDue()) && n.applier.GetPosition().Index > previousIndex {
+			commit = n.applier.BeginSnapshot()
+		}
+		return nil
+	})
+	if commit == nil {
+		return
+	}
+	if err := commit(); err != nil {
+		n.cancel(fmt.Errorf("write snapshot: %w", err))
+		return
+	}
+	n.metrics.countSnapshot("taken")
+	var index uint64
+	n.driveCore(func(now core.Instant) { index = n.core.GetCompactionIndex(now, previousIndex) })
+	if err := n.store.Log.Compact(index); err != nil {
+		n.cancel(fmt.Errorf("compact Raft log through index=%d: %w", index, err))
+	}
+}

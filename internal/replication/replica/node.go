@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// errStopped is the cause of a stop that Stop requested.
+var errStopped = errors.New("member has stopped")
+
+// Node is one running member of a group.
+//
+// It has no event loop: the goroutine that has an input runs the Core under
+// coreMutex, which saves a goroutine switch for each message. The log, the state
+// machine, snapshots and each peer's stream have a goroutine each.
+type Node struct {
+	config    Config
+	store     *storage.Store
+	metrics   *metrics
+	startedAt time.Time
+
+	// ctx ends, with the reason as its cause, when the member begins to stop.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+	done    chan struct{}
+	// err is the failure that stopped the member. It is set before done closes.
+	err error
+
+	// The lock order is snapshotMutex, stateMutex, coreMutex.
+	snapshotMutex sync.Mutex
+	stateMutex    sync.Mutex
+	applier       *core.Applier
+
+	coreMutex sync.Mutex
+	core      *core.Core
+	timer     *time.Timer
+	// timerDeadline is the monotonic time for which timer is set.
+	timerDeadline     time.Duration
+	leadership        *pb.GroupLeadership
+	leadershipChanged chan struct{}
+
+	isCaughtUp  atomic.Bool
+	peers       map[uint64]*peerLink
+	writes      *queue[core.Write]
+	tasks       *queue[core.Task]
+	snapshotDue chan struct{}
+}
+
+// Start opens the data directory, restores the state machine and starts the
+// member. Hooks can run before Start returns.
+func Start(config Config) (*Node, error) {
+	if err := config.validateAndFillDefaults(); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:            config,
+		startedAt:         time.Now(),
+		done:              make(chan struct{}),
+		leadership:        &pb.GroupLeadership{},
+		leadershipChanged: make(chan struct{}),
+		peers:             map[uint64]*peerLink{},
+		writes:            newQueue[core.Write](),
+		tasks:             newQueue[core.Task](),
+		snapshotDue:       make(chan struct{}, 1),
+	}
+	err := n.openStorage()
+	if n.quarantineIfCorrupt(err) {
+		err = n.openStorage()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start member %d of %s in %s: %w", config.MemberID, config.Group, config.Directory, err)
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	for index, connection := range config.Members {
+		if id := uint64(index + 1); id != config.MemberID {
+			n.peers[id] = newPeerLink(n, id, connection)
+		}
+	}
+	n.timer = time.NewTimer(0)
+	n.metrics = newMetrics(n)
+	for _, link := range n.peers {
+		n.workers.Go(link.sendMessages)
+	}
+	n.workers.Go(n.runTimer)
+	n.workers.Go(n.runWrites)
+	n.workers.Go(n.runTasks)
+	n.workers.Go(n.runSnapshots)
+	context.AfterFunc(n.ctx, n.shutDown)
+	return n, nil
+}
+
+func (n *Node) openStorage() (err error) {
+	config := &n.config
+	if n.store, err = storage.Open(config.getStorageOptions()); err != nil {
+		return err
+	}
+	n.applier, err = core.NewApplier(core.ApplierConfig{
+		StateMachine: config.StateMachine,
+		OnApplied:    config.Hooks.OnApplied,
+		OnLeadership: config.Hooks.OnLeadership,
+		// The members of a group then take their snapshots at different times.
+		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
+	}, n.store)
+	if err == nil {
+		n.core, err = core.New(core.Config{
+			MemberID:    config.MemberID,
+			MemberCount: len(config.Members),
+			// Machines that host the same member of every group then share the leaders.
+			CampaignOffset:  uint64(crc32.ChecksumIEEE([]byte(config.Group))),
+			CommitDelay:     config.CommitDelay,
+			BatchWindow:     config.BatchWindow,
+			ElectionTimeout: config.ElectionTimeout,
+			Retention:       config.Retention,
+			ClockSkew:       config.ClockSkew,
+			ClockDriftPPM:   config.ClockDriftPPM,
+			HasServedBefore: n.hasMarker(),
+			Entropy:         rand.Reader,
+			Logger:          config.Logger,
+		}, n.store, n.applier.GetPosition(), n.readClocks())
+	}
+	if err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	return nil
+}
+
+// quarantineIfCorrupt sets a corrupt, closed data directory aside, and reports
+// whether it did. The member then starts empty and catches up from its peers.
+// A member without peers has the only copy, which is left to the operator.
+func (n *Node) quarantineIfCorrupt(err error) bool {
+	if !errors.Is(err, storage.ErrCorrupt) || len(n.config.Members) == 1 {
+		return false
+	}
+	quarantineErr := storage.Quarantine(n.config.getStorageOptions())
+	n.config.Logger.Error("data directory is corrupt", "directory", n.config.Directory, "error", err,
+		"is_quarantined", quarantineErr == nil, "quarantine_error", quarantineErr)
+	return quarantineErr == nil
+}
+
+// stopIfCorrupt stops the member if err shows that its disk is damaged, so that
+// its next start replaces the data.
+func (n *Node) stopIfCorrupt(err error) {
+	if errors.Is(err, storage.ErrCorrupt) {
+		n.cancel(fmt.Errorf("read storage: %w", err))
+	}
+}
+
+// Register adds the group service to server.
+func (n *Node) Register(server grpc.ServiceRegistrar) {
+	pb.RegisterGroupServiceServer(server, &service{node: n})
+}
+
+// Stop hands over leadership, ends the member's open RPCs and closes its
+// storage. It returns the failure that had stopped the member earlier, if any.
+func (n *Node) Stop() error {
+	isHandingOver := false
+	n.driveCore(func(now core.Instant) { isHandingOver = n.core.Resign(now) })
+	if isHandingOver {
+		ctx, cancel := context.WithTimeout(n.ctx, n.config.ElectionTimeout)
+		defer cancel()
+		for leadership, changed := n.getLeadership(); leadership.GetIsLeader() && ctx.Err() == nil; leadership, changed = n.getLeadership() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
+	n.cancel(errStopped)
+	<-n.done
+	return n.err
+}
+
+// Done is closed when the member has stopped, by Stop or by a storage failure.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+func (n *Node) shutDown() {
+	// Once coreMutex has been taken, nothing drives the Core or starts a worker.
+	n.coreMutex.Lock()
+	unanswered := n.core.Close()
+	n.coreMutex.Unlock()
+	n.workers.Wait()
+	for _, task := range append(n.tasks.takeAll(), unanswered...) {
+		task.Fail()
+	}
+	n.metrics.unregisterCollectors()
+	cause := context.Cause(n.ctx)
+	n.err = n.store.Close()
+	if !errors.Is(cause, errStopped) {
+		n.err = fmt.Errorf("member %d of %s failed: %w", n.config.MemberID, n.config.Group, cause)
+		n.quarantineIfCorrupt(cause)
+	}
+	close(n.done)
+}
+
+// WithState runs read under the state lock, between two entries.
+func (n *Node) WithState(read func()) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	read()
+}
+
+// Submit proposes a command as machine.RoleSelf, and takes ownership of payload.
+// It fails with ErrUnavailable unless this member leads until the command is applied.
+func (n *Node) Submit(payload []byte, priority Priority, callback Callback) {
+	finish := func(response []byte, err error) {
+		if errors.Is(err, core.ErrNotLeader) {
+			err = fmt.Errorf("%s: %w: %w", n.config.Group, ErrUnavailable, err)
+		}
+		callback(response, err)
+	}
+	err := checkPayloadSize(payload)
+	if err == nil {
+		err = n.submitCommands(core.Command{
+			Request:      machine.Request{Caller: machine.RoleSelf, Payload: payload},
+			HighPriority: priority == PriorityHigh,
+			Done:         finish,
+		})[0]
+	}
+	if err != nil {
+		go finish(nil, err)
+	}
+}
+
+// submitCommands returns, for each command, nil or the reason why it was refused.
+func (n *Node) submitCommands(commands ...core.Command) []error {
+	refusals := make([]error, len(commands))
+	isRunning := n.driveCore(func(now core.Instant) {
+		for index, command := range commands {
+			refusals[index] = n.core.Submit(now, command)
+		}
+	})
+	for index := range refusals {
+		if !isRunning {
+			refusals[index] = core.ErrNotLeader
+		}
+		n.metrics.countCommand(refusals[index])
+	}
+	return refusals
+}
+
+// GetStatus returns the member's view of itself.
+func (n *Node) GetStatus() *pb.MemberStatus {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.core.GetStatus(n.readClocks())
+}
+
+// GetTimeMS estimates the group's clock now.
+func (n *Node) GetTimeMS() int64 {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.core.GetTimeMS(n.readClocks())
+}
+
+// getLeadership also returns a channel that is closed at the next change.
+func (n *Node) getLeadership() (*pb.GroupLeadership, <-chan struct{}) {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return n.leadership, n.leadershipChanged
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// transferStallTimeout ends a snapshot transfer that makes no progress.
+const transferStallTimeout = 30 * time.Second
+
+// startTransfer replaces the transfer of an earlier term. The caller holds coreMutex.
+func (l *peerLink) startTransfer(transfer core.SnapshotTransfer) {
+	n := l.node
+	l.cancelTransfer()
+	ctx, cancel := context.WithCancel(n.ctx)
+	l.cancelTransfer = cancel
+	n.workers.Go(func() {
+		defer cancel()
+		err := l.sendSnapshot(ctx, cancel, transfer.Term)
+		if err == nil {
+			n.metrics.countSnapshot("sent")
+		} else {
+			n.config.Logger.Warn("snapshot transfer failed", "member_id", l.id, "error", err)
+			n.stopIfCorrupt(err)
+		}
+		n.driveCore(func(now core.Instant) { n.core.FinishSnapshotTransfer(now, transfer, err == nil) })
+	})
+}
+
+func (l *peerLink) sendSnapshot(ctx context.Context, cancel context.CancelFunc, term uint64) error {
+	watchdog := time.AfterFunc(transferStallTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := l.client.InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	err = writeChunks(l.node.store.ExportSnapshot, func(data []byte) error {
+		watchdog.Reset(transferStallTimeout)
+		return stream.Send(&pb.SnapshotChunk{FromMemberId: l.node.config.MemberID, Term: term, Data: data})
+	})
+	if err == nil || errors.Is(err, io.EOF) {
+		_, err = stream.CloseAndRecv()
+	}
+	return err
+}
+
+// InstallSnapshot implements the group service.
+func (s *service) InstallSnapshot(stream pb.GroupService_InstallSnapshotServer) error {
+	n := s.node
+	return s.serveCall(stream.Context(), s.allowMembers, func(context.Context, Caller) error {
+		first, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		isAccepted := false
+		n.driveCore(func(core.Instant) { isAccepted = n.core.AcceptsTerm(first.GetTerm()) })
+		if !isAccepted {
+			return status.Errorf(codes.Unavailable, "member is fenced against term=%d", first.GetTerm())
+		}
+		staged, err := n.store.ImportSnapshot(&chunkReader{data: first.GetData(), receive: func() ([]byte, error) {
+			chunk, err := stream.Recv()
+			return chunk.GetData(), err
+		}})
+		if err != nil {
+			// The error is not wrapped: damage to the stream is not damage to this disk.
+			return status.Errorf(codes.Aborted, "import snapshot: %v", err)
+		}
+		isAccepted = false
+		n.driveCore(func(now core.Instant) {
+			isAccepted = n.core.ReceiveSnapshot(now, first.GetFromMemberId(), first.GetTerm(), staged)
+		})
+		if !isAccepted {
+			staged.Discard()
+		}
+		return stream.SendAndClose(&pb.GroupEmpty{})
+	})
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica/core"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxQueuedReplies is the number of unsent replies at which a stream stops
+// reading commands, so that a client that does not read cannot fill the memory.
+const maxQueuedReplies = 4096
+
+// Submit implements the group service.
+func (s *service) Submit(stream pb.GroupService_SubmitServer) error {
+	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, caller Caller) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		session := &submitSession{
+			node:    s.node,
+			stream:  stream,
+			caller:  caller.Role,
+			replies: newQueue[*pb.GroupReply](),
+			drained: make(chan struct{}, 1),
+		}
+		s.node.workers.Go(func() { cancel(session.receiveCommands(ctx)) })
+		return session.sendReplies(ctx)
+	})
+}
+
+// submitSession is the server's side of one Submit stream.
+type submitSession struct {
+	node    *Node
+	stream  pb.GroupService_SubmitServer
+	caller  machine.Role
+	replies *queue[*pb.GroupReply]
+	drained chan struct{}
+}
+
+func (s *submitSession) receiveCommands(ctx context.Context) error {
+	for {
+		for s.replies.getLength() >= maxQueuedReplies {
+			select {
+			case <-s.drained:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		batch, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		commands := make([]core.Command, len(batch.GetCommands()))
+		for index, command := range batch.GetCommands() {
+			if err := checkPayloadSize(command.GetPayload()); err != nil {
+				return status.Errorf(codes.InvalidArgument, "command id=%d: %v", command.GetId(), err)
+			}
+			id := command.GetId()
+			commands[index] = core.Command{
+				Request:      machine.Request{Caller: s.caller, Payload: command.GetPayload()},
+				HighPriority: command.GetHighPriority(),
+				Done:         func(response []byte, err error) { s.replies.push(newReply(id, response, err)) },
+			}
+		}
+		for index, refusal := range s.node.submitCommands(commands...) {
+			if refusal != nil {
+				commands[index].Done(nil, refusal)
+			}
+		}
+	}
+}
+
+func newReply(id uint64, response []byte, err error) *pb.GroupReply {
+	reply := &pb.GroupReply{Id: id, Response: response}
+	switch {
+	case errors.Is(err, core.ErrOverloaded):
+		reply.Code = pb.GroupReplyCode_GROUP_REPLY_CODE_OVERLOADED
+	case err != nil:
+		reply.Code = pb.GroupReplyCode_GROUP_REPLY_CODE_NOT_LEADER
+	}
+	return reply
+}
+
+func (s *submitSession) sendReplies(ctx context.Context) error {
+	for replies := s.replies.waitForItems(ctx); replies != nil; replies = s.replies.waitForItems(ctx) {
+		wait.NotifyWaiter(s.drained)
+		for len(replies) > 0 {
+			count := 0
+			for bytes := 0; count < len(replies) && bytes < targetMessageBytes; count++ {
+				bytes += replies[count].SizeVT()
+			}
+			if err := s.stream.Send(&pb.GroupReplyBatch{Replies: replies[:count]}); err != nil {
+				return err
+			}
+			replies = replies[count:]
+		}
+	}
+	return context.Cause(ctx)
+}

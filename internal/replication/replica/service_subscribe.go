@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// heartbeatInterval is a little below the interval of idle entries, so that each
+// of them yields a heartbeat.
+const heartbeatInterval = 150 * time.Millisecond
+
+// Subscribe implements the group service. A subscription holds only a cursor
+// into the history, so a slow subscriber delays nothing and buffers nothing.
+func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupService_SubscribeServer) error {
+	n := s.node
+	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, _ Caller) error {
+		if request.GetStream() >= uint32(machine.StreamCount) {
+			return status.Errorf(codes.InvalidArgument, "stream=%d, expected less than %d", request.GetStream(), machine.StreamCount)
+		}
+		if !n.isCaughtUp.Load() {
+			return errStatusFenced
+		}
+		cursor := request.GetAfterCursor()
+		if err := n.checkCursor(ctx, cursor); err != nil {
+			return err
+		}
+		var lastSentAt time.Time
+		for {
+			index, timeMS, advanced := n.store.History.GetPosition()
+			var records []*pb.GroupRecord
+			isComplete := true
+			if cursor != CursorTip && cursor < index {
+				var err error
+				if records, isComplete, err = n.readRecords(machine.Stream(request.GetStream()), cursor); err != nil {
+					return err
+				}
+			}
+			isHeartbeatDue := (cursor == CursorTip || cursor <= index) && time.Since(lastSentAt) >= heartbeatInterval
+			if len(records) == 0 && isHeartbeatDue {
+				records = append(records, &pb.GroupRecord{Cursor: index, TimeMs: timeMS})
+			}
+			if len(records) > 0 {
+				if err := stream.Send(&pb.GroupRecordBatch{Records: records}); err != nil {
+					return err
+				}
+				cursor, lastSentAt = records[len(records)-1].GetCursor(), time.Now()
+			}
+			if isComplete {
+				select {
+				case <-advanced:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+		}
+	})
+}
+
+// checkCursor refuses a cursor beyond the end of the group's log. It comes from a
+// history that a restore or a rollback of every member has replaced, and resuming
+// from it would skip records.
+func (n *Node) checkCursor(ctx context.Context, cursor uint64) error {
+	if cursor == CursorTip || cursor <= n.GetStatus().GetLastIndex() {
+		return nil
+	}
+	// A deposed leader's log is merely short.
+	if err := n.passReadBarrier(ctx); err != nil {
+		return err
+	}
+	if lastIndex := n.GetStatus().GetLastIndex(); cursor > lastIndex {
+		return cursorError(fmt.Sprintf("cursor=%d is beyond the end of the log, at index=%d", cursor, lastIndex))
+	}
+	return nil
+}
+
+// readRecords returns about one message of records, and whether they are the last.
+func (n *Node) readRecords(stream machine.Stream, afterCursor uint64) (records []*pb.GroupRecord, isComplete bool, err error) {
+	bytes := 0
+	err = n.store.History.GetReader().ReadTimedRecords(stream, afterCursor, func(cursor uint64, timeMS int64, data []byte) bool {
+		records = append(records, &pb.GroupRecord{Cursor: cursor, TimeMs: timeMS, Data: data})
+		bytes += len(data)
+		return bytes < targetMessageBytes
+	})
+	return records, bytes < targetMessageBytes, err
+}

@@ -1,0 +1,211 @@
+// Package raftlog stores a Raft log and its hard state in checksummed segment
+// files. Each Save is one write and one fdatasync into allocated blocks.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxSpareCount bounds the compacted segments that are kept for reuse.
+const maxSpareCount = 8
+
+// Log provides the entry methods of raft.Storage. It is safe for concurrent
+// use, and reads do not wait for a sync. After a failed write every later write
+// fails, because the state of the file is unknown.
+type Log struct {
+	directory    disk.Directory
+	segmentBytes int64
+
+	// writeMutex serializes writers and guards the next group of fields.
+	writeMutex    sync.Mutex
+	segments      []*segment
+	spareNames    []string
+	snapshotIndex uint64
+	writeBuffer   []byte
+	writeError    error
+
+	// mutex guards the fields below. Changing them also takes writeMutex.
+	mutex     sync.RWMutex
+	hardState *pb.StoredHardState
+	index     entryIndex
+}
+
+// GetHardState returns the last hard state that was saved. After a restart its
+// commit index may be lower, but not below the snapshot's index.
+func (l *Log) GetHardState() *raftpb.HardState {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return &raftpb.HardState{Term: new(l.hardState.Term), Vote: new(l.hardState.Vote), Commit: new(l.hardState.Commit)}
+}
+
+// Save durably stores hardState, unless it is empty, and replaces the log from
+// the first of entries on. A change of the commit index alone is stored with the
+// next write: Raft recovers it from the leader. The log retains entries.
+func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeError != nil {
+		return l.writeError
+	}
+	batch := &pb.StoredLogBatch{HardState: l.hardState}
+	if !raft.IsEmptyHardState(hardState) {
+		batch.HardState = &pb.StoredHardState{Term: hardState.GetTerm(), Vote: hardState.GetVote(), Commit: hardState.GetCommit()}
+	}
+	if len(entries) > 0 {
+		batch.FirstIndex = entries[0].GetIndex()
+		if batch.FirstIndex <= l.index.baseIndex || batch.FirstIndex > l.index.getLastIndex()+1 {
+			return fmt.Errorf("save entries: first_index=%d, expected %d to %d",
+				batch.FirstIndex, l.index.baseIndex+1, l.index.getLastIndex()+1)
+		}
+	}
+	for _, entry := range entries {
+		batch.Entries = append(batch.Entries, &pb.StoredLogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
+	}
+	var written extent
+	if len(entries) > 0 || batch.HardState.Term != l.hardState.Term || batch.HardState.Vote != l.hardState.Vote {
+		if written, l.writeError = l.writeBatch(batch); l.writeError != nil {
+			return l.writeError
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hardState = batch.HardState
+	l.index.addBatch(batch, written)
+	l.index.cacheLastEntries(entries)
+	return nil
+}
+
+func (l *Log) getActiveSegment() *segment {
+	return l.segments[len(l.segments)-1]
+}
+
+func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
+	if size := batch.SizeVT(); size > disk.MaxPayloadBytes {
+		return extent{}, fmt.Errorf("save entries: size=%d, expected at most %d", size, disk.MaxPayloadBytes)
+	}
+	if size := l.getActiveSegment().size; size >= l.segmentBytes {
+		if err := l.startSegment(size); err != nil {
+			return extent{}, err
+		}
+	}
+	active := l.getActiveSegment()
+	l.writeBuffer = disk.AppendFrame(append(l.writeBuffer[:0], active.salt...), pb.Encode(batch))
+	written := extent{segment: active, offset: active.size + saltBytes, size: int64(len(l.writeBuffer) - saltBytes)}
+	return written, active.writeDurably(l.writeBuffer)
+}
+
+// startSegment adds a segment. A previousSize of 0 makes it supersede all others.
+func (l *Log) startSegment(previousSize int64) error {
+	header := &pb.StoredLogHeader{Sequence: 1, PreviousSize: previousSize, HardState: l.hardState}
+	if len(l.segments) > 0 {
+		header.Sequence = l.getActiveSegment().sequence + 1
+	}
+	spareName := formatSpareName(header.Sequence)
+	if len(l.spareNames) > 0 {
+		spareName, l.spareNames = l.spareNames[0], l.spareNames[1:]
+	}
+	created, err := createSegment(l.directory, spareName, header)
+	if err != nil {
+		return err
+	}
+	l.segments = append(l.segments, created)
+	return nil
+}
+
+// AllowCompaction records that a snapshot at index is durable.
+func (l *Log) AllowCompaction(index uint64) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.snapshotIndex = max(l.snapshotIndex, index)
+}
+
+// Compact discards the entries up to and including index, which a durable
+// snapshot must cover. Some of them may be available again after a restart.
+func (l *Log) Compact(index uint64) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeError != nil || index <= l.index.baseIndex {
+		return l.writeError
+	}
+	if limit := min(l.snapshotIndex, l.index.getLastIndex()); index > limit {
+		return fmt.Errorf("compact log: index=%d, expected at most %d", index, limit)
+	}
+	l.mutex.Lock()
+	l.index.discardThrough(index)
+	l.mutex.Unlock()
+	obsoleteCount := 0
+	for obsoleteCount < len(l.segments)-1 && l.segments[obsoleteCount].maxIndex <= index {
+		obsoleteCount++
+	}
+	l.writeError = l.recycleSegments(obsoleteCount)
+	return l.writeError
+}
+
+// Reset discards every entry, so that the log continues a durable snapshot at
+// index and term.
+func (l *Log) Reset(index, term uint64) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.writeError != nil {
+		return l.writeError
+	}
+	l.mutex.Lock()
+	l.index = entryIndex{baseIndex: index, baseTerm: term}
+	l.hardState.Commit = index
+	l.adoptSnapshot(index, term)
+	l.mutex.Unlock()
+	if l.writeError = l.startSegment(0); l.writeError == nil {
+		l.writeError = l.recycleSegments(len(l.segments) - 1)
+	}
+	return l.writeError
+}
+
+// adoptSnapshot raises the hard state to what a snapshot proves: its entry is
+// committed and its term has begun. Raft rejects a hard state that is behind.
+func (l *Log) adoptSnapshot(index, term uint64) {
+	l.snapshotIndex = index
+	l.hardState.Commit = max(l.hardState.Commit, index)
+	if l.hardState.Term < term {
+		l.hardState.Term, l.hardState.Vote = term, 0
+	}
+}
+
+// recycleSegments turns the oldest segments into spares, or removes them.
+func (l *Log) recycleSegments(segmentCount int) (err error) {
+	if segmentCount == 0 {
+		return nil
+	}
+	for _, obsolete := range l.segments[:segmentCount] {
+		name := formatSegmentName(obsolete.sequence)
+		err = errors.Join(err, obsolete.file.Close())
+		if len(l.spareNames) < maxSpareCount && obsolete.allocatedSize >= l.segmentBytes {
+			l.spareNames = append(l.spareNames, formatSpareName(obsolete.sequence))
+			err = errors.Join(err, l.directory.Rename(name, formatSpareName(obsolete.sequence)))
+		} else {
+			err = errors.Join(err, l.directory.FS.Remove(l.directory.GetPath(name)))
+		}
+	}
+	l.segments = l.segments[segmentCount:]
+	// A spare must not get its old name back once its header is overwritten.
+	return errors.Join(err, l.directory.Sync())
+}
+
+// Close closes the files. It writes nothing, so every restart is a crash recovery.
+func (l *Log) Close() (err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, open := range l.segments {
+		err = errors.Join(err, open.file.Close())
+	}
+	l.segments, l.index, l.writeError = nil, entryIndex{}, errors.New("log is closed")
+	return err
+}

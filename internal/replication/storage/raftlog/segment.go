@@ -1,0 +1,110 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	saltBytes = 8
+	// A new file is zero-filled ahead of its last batch, by its own size within
+	// these limits. Only one fdatasync in many then has to commit a new file size,
+	// and an idle replica's log stays small.
+	minGrowthBytes = 64 << 10
+	maxGrowthBytes = 1 << 20
+)
+
+var segmentFormat = disk.Format{Name: "cervane-log", Version: 1}
+
+// segment is one file of the log: a header, batches, and then bytes without meaning.
+type segment struct {
+	sequence uint64
+	salt     []byte
+	file     vfs.File
+	// size is the end of the last batch; allocatedSize is the end of the file.
+	size          int64
+	allocatedSize int64
+	// maxIndex is the highest index ever written to the segment.
+	maxIndex uint64
+}
+
+func formatSegmentName(sequence uint64) string {
+	return fmt.Sprintf("%010d.log", sequence)
+}
+
+func formatSpareName(sequence uint64) string {
+	return fmt.Sprintf("%010d.spare", sequence)
+}
+
+// createSegment turns the file called spareName, which need not exist, into a
+// segment. The header is durable before the file gets its name, so an invalid
+// header always means corruption.
+func createSegment(directory disk.Directory, spareName string, header *pb.StoredLogHeader) (*segment, error) {
+	file, err := directory.OpenReadWrite(spareName)
+	if err != nil {
+		return nil, err
+	}
+	header.Salt = make([]byte, saltBytes)
+	rand.Read(header.Salt)
+	created := &segment{sequence: header.Sequence, salt: header.Salt, file: file}
+	info, err := file.Stat()
+	if err == nil {
+		created.allocatedSize = info.Size()
+		err = created.writeDurably(segmentFormat.EncodeMessage(header))
+	}
+	if err == nil {
+		err = directory.Rename(spareName, formatSegmentName(header.Sequence))
+	}
+	if err == nil {
+		err = directory.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return created, nil
+}
+
+// writeDurably appends data to the valid part of the segment.
+func (s *segment) writeDurably(data []byte) error {
+	end := s.size + int64(len(data))
+	if end > s.allocatedSize {
+		growth := min(max(s.allocatedSize, minGrowthBytes), maxGrowthBytes)
+		s.allocatedSize = end + growth
+		data = append(data, make([]byte, growth)...)
+	}
+	_, err := s.file.WriteAt(data, s.size)
+	if err == nil {
+		err = s.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("write log segment %d at offset=%d: %w", s.sequence, s.size, err)
+	}
+	s.size = end
+	return nil
+}
+
+// extent is the position of a batch's frame.
+type extent struct {
+	segment      *segment
+	offset, size int64
+}
+
+func (e extent) readBatch() (*pb.StoredLogBatch, error) {
+	batch := new(pb.StoredLogBatch)
+	data, err := disk.ReadAt(e.segment.file, nil, e.offset, e.size)
+	if err == nil {
+		data, _, err = disk.ParseFrame(data)
+	}
+	if err == nil {
+		err = disk.Unmarshal(data, batch)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read log segment %d at offset=%d: %w", e.segment.sequence, e.offset, err)
+	}
+	return batch, nil
+}

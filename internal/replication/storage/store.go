@@ -1,0 +1,209 @@
+// Package storage keeps everything that a replica has on disk: its Raft log, its
+// history and its latest snapshot. docs/storage.md describes the files.
+//
+// Invariant: after a crash or a power loss at any moment, Open returns the last
+// committed snapshot or a later one, the history at exactly that index, and
+// every saved log entry that follows it.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+	"github.com/cervane/cervane/internal/replication/storage/history"
+	"github.com/cervane/cervane/internal/replication/storage/raftlog"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrCorrupt reports damaged data. The remedy is Quarantine, after which the
+	// replica catches up from its peers. From ImportSnapshot it concerns the
+	// stream and not the store.
+	ErrCorrupt = disk.ErrCorrupt
+	// ErrUnsupportedVersion reports intact data that this build cannot read.
+	ErrUnsupportedVersion = disk.ErrUnsupportedVersion
+	// ErrWrongOwner reports a directory or a snapshot of another group or member.
+	ErrWrongOwner = errors.New("data belongs to another replica")
+)
+
+const (
+	lockName       = "lock"
+	currentName    = "current"
+	quarantineName = "quarantine"
+	identityName   = "identity"
+	manifestName   = "manifest"
+	logName        = "log"
+	filesName      = "files"
+
+	defaultSegmentBytes  = 16 << 20
+	defaultMemtableBytes = 8 << 20
+	// recordSegmentFactor makes the files of streams, which are retained far
+	// longer than the log and stay open, larger than log segments.
+	recordSegmentFactor = 8
+)
+
+var identityFormat = disk.Format{Name: "cervane-identity", Version: 1}
+
+// Options configures a Store.
+type Options struct {
+	// FS is the operating system's file system if it is nil.
+	FS        vfs.FS
+	Directory string
+	// Group and Member are recorded in a new directory and must match in an existing one.
+	Group  string
+	Member uint64
+	// Synchronous makes the store start no goroutines, so that a simulation or a
+	// crash test repeats exactly. It is off in production because each flush and
+	// merge then stalls Apply (journal/history-layout.md).
+	Synchronous bool
+	// SegmentBytes is the size of a log segment, and MemtableBytes that of the
+	// history's write buffer. 0 selects the default; tests use small values.
+	SegmentBytes  int
+	MemtableBytes int
+}
+
+// Store is an open data directory.
+type Store struct {
+	Log     *raftlog.Log
+	History *history.History
+
+	group     string
+	lock      io.Closer
+	directory disk.Directory
+	files     *disk.FileSet
+
+	// publishMutex serializes changes of the manifest.
+	publishMutex sync.Mutex
+	// mutex guards snapshot. Changing it also takes publishMutex.
+	mutex    sync.Mutex
+	snapshot *snapshot
+}
+
+// Open locks the directory, creating it if necessary, and recovers its contents.
+func Open(options Options) (*Store, error) {
+	root, lock, err := lockDirectory(options)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{group: options.Group, lock: lock}
+	if err := store.recoverState(root, options); err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), store.Close())
+	}
+	return store, nil
+}
+
+func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err error) {
+	if options.Directory == "" {
+		return root, nil, errors.New("open data directory: directory is empty, expected a path")
+	}
+	if root, err = disk.CreateDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err != nil {
+		return root, nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
+	}
+	if lock, err = root.FS.Lock(root.GetPath(lockName)); err != nil {
+		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", options.Directory, err)
+	}
+	return root, lock, nil
+}
+
+func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
+	if s.directory, err = disk.CreateDirectory(root.FS, root.GetPath(currentName)); err != nil {
+		return err
+	}
+	if err := s.checkIdentity(options); err != nil {
+		return err
+	}
+	logDirectory, logError := disk.CreateDirectory(root.FS, s.directory.GetPath(logName))
+	filesDirectory, filesError := disk.CreateDirectory(root.FS, s.directory.GetPath(filesName))
+	// After a process crash, the manifest that is readable need not be durable
+	// yet. It must be before the files of its predecessor are removed.
+	if err := errors.Join(logError, filesError, s.directory.Sync(), root.Sync()); err != nil {
+		return err
+	}
+	manifest := new(pb.StoredManifest)
+	hasSnapshot, err := s.directory.ReadMessage(manifestName, manifestFormat, manifest)
+	if err != nil {
+		return err
+	}
+	if s.files, err = disk.OpenFileSet(filesDirectory, listStoredFiles(manifest)); err != nil {
+		return err
+	}
+	segmentBytes := int64(cmp.Or(options.SegmentBytes, defaultSegmentBytes))
+	s.History = history.New(s.files, history.Options{
+		MemtableBytes: cmp.Or(options.MemtableBytes, defaultMemtableBytes),
+		SegmentBytes:  recordSegmentFactor * segmentBytes,
+		Synchronous:   options.Synchronous,
+	})
+	if hasSnapshot {
+		if err := s.recoverSnapshot(manifest); err != nil {
+			return err
+		}
+	}
+	metadata := s.GetSnapshotMetadata()
+	s.Log, err = raftlog.Open(logDirectory, segmentBytes, metadata.GetIndex(), metadata.GetTerm())
+	return err
+}
+
+// checkIdentity verifies the owner of the directory, or records it in a new one.
+func (s *Store) checkIdentity(options Options) error {
+	identity := new(pb.StoredIdentity)
+	exists, err := s.directory.ReadMessage(identityName, identityFormat, identity)
+	switch {
+	case err != nil:
+		return err
+	case exists && (identity.Group != options.Group || identity.Member != options.Member):
+		return fmt.Errorf("identity has group=%q and member=%d, expected group=%q and member=%d: %w",
+			identity.Group, identity.Member, options.Group, options.Member, ErrWrongOwner)
+	case exists:
+		return nil
+	}
+	names, err := s.directory.FS.List(s.directory.Path)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, logName) || slices.Contains(names, manifestName) {
+		return disk.NewCorruptionError("%s is missing", s.directory.GetPath(identityName))
+	}
+	return s.directory.WriteMessage(identityName, identityFormat, &pb.StoredIdentity{Group: options.Group, Member: options.Member})
+}
+
+// Close releases the directory. Calls of Commit, ExportSnapshot and
+// ImportSnapshot must have returned.
+func (s *Store) Close() (err error) {
+	if s.History != nil {
+		s.History.Close()
+		s.files.DisableRemoval()
+		s.replaceSnapshot(nil)
+	}
+	if s.Log != nil {
+		err = s.Log.Close()
+	}
+	return errors.Join(err, s.lock.Close())
+}
+
+// Quarantine atomically moves the contents of a closed data directory to its
+// subdirectory "quarantine", so that Open starts empty. Only the latest
+// quarantined contents are kept.
+func Quarantine(options Options) error {
+	root, lock, err := lockDirectory(options)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if _, err := root.FS.Stat(root.GetPath(currentName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := root.FS.RemoveAll(root.GetPath(quarantineName)); err != nil {
+		return err
+	}
+	if err := root.Rename(currentName, quarantineName); err != nil {
+		return err
+	}
+	return root.Sync()
+}

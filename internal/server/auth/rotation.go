@@ -1,0 +1,60 @@
+package auth
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cervane/cervane/internal/base/atomicfile"
+)
+
+// An authority is replaced in three steps, so that at every moment each node
+// trusts the certificate of every other. The nodes must load the result of one
+// step before the next.
+
+// AddSuccessor generates a second authority, which is trusted but signs nothing
+// yet. Repeating it keeps the same successor.
+func (a *Authority) AddSuccessor() error {
+	path := filepath.Join(a.directory, nextAuthorityFileName)
+	successor, err := loadKeyPair(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if successor, err = generateAuthority(); err == nil {
+			err = writeKeyPair(path, successor)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	bundlePath := filepath.Join(a.directory, CAFileName)
+	bundle, err := os.ReadFile(bundlePath)
+	certificate := encodeCertificate(successor.Leaf.Raw)
+	if err != nil || bytes.Contains(bundle, certificate) {
+		return err
+	}
+	return atomicfile.Write(bundlePath, append(bundle, certificate...))
+}
+
+// SwitchToSuccessor makes the successor sign from now on. Its predecessor stays trusted.
+func (a *Authority) SwitchToSuccessor() error {
+	path := filepath.Join(a.directory, nextAuthorityFileName)
+	successor, err := loadKeyPair(path)
+	if err != nil {
+		return fmt.Errorf("no new authority has been added: %w", err)
+	}
+	if err := writeKeyPair(filepath.Join(a.directory, authorityFileName), successor); err != nil {
+		return err
+	}
+	a.signer = successor
+	return os.Remove(path)
+}
+
+// RemovePredecessors leaves the signing authority as the only trusted one.
+func (a *Authority) RemovePredecessors() error {
+	if _, err := os.Stat(filepath.Join(a.directory, nextAuthorityFileName)); err == nil {
+		return errors.New("a new authority has been added, but not switched to")
+	}
+	return atomicfile.Write(filepath.Join(a.directory, CAFileName), encodeCertificate(a.signer.Leaf.Raw))
+}

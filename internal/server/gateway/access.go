@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// caller is the authenticated client of a call.
+type caller struct {
+	claims auth.Claims
+	// quota is nil for an operator.
+	quota *quota
+}
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func (c *caller) isOperator() bool { return c.claims.Scope == auth.ScopeOperator }
+
+// resolveFilter checks that the caller may use a field that selects a
+// participant. If it is empty, it becomes the participant that calls.
+func (c *caller) resolveFilter(field string, participant *string) *pb.Error {
+	if !c.isOperator() {
+		if *participant != "" && *participant != c.claims.Subject {
+			return pb.NewError(codePermissionDenied, "%s=%.128q, but the token is for participant %q", field, *participant, c.claims.Subject)
+		}
+		*participant = c.claims.Subject
+	}
+	return validateOptionalID(field, *participant)
+}
+
+// resolveOwner is resolveFilter for a field that must name a participant.
+func (c *caller) resolveOwner(field string, participant *string) *pb.Error {
+	if err := c.resolveFilter(field, participant); err != nil || *participant != "" {
+		return err
+	}
+	return swap.ValidateID(field, *participant)
+}
+
+func validateOptionalID(field, value string) *pb.Error {
+	if value == "" {
+		return nil
+	}
+	return swap.ValidateID(field, value)
+}
+
+// requireToken admits a call before its body is read.
+func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		ctx, endCall, err := g.admitCall(request)
+		if err != nil {
+			// The path is not a label here, because an anonymous client chooses it.
+			g.metrics.countCall("admission", err)
+			// A write error means that the client is gone.
+			_ = errorWriter.Write(writer, request, wire.EncodeError(err))
+			return
+		}
+		defer endCall()
+		defer interruptIOWhenDone(ctx, writer)()
+		service.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+// admitCall returns a context that carries the caller, and that ends when its
+// token expires or is revoked.
+func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall func(), err *pb.Error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return nil, nil, pb.NewError(codeUnauthenticated, `the header "Authorization: Bearer TOKEN" is missing`)
+	}
+	ctx, claims, endSession, err := g.tokens.startSession(request.Context(), token)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, method := &caller{claims: claims}, path.Base(request.URL.Path)
+	if client.isOperator() {
+		return context.WithValue(ctx, callerKey{}, client), endSession, nil
+	}
+	if participantMethods[method] {
+		client.quota, err = g.quotas.startCall(claims.Subject, classifyMethod(method))
+	} else {
+		err = pb.NewError(codePermissionDenied, "method=%.64q needs an operator's token", method)
+	}
+	if err != nil {
+		endSession()
+		return nil, nil, err
+	}
+	return context.WithValue(ctx, callerKey{}, client), func() { g.quotas.endCall(client.quota, classifyMethod(method)); endSession() }, nil
+}
+
+// interruptIOWhenDone unblocks a handler that waits for its client when the
+// gateway ends the call. The result must be called before the handler returns.
+func interruptIOWhenDone(ctx context.Context, writer http.ResponseWriter) (stop func()) {
+	done := make(chan struct{})
+	unregister := context.AfterFunc(ctx, func() {
+		defer close(done)
+		if _, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(ctx)); isEndedByGateway {
+			controller := http.NewResponseController(writer)
+			// Both fail only if the connection is closed, which unblocks the handler too.
+			_ = controller.SetReadDeadline(time.Now())
+			_ = controller.SetWriteDeadline(time.Now().Add(shutdownTimeout))
+		}
+	})
+	return func() {
+		if !unregister() {
+			<-done
+		}
+	}
+}

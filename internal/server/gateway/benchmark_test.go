@@ -1,0 +1,179 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The stored day: each cycle discharges one obligation on each of its hops.
+const (
+	benchmarkLedgerCount      = 14
+	benchmarkParticipantCount = 40_000
+	benchmarkHopCount         = 4
+	benchmarkCycleCount       = 750_000
+	// The other cycles' obligations stay open.
+	benchmarkSettledCount = 500_000
+	// Participant 0 is in one of this many cycles.
+	busyParticipantPeriod = 10
+)
+
+type benchmarkCluster struct {
+	*cluster.Local
+	operator *client.Client
+}
+
+// BenchmarkStoredDay stores 3 million obligations on the standard profile, settles
+// two thirds of them, and times each look-up. Run it with -benchtime 20x.
+func BenchmarkStoredDay(b *testing.B) {
+	local, err := cluster.Start(b.Context(), cluster.Options{Directory: b.TempDir(), Overrides: []string{"finder_count=0"}, EnablePprof: true})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(local.Kill)
+	clientConfig, err := local.NewClientConfig()
+	if err != nil {
+		b.Fatal(err)
+	}
+	c := &benchmarkCluster{Local: local}
+	if c.operator, err = client.New(clientConfig); err != nil {
+		b.Fatal(err)
+	}
+	c.storeDay(b)
+	for _, lookup := range c.listLookups(b.Context()) {
+		b.Run(lookup.name, func(b *testing.B) {
+			var slowest time.Duration
+			for b.Loop() {
+				start := time.Now()
+				if err := lookup.call(); err != nil {
+					b.Fatal(err)
+				}
+				slowest = max(slowest, time.Since(start))
+			}
+			b.ReportMetric(slowest.Seconds()*1000, "max-ms")
+		})
+	}
+}
+
+func formatParticipant(number int) string { return fmt.Sprintf("participant-%05d", number) }
+
+func newBenchmarkCycle(number int) *pb.CycleSubmission {
+	random := rand.New(rand.NewPCG(1, uint64(number)))
+	var members []int
+	if number%busyParticipantPeriod == 0 {
+		members = append(members, 0)
+	}
+	for len(members) < benchmarkHopCount {
+		if member := 1 + random.IntN(benchmarkParticipantCount-1); !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	submission := &pb.CycleSubmission{SubmissionId: fmt.Sprintf("cycle-%07d", number), Amount: 1}
+	for index, member := range members {
+		submission.Legs = append(submission.Legs, &pb.Leg{
+			Ledger:      1 + random.Uint32N(benchmarkLedgerCount),
+			Payer:       formatParticipant(member),
+			Payee:       formatParticipant(members[(index+1)%benchmarkHopCount]),
+			Allocations: []*pb.Allocation{{ObligationId: fmt.Sprintf("debt-%07d-%d", number, index), Amount: 1}},
+		})
+	}
+	return submission
+}
+
+func (c *benchmarkCluster) storeDay(b *testing.B) {
+	ctx := b.Context()
+	writer, submitter := c.operator.NewWriter(client.PipelineOptions{}), c.operator.NewSubmitter(client.PipelineOptions{MaxInFlight: 40_000})
+	defer writer.Close()
+	defer submitter.Close()
+	var failureCount atomic.Int64
+	countFailure := func(hasFailed bool) {
+		if hasFailed {
+			failureCount.Add(1)
+		}
+	}
+	handleWrite := func(result *pb.WriteResult) { countFailure(result.Error != nil) }
+	c.measurePhase(b, "deposits", benchmarkParticipantCount*benchmarkLedgerCount, writer.Flush, func(number int) error {
+		participant := formatParticipant(number / benchmarkLedgerCount)
+		return writer.Send(ctx, newDeposit(uint32(number%benchmarkLedgerCount+1), participant, participant, benchmarkCycleCount), handleWrite)
+	})
+	var cycle *pb.CycleSubmission
+	c.measurePhase(b, "posts", benchmarkCycleCount*benchmarkHopCount, writer.Flush, func(number int) error {
+		if number%benchmarkHopCount == 0 {
+			cycle = newBenchmarkCycle(number / benchmarkHopCount)
+		}
+		leg := cycle.Legs[number%benchmarkHopCount]
+		return writer.Send(ctx, newPost(leg.Ledger, leg.Payer, leg.Allocations[0].ObligationId, leg.Payee, 1), handleWrite)
+	})
+	c.measurePhase(b, "cycles", benchmarkSettledCount, submitter.Flush, func(number int) error {
+		return submitter.Send(ctx, newBenchmarkCycle(number), func(result *pb.SubmitResult) {
+			countFailure(result.Cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED)
+		})
+	})
+	if failureCount.Load() > 0 {
+		b.Fatalf("%d writes and cycles failed", failureCount.Load())
+	}
+}
+
+// measurePhase prints the rate of itemCount calls of send, and the gateway's CPU time for each.
+func (c *benchmarkCluster) measurePhase(b *testing.B, name string, itemCount int, flush func(context.Context) error, send func(number int) error) {
+	meter := c.StartUsageMeter(b.Context())
+	defer meter.Stop()
+	for number := range itemCount {
+		if err := send(number); err != nil {
+			b.Fatal(err)
+		}
+	}
+	if err := flush(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	report := meter.GetUsage(b.Context())
+	usage := report.ByRole[config.RoleGateway]
+	fmt.Printf("%s: %.0f/s; gateway: %.1f µs of CPU each, %d MiB\n",
+		name, float64(itemCount)/report.Elapsed.Seconds(), usage.CPUSeconds*1e6/float64(itemCount), usage.PeakMemoryBytes>>20)
+}
+
+type lookup struct {
+	name string
+	call func() error
+}
+
+func newLookup[Request, Response any](ctx context.Context, name string, method func(context.Context, *Request) (*Response, error), request *Request) lookup {
+	return lookup{name: name, call: func() error { return getError(method(ctx, request)) }}
+}
+
+func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
+	api, busy, quiet := c.operator, formatParticipant(0), formatParticipant(123)
+	settled, open := newBenchmarkCycle(benchmarkSettledCount/2), newBenchmarkCycle(benchmarkCycleCount-1)
+	newObligationRequest := func(leg *pb.Leg) *pb.GetObligationRequest {
+		return &pb.GetObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId}
+	}
+	const stateSettled = pb.ObligationState_OBLIGATION_STATE_SETTLED
+	return []lookup{
+		newLookup(ctx, "GetAccount", api.GetAccount, &pb.GetAccountRequest{Ledger: 14, Participant: quiet}),
+		newLookup(ctx, "ListAccounts/participant", api.ListAccounts, &pb.ListAccountsRequest{Participant: quiet}),
+		newLookup(ctx, "GetObligation/open", api.GetObligation, newObligationRequest(open.Legs[0])),
+		newLookup(ctx, "GetObligation/settled", api.GetObligation, newObligationRequest(settled.Legs[0])),
+		newLookup(ctx, "ListObligations/all", api.ListObligations, &pb.ListObligationsRequest{}),
+		newLookup(ctx, "ListObligations/id", api.ListObligations, &pb.ListObligationsRequest{Id: settled.Legs[0].Allocations[0].ObligationId}),
+		newLookup(ctx, "ListObligations/quiet", api.ListObligations, &pb.ListObligationsRequest{Participant: quiet}),
+		newLookup(ctx, "ListObligations/quiet-open", api.ListObligations, &pb.ListObligationsRequest{Participant: quiet, State: pb.ObligationState_OBLIGATION_STATE_OPEN}),
+		newLookup(ctx, "ListObligations/busy-settled", api.ListObligations, &pb.ListObligationsRequest{Participant: busy, State: stateSettled}),
+		newLookup(ctx, "GetCycle", api.GetCycle, &pb.GetCycleRequest{SubmissionId: settled.SubmissionId}),
+		newLookup(ctx, "ListCycles/all", api.ListCycles, &pb.ListCyclesRequest{}),
+		newLookup(ctx, "ListCycles/recent", api.ListCycles, &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT}),
+		newLookup(ctx, "ListCycles/quiet", api.ListCycles, &pb.ListCyclesRequest{Participant: quiet}),
+		newLookup(ctx, "GetStatement/quiet", api.GetStatement, &pb.GetStatementRequest{Ledger: 7, Participant: quiet}),
+		newLookup(ctx, "GetStatement/busy", api.GetStatement, &pb.GetStatementRequest{Ledger: 7, Participant: busy}),
+		newLookup(ctx, "ListOpenLegs/overdue", api.ListOpenLegs, &pb.ListOpenLegsRequest{OverdueOnly: true}),
+		newLookup(ctx, "GetClusterStatus", api.GetClusterStatus, &pb.GetClusterStatusRequest{}),
+	}
+}

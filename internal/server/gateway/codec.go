@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+)
+
+// An empty item takes 2 or 3 bytes on the wire and about 100 in memory. These
+// limits, far above any valid message, refuse a message of millions of them
+// before it is decoded.
+const (
+	maxTopLevelFields = 10 * wire.MaxBatchItems
+	maxJSONObjects    = 50 * wire.MaxBatchItems
+)
+
+var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %d items", wire.MaxBatchItems)
+
+type binaryCodec struct{ wire.BinaryCodec }
+
+func (c binaryCodec) Unmarshal(data []byte, message any) error {
+	for rest, fieldCount := data, 0; len(rest) > 2*(maxTopLevelFields-fieldCount); fieldCount++ {
+		_, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if rest = rest[size:]; fieldCount == maxTopLevelFields {
+			return errTooManyItems
+		}
+	}
+	return c.BinaryCodec.Unmarshal(data, message)
+}
+
+// attachEncodedFields adds already encoded fields to message, as unknown
+// fields. A binary response then copies them, with no decoding and encoding.
+func attachEncodedFields[Message proto.Message](message Message, encoded []byte) Message {
+	message.ProtoReflect().SetUnknown(encoded)
+	return message
+}
+
+// jsonCodec differs from Connect's in three ways: it refuses unknown fields, so
+// that a misspelled filter is not ignored; it writes zero values; and it
+// expands what attachEncodedFields has added.
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(value any) ([]byte, error) {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return nil, fmt.Errorf("encode %T: expected a protobuf message", value)
+	}
+	// A pass through the binary form costs little beside the JSON encoding.
+	encoded, err := wire.BinaryCodec{}.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	message = message.ProtoReflect().New().Interface()
+	if err := (wire.BinaryCodec{}).Unmarshal(encoded, message); err != nil {
+		return nil, err
+	}
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+}
+
+func (jsonCodec) Unmarshal(data []byte, value any) error {
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return fmt.Errorf("decode %T: expected a protobuf message", value)
+	}
+	if bytes.Count(data, []byte("{")) > maxJSONObjects {
+		return errTooManyItems
+	}
+	return protojson.Unmarshal(data, message)
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// routedCommand is a write that has passed every check that needs no ledger state.
+type routedCommand struct {
+	ledger  uint32
+	command *pb.LedgerCommand
+}
+
+// routeWrite authorises and validates write, and returns its ledger command.
+func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedCommand, err *pb.Error) {
+	switch kind := write.GetKind().(type) {
+	case *pb.Write_Post:
+		routed, err = routePost(client, kind.Post)
+	case *pb.Write_Amend:
+		routed, err = routeAmendment(client, kind.Amend)
+	case *pb.Write_Cancel:
+		routed, err = routeCancellation(client, kind.Cancel)
+	case *pb.Write_Transfer:
+		routed, err = routeTransfer(client, kind.Transfer)
+	case *pb.Write_Deposit:
+		routed, err = routeFunds(client, kind.Deposit, true)
+	case *pb.Write_Withdraw:
+		routed, err = routeFunds(client, kind.Withdraw, false)
+	default:
+		err = pb.NewError(codeInvalidArgument, "expected one of post, amend, cancel, transfer, deposit and withdraw")
+	}
+	if err != nil {
+		return routed, err
+	}
+	return routed, swap.ValidateLedger(routed.ledger, len(g.ledgers))
+}
+
+func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.PostCommand{Debtor: request.Debtor, Id: request.Id, Creditor: request.Creditor, Amount: request.Amount}
+	err := client.resolveOwner("debtor", &command.Debtor)
+	err = getFirstError(err, swap.ValidateID("id", command.Id), swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount))
+	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: command}}}, err
+}
+
+func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.AmendCommand{RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount}
+	err := getFirstError(
+		client.resolveOwner("debtor", &command.Debtor),
+		swap.ValidateID("id", command.Id),
+		swap.ValidateAmount("amount", command.Amount),
+		swap.ValidateID("request_id", command.RequestId))
+	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{Amend: command}}}, err
+}
+
+func routeCancellation(client *caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.CancelObligationCommand{RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id}
+	err := getFirstError(
+		client.resolveOwner("debtor", &command.Debtor),
+		swap.ValidateID("id", command.Id),
+		swap.ValidateID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
+	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: kind}}, err
+}
+
+// routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.
+func routeTransfer(client *caller, request *pb.TransferRequest) (routedCommand, *pb.Error) {
+	command := &pb.TransferCommand{RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount}
+	err := client.resolveOwner("payer", &command.Payer)
+	err = getFirstError(err, swap.ValidateParticipant("payer", command.Payer), swap.ValidateParticipant("payee", command.Payee))
+	return finishTransfer(request.Ledger, command, err)
+}
+
+func routeFunds(client *caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
+	if isDeposit && !client.isOperator() {
+		return routedCommand{}, pb.NewError(codePermissionDenied, "a deposit needs an operator's token")
+	}
+	participant := request.Participant
+	err := client.resolveOwner("participant", &participant)
+	command := &pb.TransferCommand{RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount}
+	if isDeposit {
+		command.Payer, command.Payee = swap.Issuer, participant
+	}
+	return finishTransfer(request.Ledger, command, getFirstError(err, swap.ValidateParticipant("participant", participant)))
+}
+
+func finishTransfer(ledger uint32, command *pb.TransferCommand, partyError *pb.Error) (routedCommand, *pb.Error) {
+	err := getFirstError(partyError,
+		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
+		swap.ValidateID("request_id", command.RequestId))
+	return routedCommand{ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: command}}}, err
+}

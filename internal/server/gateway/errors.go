@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	codeBatchTooLarge    = pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE
+	codeCursorExpired    = pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED
+	codeIDConflict       = pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+	codeInternal         = pb.ErrorCode_ERROR_CODE_INTERNAL
+	codeInvalidArgument  = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	codeNotFound         = pb.ErrorCode_ERROR_CODE_NOT_FOUND
+	codeOverloaded       = pb.ErrorCode_ERROR_CODE_OVERLOADED
+	codePermissionDenied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	codeRateLimited      = pb.ErrorCode_ERROR_CODE_RATE_LIMITED
+	codeUnauthenticated  = pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	codeUnavailable      = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+)
+
+// addItemContext returns err with the position of the batch item that caused it.
+func addItemContext(err *pb.Error, field string, index int) *pb.Error {
+	return pb.NewError(err.Code, "%s[%d]: %s", field, index, err.Message)
+}
+
+// getFirstError returns the first of errs that is not nil.
+func getFirstError(errs ...*pb.Error) *pb.Error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resultInterceptor encodes the error of each call and counts the call.
+type resultInterceptor struct{ metrics *metrics }
+
+func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		start := time.Now()
+		response, err := call(ctx, request)
+		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
+		return response, i.finishCall(ctx, request.Spec().Procedure, err)
+	}
+}
+
+func (i resultInterceptor) WrapStreamingHandler(call connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
+		i.metrics.openStreams.Inc()
+		defer i.metrics.openStreams.Dec()
+		return i.finishCall(ctx, connection.Spec().Procedure, call(ctx, connection))
+	}
+}
+
+func (resultInterceptor) WrapStreamingClient(call connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return call
+}
+
+func (i resultInterceptor) finishCall(ctx context.Context, procedure string, err error) error {
+	if err == nil {
+		i.metrics.countCall(procedure, nil)
+		return nil
+	}
+	if ctx.Err() != nil {
+		// The cause is the token's end, the gateway's shutdown or the client's own doing.
+		err = context.Cause(ctx)
+	}
+	apiError, found := errors.AsType[*pb.Error](err)
+	if !found {
+		i.metrics.countInterruption(procedure)
+		return err
+	}
+	i.metrics.countCall(procedure, apiError)
+	return wire.EncodeError(apiError)
+}

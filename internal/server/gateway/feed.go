@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxListenerEvents is the backlog at which a listener is dropped. Its stream
+// then catches up from the ledger's history, so nothing is lost (S10).
+const maxListenerEvents = 4096
+
+// eventFeed shares one subscription to a ledger among all participant streams,
+// and holds it only while there is one.
+type eventFeed struct {
+	ledger *ledgerGroup
+
+	mutex sync.Mutex
+	// current is nil while there is no listener.
+	current *feedSubscription
+}
+
+// feedSubscription is guarded by its feed's mutex.
+type feedSubscription struct {
+	cancel    context.CancelFunc
+	listeners map[string]map[*feedListener]struct{}
+	// started is closed when the subscription has its position, or has ended.
+	started chan struct{}
+	// Every batch up to cursor has been handed to the listeners.
+	cursor uint64
+	timeMS int64
+}
+
+// feedListener receives one participant's events.
+type feedListener struct {
+	feed         *eventFeed
+	subscription *feedSubscription
+	participant  string
+	changed      chan struct{}
+
+	// The feed's mutex guards the other fields.
+	batches    []*pb.LedgerEventBatch
+	eventCount int
+	isDropped  bool
+}
+
+func newEventFeed(ledger *ledgerGroup) *eventFeed { return &eventFeed{ledger: ledger} }
+
+// addListener returns a listener, which the caller closes. Once its
+// subscription has started, it gets every event that commits from then on.
+func (f *eventFeed) addListener(participant string) *feedListener {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.current == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		f.current = &feedSubscription{cancel: cancel, listeners: map[string]map[*feedListener]struct{}{}, started: make(chan struct{})}
+		go f.runSubscription(ctx, f.current)
+	}
+	listener := &feedListener{feed: f, subscription: f.current, participant: participant, changed: make(chan struct{}, 1)}
+	if f.current.listeners[participant] == nil {
+		f.current.listeners[participant] = map[*feedListener]struct{}{}
+	}
+	f.current.listeners[participant][listener] = struct{}{}
+	return listener
+}
+
+func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubscription) {
+	markStarted := sync.OnceFunc(func() { close(subscription.started) })
+	defer markStarted()
+	// Whatever ends the subscription, its listeners recover from the ledger's history.
+	_ = f.ledger.client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, func(cursor uint64, timeMS int64, record []byte) error {
+		var batch pb.LedgerEventBatch
+		if err := batch.UnmarshalVT(record); err != nil {
+			return err
+		}
+		f.distributeEvents(subscription, cursor, timeMS, batch.Events)
+		markStarted()
+		return nil
+	})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, listeners := range subscription.listeners {
+		for listener := range listeners {
+			listener.dropLocked()
+		}
+	}
+}
+
+func (f *eventFeed) distributeEvents(subscription *feedSubscription, cursor uint64, timeMS int64, events []*pb.LedgerEvent) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	subscription.cursor, subscription.timeMS = cursor, timeMS
+	for _, event := range events {
+		first, second := event.GetParties()
+		for _, participant := range [...]string{first, second} {
+			for listener := range subscription.listeners[participant] {
+				listener.addEventLocked(event)
+			}
+		}
+	}
+}
+
+func (l *feedListener) addEventLocked(event *pb.LedgerEvent) {
+	if l.eventCount++; l.eventCount > maxListenerEvents {
+		l.dropLocked()
+		return
+	}
+	if len(l.batches) == 0 || l.batches[len(l.batches)-1].Cursor != l.subscription.cursor {
+		l.batches = append(l.batches, &pb.LedgerEventBatch{Cursor: l.subscription.cursor})
+		wait.NotifyWaiter(l.changed)
+	}
+	batch := l.batches[len(l.batches)-1]
+	batch.Events, batch.TimeMs = append(batch.Events, event), event.TimeMs
+}
+
+// takeBatches returns the waiting batches, and a batch without events that
+// marks the position after them. ok is false if the listener was dropped.
+func (l *feedListener) takeBatches() (batches []*pb.LedgerEventBatch, progress *pb.LedgerEventBatch, ok bool) {
+	l.feed.mutex.Lock()
+	defer l.feed.mutex.Unlock()
+	batches, l.batches, l.eventCount = l.batches, nil, 0
+	return batches, &pb.LedgerEventBatch{Cursor: l.subscription.cursor, TimeMs: l.subscription.timeMS}, !l.isDropped
+}
+
+func (l *feedListener) close() {
+	l.feed.mutex.Lock()
+	defer l.feed.mutex.Unlock()
+	l.dropLocked()
+}
+
+func (l *feedListener) dropLocked() {
+	if l.isDropped {
+		return
+	}
+	l.isDropped, l.batches = true, nil
+	wait.NotifyWaiter(l.changed)
+	listeners := l.subscription.listeners
+	if delete(listeners[l.participant], l); len(listeners[l.participant]) == 0 {
+		delete(listeners, l.participant)
+	}
+	if len(listeners) == 0 {
+		l.subscription.cancel()
+		l.feed.current = nil
+	}
+}

@@ -1,0 +1,92 @@
+// Package gateway serves the public API. It authenticates clients, confines a
+// participant to its own data, and routes each request to the ledgers,
+// coordinator shards and finders. It keeps no durable state, so any number of
+// gateways can serve one cluster and a client can retry on any of them.
+package gateway
+
+import (
+	"context"
+	"crypto/cipher"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Config connects a gateway to its cluster.
+type Config struct {
+	Cluster *config.Cluster
+	// Ledgers, Shards and Finders are indexed by number - 1.
+	Ledgers       []*replica.Client
+	Shards        []*replica.Client
+	Finders       []pb.FinderServiceClient
+	TokenVerifier *auth.TokenVerifier
+	TokenIssuer   *auth.TokenIssuer
+	// FaultInjector is nil unless the cluster accepts injected faults.
+	FaultInjector fault.Injector
+	// Console, if not nil, serves every path that is not part of the API.
+	Console    http.Handler
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Gateway implements ClearingService.
+type Gateway struct {
+	config     Config
+	settings   config.Settings
+	currencies []string
+	// ledgers, feeds, shards and trackers are indexed by number - 1.
+	ledgers     []*ledgerGroup
+	feeds       []*eventFeed
+	shards      []*shardGroup
+	trackers    []*outcomeTracker
+	tokens      *tokenRegistry
+	quotas      *quotaTable
+	tokenCipher cipher.AEAD
+	metrics     *metrics
+}
+
+// New returns a gateway, which does nothing until Serve is called.
+func New(config Config) (*Gateway, error) {
+	tokenCipher, err := newPageTokenCipher(config.TokenIssuer)
+	if err != nil {
+		return nil, fmt.Errorf("create the page token cipher: %w", err)
+	}
+	g := &Gateway{
+		config:      config,
+		settings:    config.Cluster.Settings,
+		currencies:  config.Cluster.Settings.GetCurrencies(),
+		tokens:      newTokenRegistry(config.TokenVerifier),
+		quotas:      newQuotaTable(config.Cluster.Settings.ParticipantRateLimit),
+		tokenCipher: tokenCipher,
+		metrics:     newMetrics(config.Registerer),
+	}
+	for index, client := range config.Ledgers {
+		ledger := &ledgerGroup{group: newGroup("ledger", index, client)}
+		g.ledgers, g.feeds = append(g.ledgers, ledger), append(g.feeds, newEventFeed(ledger))
+	}
+	for index, client := range config.Shards {
+		shard := &shardGroup{group: newGroup("shard", index, client)}
+		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))
+	}
+	return g, nil
+}
+
+// runBackgroundTasks returns when ctx ends.
+func (g *Gateway) runBackgroundTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { g.pollRevocations(ctx) })
+	for _, tracker := range g.trackers {
+		tasks.Go(func() { tracker.followOutcomes(ctx) })
+		tasks.Go(func() { tracker.checkPeriodically(ctx) })
+	}
+	tasks.Wait()
+}

@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// queryTimeout covers a leader election.
+	queryTimeout = 5 * time.Second
+	// probeTimeout is for reads that can do without a group, such as the cluster status.
+	probeTimeout = time.Second
+	// maxInFlightCommands bounds the unanswered commands of each ledger. The bound
+	// is per ledger, so that a dead one does not use up the others' share.
+	maxInFlightCommands = 100_000
+)
+
+// group is a ledger or a coordinator shard.
+type group struct {
+	number uint32
+	// name is, for example, "ledger=3".
+	name   string
+	client *replica.Client
+}
+
+func newGroup(kind string, index int, client *replica.Client) group {
+	return group{number: uint32(index + 1), name: fmt.Sprintf("%s=%d", kind, index+1), client: client}
+}
+
+// convertError returns the API's form of an error of the group's client.
+func (g *group) convertError(err error) *pb.Error {
+	switch {
+	case errors.Is(err, replica.ErrOverloaded):
+		return pb.NewError(codeOverloaded, "%s is overloaded", g.name)
+	case errors.Is(err, replica.ErrTooLarge):
+		return pb.NewError(codeBatchTooLarge, "the request for %s exceeds %d bytes", g.name, replica.MaxPayloadBytes)
+	case errors.Is(err, machine.ErrCursorExpired):
+		return pb.NewError(codeCursorExpired, "%s: %v", g.name, machine.ErrCursorExpired)
+	}
+	return pb.NewError(codeUnavailable, "%s did not answer", g.name)
+}
+
+// decodeReply decodes the reply to a command or query, unless err reports that there is none.
+func (g *group) decodeReply(reply []byte, err error, message interface{ UnmarshalVT([]byte) error }) *pb.Error {
+	if err != nil {
+		return g.convertError(err)
+	}
+	if err := message.UnmarshalVT(reply); err != nil {
+		return pb.NewError(codeInternal, "decode %T from %s: %v", message, g.name, err)
+	}
+	return nil
+}
+
+type queryResult interface {
+	UnmarshalVT([]byte) error
+	GetError() *pb.Error
+}
+
+// runQuery performs a linearizable read (S11).
+func (g *group) runQuery(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	reply, err := g.client.Query(ctx, pb.Encode(query), replica.Linearizable)
+	if err := g.decodeReply(reply, err, result); err != nil {
+		return err
+	}
+	return result.GetError()
+}
+
+type shardGroup struct{ group }
+
+func (s *shardGroup) executeQuery(ctx context.Context, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error) {
+	result := &pb.CoordinatorQueryResult{}
+	return result, s.runQuery(ctx, query, result)
+}
+
+// probeStatus returns nil if the shard does not answer within probeTimeout.
+func (s *shardGroup) probeStatus(ctx context.Context) *pb.CoordinatorStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	result, _ := s.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}})
+	return result.Status
+}
+
+type ledgerGroup struct {
+	group
+	inFlightCount atomic.Int64
+}
+
+func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	result := &pb.LedgerQueryResult{}
+	return result, l.runQuery(ctx, query, result)
+}
+
+// probeLedgers returns each ledger's status, or nil for one that does not answer within probeTimeout.
+func (g *Gateway) probeLedgers(ctx context.Context) []*pb.LedgerStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.LedgerStatus {
+		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+		return result.Status
+	})
+}
+
+// submitCommands sends commands without blocking. handle gets one result for each
+// command, whether or not the ledger answers, and must not block.
+func (l *ledgerGroup) submitCommands(commands []*pb.LedgerCommand, priority replica.Priority, handle func(*pb.LedgerResponse)) {
+	count := len(commands)
+	finish := func(reply []byte, replyError error) {
+		l.inFlightCount.Add(-int64(count))
+		response := &pb.LedgerResponse{}
+		err := l.decodeReply(reply, replyError, response)
+		if err == nil && len(response.Results) != count {
+			err = pb.NewError(codeInternal, "%s returned %d results, expected %d", l.name, len(response.Results), count)
+		}
+		if err != nil {
+			failure := &pb.LedgerResult{Error: err}
+			response = &pb.LedgerResponse{Results: make([]*pb.LedgerResult, count)}
+			for index := range response.Results {
+				response.Results[index] = failure
+			}
+		}
+		handle(response)
+	}
+	if l.inFlightCount.Add(int64(count)) > maxInFlightCommands && priority == replica.PriorityNormal {
+		finish(nil, replica.ErrOverloaded)
+		return
+	}
+	l.client.Submit(pb.Encode(&pb.LedgerRequest{Commands: commands}), priority, finish)
+}
+
+// executeCommand sends one command that must not wait behind new work, and returns its result.
+func (l *ledgerGroup) executeCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
+	results := make(chan *pb.LedgerResult, 1)
+	l.submitCommands([]*pb.LedgerCommand{command}, replica.PriorityHigh, func(response *pb.LedgerResponse) {
+		results <- response.Results[0]
+	})
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		return &pb.LedgerResult{Error: l.convertError(ctx.Err())}
+	}
+}
+
+func (g *Gateway) getLedger(number uint32) (*ledgerGroup, *pb.Error) {
+	if err := swap.ValidateLedger(number, len(g.ledgers)); err != nil {
+		return nil, err
+	}
+	return g.ledgers[number-1], nil
+}
+
+// selectLedger returns the ledger with number, or every ledger for 0.
+func (g *Gateway) selectLedger(number uint32) ([]*ledgerGroup, *pb.Error) {
+	if number == 0 {
+		return g.ledgers, nil
+	}
+	return g.selectLedgers([]uint32{number})
+}
+
+// selectLedgers returns the ledgers with numbers, each once and in ascending
+// order, or every ledger if numbers is empty.
+func (g *Gateway) selectLedgers(numbers []uint32) ([]*ledgerGroup, *pb.Error) {
+	isSelected := make([]bool, len(g.ledgers))
+	for _, number := range numbers {
+		if err := swap.ValidateLedger(number, len(g.ledgers)); err != nil {
+			return nil, err
+		}
+		isSelected[number-1] = true
+	}
+	var selected []*ledgerGroup
+	for index, ledger := range g.ledgers {
+		if isSelected[index] || len(numbers) == 0 {
+			selected = append(selected, ledger)
+		}
+	}
+	return selected, nil
+}
+
+// mapConcurrently returns call(input) for each of inputs, in their order.
+func mapConcurrently[Input, Output any](inputs []Input, call func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	var calls sync.WaitGroup
+	for index, input := range inputs {
+		calls.Go(func() { outputs[index] = call(input) })
+	}
+	calls.Wait()
+	return outputs
+}

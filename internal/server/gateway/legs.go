@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// ListOpenLegs implements ClearingService.
+func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
+	ledgers, err := g.selectLedger(request.Ledger)
+	if err := getFirstError(err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+		return nil, err
+	}
+	query := &pb.OpenSwapsQuery{Participant: request.Participant, OverdueOnly: request.OverdueOnly, Limit: uint32(pb.GetPageSize(request.GetLimit()))}
+	sources := newLedgerSources(ledgers,
+		func([]byte) *pb.LedgerQuery {
+			return &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: query}}
+		},
+		func(result *pb.LedgerQueryResult) []*pb.OpenLeg {
+			return slices.DeleteFunc(listLegs(result.Submissions, request.Participant), func(leg *pb.OpenLeg) bool {
+				return !swap.IsOpen(leg.Status.State) || request.OverdueOnly && len(leg.Status.AwaitedLedgers) == 0
+			})
+		})
+	listed, err := readAllSources(ctx, sources, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListOpenLegsResponse{Legs: listed.items, UnreachableLedgers: listed.unreachableGroups, Truncated: listed.next != nil}, nil
+}
+
+// listLegs returns the legs in records that participant pays or receives, or all of them for "".
+func listLegs(records []*pb.SubmissionRecord, participant string) (legs []*pb.OpenLeg) {
+	for _, record := range records {
+		for _, attempt := range record.Swaps {
+			for _, leg := range attempt.Legs {
+				if participant == "" || participant == leg.Leg.GetPayer() || participant == leg.Leg.GetPayee() {
+					legs = append(legs, wire.DescribeLeg(attempt.Terms, leg.Leg, leg.Status))
+				}
+			}
+		}
+	}
+	return legs
+}
+
+// LockLeg implements ClearingService.
+func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.LegResponse, error) {
+	ledger, ledgerError := g.getLedger(request.Ledger)
+	hashlock, err := swap.ParseCycleID(request.CycleId)
+	if err := getFirstError(
+		getCaller(ctx).resolveOwner("payer", &request.Payer), ledgerError, err, validateOptionalID("submission_id", request.SubmissionId),
+	); err != nil {
+		return nil, err
+	}
+	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
+		Hashlock: hashlock, LegIndex: request.LegIndex, Payer: request.Payer, SubmissionId: request.SubmissionId,
+	}}})
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	return &pb.LegResponse{Legs: result.Legs}, nil
+}
+
+// ClaimLeg implements ClearingService. Whoever knows a secret may claim with it,
+// since a claim pays only the legs' payees.
+func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*pb.LegResponse, error) {
+	ledger, err := g.getLedger(request.Ledger)
+	if err := getFirstError(err, validateOptionalID("submission_id", request.SubmissionId)); err != nil {
+		return nil, err
+	}
+	if len(request.Secret) != swap.SecretSize {
+		return nil, pb.NewError(codeInvalidArgument, "secret has %d bytes, expected %d", len(request.Secret), swap.SecretSize)
+	}
+	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
+		Secret: request.Secret, NotAfterMs: request.NotAfterMs, SubmissionId: request.SubmissionId,
+	}}})
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	if client := getCaller(ctx); !client.isOperator() {
+		return listClaimedLegs(ctx, ledger, request, client.claims.Subject)
+	}
+	return &pb.LegResponse{Legs: result.Legs}, nil
+}
+
+// listClaimedLegs returns a participant's own legs of the cycle that request has
+// claimed. The claim's result covers other parties' legs too, and names no party.
+func listClaimedLegs(ctx context.Context, ledger *ledgerGroup, request *pb.ClaimLegRequest, participant string) (*pb.LegResponse, error) {
+	hashlock := sha256.Sum256(request.Secret)
+	query := &pb.SubmissionsQuery{Hashlock: hashlock[:]}
+	if request.SubmissionId != "" {
+		query = &pb.SubmissionsQuery{SubmissionIds: []string{request.SubmissionId}}
+	}
+	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LegResponse{}
+	for _, leg := range listLegs(result.Submissions, participant) {
+		if slices.Equal(leg.Terms.Hashlock, hashlock[:]) {
+			response.Legs = append(response.Legs, leg.Status)
+		}
+	}
+	return response, nil
+}

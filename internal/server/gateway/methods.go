@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"path"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+)
+
+// maxSingleRequestBytes bounds a message that is not a batch. The largest is a
+// submission of 8 legs with 64 allocations each.
+const maxSingleRequestBytes = 256 << 10
+
+// participantMethods lists what a participant's token may call. Any other
+// method, a newly added one included, is for operators.
+var participantMethods = map[string]bool{
+	"PostObligation": true, "PostObligations": true, "AmendObligation": true, "CancelObligation": true,
+	"Transfer": true, "Withdraw": true, "WriteBatch": true, "WriteStream": true,
+	"GetCycle": true, "ListCycles": true, "WatchCycle": true,
+	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ExplainObligation": true,
+	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
+	"ListOpenLegs": true, "LockLeg": true, "ClaimLeg": true, "StreamParticipantEvents": true,
+	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true,
+}
+
+// callClass groups the methods that share limits.
+type callClass int
+
+const (
+	classOrdinary callClass = iota
+	// classBatch has large messages, and so fewer concurrent calls.
+	classBatch
+	// classSearch can scan a part of a group's history.
+	classSearch
+	// classUrgent is exempt from the rate limit, because a throttled lock or
+	// claim could cost the participant its funds.
+	classUrgent
+	classCount
+)
+
+// maxConcurrentCalls bounds one participant's calls of each class on a gateway.
+var maxConcurrentCalls = [classCount]int{classOrdinary: 1024, classBatch: 64, classSearch: 16, classUrgent: 4096}
+
+func classifyMethod(method string) callClass {
+	switch method {
+	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream":
+		return classBatch
+	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation":
+		return classSearch
+	case "LockLeg", "ClaimLeg":
+		return classUrgent
+	}
+	return classOrdinary
+}
+
+func getSizeLimit(spec connect.Spec) []connect.HandlerOption {
+	if classifyMethod(path.Base(spec.Procedure)) == classBatch {
+		return []connect.HandlerOption{connect.WithReadMaxBytes(wire.MaxRequestBytes)}
+	}
+	return []connect.HandlerOption{connect.WithReadMaxBytes(maxSingleRequestBytes)}
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// GetObligation implements ClearingService.
+func (g *Gateway) GetObligation(ctx context.Context, request *pb.GetObligationRequest) (*pb.Obligation, error) {
+	obligation, _, err := g.readObligation(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return obligation, nil
+}
+
+// WatchObligation implements ClearingService.
+func (g *Gateway) WatchObligation(ctx context.Context, request *pb.GetObligationRequest, stream *connect.ServerStream[pb.Obligation]) error {
+	return watchValue(ctx, g, stream, func() (watchedValue[*pb.Obligation], *pb.Error) {
+		obligation, cursor, err := g.readObligation(ctx, request)
+		return watchedValue[*pb.Obligation]{
+			value: obligation, ledger: request.Ledger, participant: request.Debtor, cursor: cursor,
+			isFinal: obligation.GetState() != pb.ObligationState_OBLIGATION_STATE_OPEN,
+		}, err
+	})
+}
+
+// readObligation reports another party's obligation exactly as it does an unknown one.
+func (g *Gateway) readObligation(ctx context.Context, request *pb.GetObligationRequest) (*pb.Obligation, uint64, *pb.Error) {
+	query := &pb.ObligationsQuery{Id: request.Id}
+	scopeError := getCaller(ctx).resolveFilter("participant", &query.Participant)
+	request.Debtor = cmp.Or(request.Debtor, query.Participant)
+	query.Debtor = request.Debtor
+	ledger, err := g.getLedger(request.Ledger)
+	if err := getFirstError(scopeError, err, swap.ValidateID("debtor", query.Debtor), swap.ValidateID("id", query.Id)); err != nil {
+		return nil, 0, err
+	}
+	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(result.Obligations) == 0 {
+		return nil, 0, pb.NewError(codeNotFound, "%s has no obligation with debtor=%q and id=%q", ledger.name, query.Debtor, query.Id)
+	}
+	return result.Obligations[0], result.Cursor, nil
+}
+
+// ListObligations implements ClearingService.
+func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligationsRequest) (*pb.ListObligationsResponse, error) {
+	position, tokenError := g.openPageToken(request)
+	ledgers, err := g.selectLedger(request.Ledger)
+	if err := getFirstError(tokenError, err,
+		getCaller(ctx).resolveFilter("participant", &request.Participant),
+		validateOptionalID("debtor", request.Debtor),
+		validateOptionalID("id", request.Id),
+		validateEnum("state", request.State),
+	); err != nil {
+		return nil, err
+	}
+	pageSize := pb.GetPageSize(request.GetLimit())
+	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
+		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{
+			Id: request.Id, Debtor: request.Debtor, Participant: request.Participant, State: request.State,
+			Limit: uint32(pageSize), PageToken: token,
+		}}}
+	}, (*pb.LedgerQueryResult).GetObligations)
+	listed, err := readPage(ctx, sources, position, pageSize, request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListObligationsResponse{
+		Obligations:        listed.items,
+		NextPageToken:      g.sealPageToken(request, listed.next),
+		UnreachableLedgers: listed.unreachableGroups,
+	}, nil
+}
+
+// ExplainObligation implements ClearingService.
+func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligationRequest) (*pb.ExplainObligationResponse, error) {
+	obligation, _, err := g.readObligation(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ExplainObligationResponse{Obligation: obligation}
+	if obligation.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
+		return response, nil
+	}
+	explanation, err := g.askFinders(ctx, &pb.FinderExplainRequest{Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id})
+	if err != nil {
+		return nil, err
+	}
+	response.Explanation = getCaller(ctx).redactExplanation(explanation)
+	return response, nil
+}
+
+// askFinders asks the active finder first, since only it knows what is in flight or backed off.
+func (g *Gateway) askFinders(ctx context.Context, request *pb.FinderExplainRequest) (*pb.ObligationExplanation, *pb.Error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	statuses := g.getFinderStatuses(ctx)
+	index := slices.IndexFunc(statuses, (*pb.FinderStatus).GetActive)
+	if index < 0 {
+		index = slices.IndexFunc(statuses, func(status *pb.FinderStatus) bool { return status != nil })
+	}
+	if index < 0 {
+		return nil, pb.NewError(codeUnavailable, "none of the %d finders answered", len(statuses))
+	}
+	explanation, err := g.config.Finders[index].ExplainObligation(ctx, request)
+	switch status.Code(err) {
+	case codes.OK:
+		return explanation, nil
+	case codes.NotFound:
+		return nil, pb.NewError(codeUnavailable, "the finder's view of ledger=%d has not yet reached id=%q", request.Ledger, request.Id)
+	}
+	return nil, pb.NewError(codeUnavailable, "finder-%d did not answer", index+1)
+}

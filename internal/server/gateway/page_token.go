@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A page token holds the request's filters and the position of the next page.
+// It is encrypted because a position can be the key of another participant's
+// record. Every gateway derives the same key, so any of them continues a list.
+// The key's purpose carries the format's version.
+const pageTokenKeyPurpose = "page token, version 1"
+
+type pagedRequest interface {
+	proto.Message
+	pb.Marshaler
+	GetPageToken() string
+}
+
+func newPageTokenCipher(issuer *auth.TokenIssuer) (cipher.AEAD, error) {
+	key, err := issuer.DeriveKey(pageTokenKeyPurpose)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// sealPageToken returns the token of the page of request at next, or "" if next is nil.
+func (g *Gateway) sealPageToken(request pagedRequest, next *pagePosition) string {
+	if next == nil {
+		return ""
+	}
+	content := protowire.AppendVarint(nil, uint64(next.sourceIndex))
+	content = append(protowire.AppendBytes(content, next.token), pb.Encode(request)...)
+	return base64.RawURLEncoding.EncodeToString(g.tokenCipher.Seal(nil, nil, content, []byte(proto.MessageName(request))))
+}
+
+// openPageToken returns the position that request's token stands for, and
+// replaces the token with the filters that it holds. The caller authorises them.
+func (g *Gateway) openPageToken(request pagedRequest) (pagePosition, *pb.Error) {
+	token := request.GetPageToken()
+	if token == "" {
+		return pagePosition{}, nil
+	}
+	content, err := base64.RawURLEncoding.DecodeString(token)
+	if err == nil {
+		content, err = g.tokenCipher.Open(nil, nil, content, []byte(proto.MessageName(request)))
+	}
+	var position pagePosition
+	stored := request.ProtoReflect().New()
+	if err == nil {
+		// The content is authenticated, so sealPageToken wrote it.
+		sourceIndex, indexSize := protowire.ConsumeVarint(content)
+		sourceToken, tokenSize := protowire.ConsumeBytes(content[indexSize:])
+		position = pagePosition{sourceIndex: int(sourceIndex), token: sourceToken}
+		err = proto.Unmarshal(content[indexSize+tokenSize:], stored.Interface())
+	}
+	if err != nil {
+		return position, pb.NewError(codeInvalidArgument, "page_token=%.32q was not returned by this method", token)
+	}
+	return position, restoreFilters(request.ProtoReflect(), stored)
+}
+
+func restoreFilters(request, stored protoreflect.Message) *pb.Error {
+	fields := request.Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		isFilter := field.Name() != "limit" && field.Name() != "allow_partial"
+		switch {
+		case field.Name() == "page_token":
+			request.Clear(field)
+		case !request.Has(field):
+			request.Set(field, stored.Get(field))
+		case isFilter && !request.Get(field).Equal(stored.Get(field)):
+			return pb.NewError(codeInvalidArgument, "%s=%.128q differs from the request that returned page_token",
+				field.Name(), request.Get(field).String())
+		}
+	}
+	return nil
+}

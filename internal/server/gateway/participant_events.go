@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// progressInterval is how often an idle participant stream reports each
+	// ledger's cursor, so that the client's cursor does not expire.
+	progressInterval = 5 * time.Second
+	// catchUpBatchCount is the number of batches in one read of a ledger's history.
+	catchUpBatchCount = 500
+	// refollowDelay separates the attempts to follow a ledger.
+	refollowDelay = 100 * time.Millisecond
+)
+
+// StreamParticipantEvents implements ClearingService.
+func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch]) error {
+	ledgers, err := g.selectLedgers(request.Ledgers)
+	_, cursorError := g.selectLedgers(slices.Sorted(maps.Keys(request.AfterCursors)))
+	if err := getFirstError(getCaller(ctx).resolveOwner("participant", &request.Participant), err, cursorError); err != nil {
+		return err
+	}
+	var sendMutex sync.Mutex
+	followers, ctx := errgroup.WithContext(ctx)
+	for _, ledger := range ledgers {
+		cursor, hasCursor := request.AfterCursors[ledger.number]
+		follower := &participantFollower{
+			feed: g.feeds[ledger.number-1], participant: request.Participant,
+			cursor: cursor, startsAtTip: request.FromTip && !hasCursor,
+			handle: func(batch *pb.LedgerEventBatch) error {
+				batch.Ledger = ledger.number
+				for index, event := range batch.Events {
+					batch.Events[index] = redactEvent(event, request.Participant)
+				}
+				sendMutex.Lock()
+				defer sendMutex.Unlock()
+				return stream.Send(batch)
+			},
+		}
+		followers.Go(func() error { return follower.followEvents(ctx) })
+	}
+	return followers.Wait()
+}
+
+// participantFollower delivers one participant's events on one ledger, once and
+// in order: first from the ledger's history, then from the shared feed.
+type participantFollower struct {
+	feed        *eventFeed
+	participant string
+	cursor      uint64
+	startsAtTip bool
+	handle      func(*pb.LedgerEventBatch) error
+}
+
+// followEvents returns when ctx ends, when handle fails, or when the cursor has expired.
+// It waits out a ledger that is unreachable.
+func (f *participantFollower) followEvents(ctx context.Context) error {
+	for {
+		err := f.followUntilDropped(ctx)
+		if apiError, _ := errors.AsType[*pb.Error](err); err != nil && !apiError.GetRetryable() {
+			return err
+		}
+		if !wait.SleepUnlessDone(ctx, refollowDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *participantFollower) followUntilDropped(ctx context.Context) error {
+	listener := f.feed.addListener(f.participant)
+	defer listener.close()
+	select {
+	case <-listener.subscription.started:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// A linearizable read that begins now reaches the feed's start, so no gap remains.
+	if err := f.catchUp(ctx); err != nil {
+		return err
+	}
+	progressTicker := time.NewTicker(progressInterval)
+	defer progressTicker.Stop()
+	for {
+		isProgressDue := false
+		select {
+		case <-listener.changed:
+		case <-progressTicker.C:
+			isProgressDue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		batches, progress, ok := listener.takeBatches()
+		if !ok {
+			return nil
+		}
+		if isProgressDue {
+			batches = append(batches, progress)
+		}
+		if err := f.deliverBatches(batches...); err != nil {
+			return err
+		}
+	}
+}
+
+// catchUp delivers the history after the cursor, then a batch that reports the position reached.
+func (f *participantFollower) catchUp(ctx context.Context) error {
+	for {
+		query := newAccountsQuery(&pb.AccountsQuery{Participant: f.participant}) // Only its cursor is used.
+		if !f.startsAtTip {
+			query.Kind = &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
+				Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
+			}}
+		}
+		result, err := f.feed.ledger.executeQuery(ctx, query)
+		if err != nil {
+			return err
+		}
+		if f.cursor > result.Cursor {
+			return pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", f.cursor, result.Cursor, f.feed.ledger.name)
+		}
+		if err := f.deliverBatches(result.EventBatches...); err != nil {
+			return err
+		}
+		if len(result.NextPageToken) == 0 {
+			f.cursor, f.startsAtTip = result.Cursor, false
+			return f.handle(&pb.LedgerEventBatch{Cursor: result.Cursor, TimeMs: result.TimeMs})
+		}
+	}
+}
+
+// deliverBatches skips the batches that both the history and the feed hold.
+func (f *participantFollower) deliverBatches(batches ...*pb.LedgerEventBatch) error {
+	for _, batch := range batches {
+		if batch.Cursor <= f.cursor {
+			continue
+		}
+		f.cursor = batch.Cursor
+		if err := f.handle(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchedValue is an account or an obligation as of a cursor of its ledger. Only
+// an event of participant changes it.
+type watchedValue[Value any] struct {
+	value       Value
+	ledger      uint32
+	participant string
+	cursor      uint64
+	isFinal     bool
+}
+
+var errWatchFinished = errors.New("the watched value is final")
+
+// watchValue sends what read returns, at first and whenever it has changed.
+// Changes in quick succession may be sent as one.
+func watchValue[Message any, Value interface {
+	*Message
+	proto.Message
+}](ctx context.Context, g *Gateway, stream *connect.ServerStream[Message], read func() (watchedValue[Value], *pb.Error)) error {
+	last, readError := read()
+	if readError != nil {
+		return readError
+	}
+	if err := stream.Send(last.value); err != nil || last.isFinal {
+		return err
+	}
+	follower := &participantFollower{feed: g.feeds[last.ledger-1], participant: last.participant, cursor: last.cursor}
+	follower.handle = func(batch *pb.LedgerEventBatch) error {
+		if len(batch.Events) == 0 || batch.Cursor <= last.cursor {
+			return nil
+		}
+		current, readError := read()
+		if readError != nil {
+			// The follower's next attempt delivers this batch again.
+			follower.cursor = last.cursor
+			return readError
+		}
+		hasChanged := !proto.Equal(current.value, last.value)
+		if last = current; !hasChanged {
+			return nil
+		}
+		if err := stream.Send(current.value); err != nil || !current.isFinal {
+			return err
+		}
+		return errWatchFinished
+	}
+	if err := follower.followEvents(ctx); !errors.Is(err, errWatchFinished) {
+		return err
+	}
+	return nil
+}

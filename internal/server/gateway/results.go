@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxUnsentResults is the backlog of a stream at which the gateway stops
+	// reading from it, until its client reads (S10).
+	maxUnsentResults = 20_000
+	// maxResponseItems keeps a stream's messages below gRPC clients' default limit of 4 MiB.
+	maxResponseItems = 1000
+	// responseInterval lets the replies of several ledgers share one message of a busy stream.
+	responseInterval = 5 * time.Millisecond
+)
+
+// resultQueue carries results from the groups' callbacks, which must not block, to one call.
+type resultQueue[Result any] struct {
+	// added and taken each hold at most one pending notification.
+	added, taken chan struct{}
+
+	mutex   sync.Mutex
+	results []Result
+}
+
+func newResultQueue[Result any]() *resultQueue[Result] {
+	return &resultQueue[Result]{added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+}
+
+func (q *resultQueue[Result]) addResults(results ...Result) {
+	q.mutex.Lock()
+	wasEmpty := len(q.results) == 0
+	q.results = append(q.results, results...)
+	q.mutex.Unlock()
+	if wasEmpty {
+		wait.NotifyWaiter(q.added)
+	}
+}
+
+func (q *resultQueue[Result]) takeAll() []Result {
+	q.mutex.Lock()
+	results := q.results
+	q.results = nil
+	q.mutex.Unlock()
+	wait.NotifyWaiter(q.taken)
+	return results
+}
+
+func (q *resultQueue[Result]) waitForSpace(ctx context.Context) error {
+	for {
+		q.mutex.Lock()
+		hasSpace := len(q.results) < maxUnsentResults
+		q.mutex.Unlock()
+		if hasSpace {
+			return nil
+		}
+		select {
+		case <-q.taken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// collectResults waits for the results of a batch, and returns them in the batch's order.
+func collectResults[Result interface{ GetIndex() uint64 }](ctx context.Context, queue *resultQueue[Result], count int) ([]Result, error) {
+	ordered := make([]Result, count)
+	for count > 0 {
+		select {
+		case <-queue.added:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		for _, result := range queue.takeAll() {
+			ordered[result.GetIndex()] = result
+			count--
+		}
+	}
+	return ordered, nil
+}
+
+// getOnlyResult turns the error of a call's single item into the call's error.
+func getOnlyResult[Result interface{ GetError() *pb.Error }](results []Result, err error) (none Result, _ error) {
+	if err != nil {
+		return none, err
+	}
+	if itemError := results[0].GetError(); itemError != nil {
+		return none, itemError
+	}
+	return results[0], nil
+}
+
+func validateBatchSize(field string, count int) *pb.Error {
+	if count > wire.MaxBatchItems {
+		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d", field, count, wire.MaxBatchItems)
+	}
+	return nil
+}
+
+// serveItemStream runs a stream of independent items. start begins the items of
+// one message, numbered from firstIndex, and returns their count; each later
+// adds one result to queue. The stream ends when its input has ended, or was
+// refused, and every item that began has been answered.
+func serveItemStream[Request, Response, Result any](
+	ctx context.Context,
+	stream *connect.BidiStream[Request, Response],
+	start func(request *Request, firstIndex uint64, queue *resultQueue[Result]) (int, *pb.Error),
+	newResponse func([]Result) *Response,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	queue, inputDone := newResultQueue[Result](), make(chan struct{})
+	// Only the receiver uses these until it closes inputDone.
+	var startedCount uint64
+	var inputError error
+	go func() {
+		defer close(inputDone)
+		startedCount, inputError = receiveItems(ctx, stream, queue, start)
+	}()
+	// What fails a send or ends ctx also fails the receiver's read.
+	defer func() { cancel(); <-inputDone }()
+
+	var sentCount uint64
+	for pendingInput := inputDone; pendingInput != nil || sentCount < startedCount; {
+		select {
+		case <-pendingInput:
+			pendingInput = nil
+		case <-queue.added:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for results := range slices.Chunk(queue.takeAll(), maxResponseItems) {
+			if err := stream.Send(newResponse(results)); err != nil {
+				return err
+			}
+			sentCount += uint64(len(results))
+		}
+		time.Sleep(responseInterval)
+	}
+	return inputError
+}
+
+func receiveItems[Request, Response, Result any](
+	ctx context.Context,
+	stream *connect.BidiStream[Request, Response],
+	queue *resultQueue[Result],
+	start func(*Request, uint64, *resultQueue[Result]) (int, *pb.Error),
+) (startedCount uint64, err error) {
+	for {
+		if err := queue.waitForSpace(ctx); err != nil {
+			return startedCount, err
+		}
+		request, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return startedCount, nil
+		}
+		if err != nil {
+			return startedCount, err
+		}
+		count, refusal := start(request, startedCount, queue)
+		if refusal != nil {
+			return startedCount, refusal
+		}
+		startedCount += uint64(count)
+	}
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/server/gateway/openapi"
+	"github.com/cervane/cervane/internal/server/gateway/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+)
+
+const (
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
+	// maxConnectionStreams is the number of calls at which a client opens another connection.
+	maxConnectionStreams = 1024
+	// A connection that is silent for pingInterval is probed, and closed if the
+	// probe has no answer within pingTimeout.
+	pingInterval = 15 * time.Second
+	pingTimeout  = 15 * time.Second
+	// receiveWindowBytes lets one stream carry 100,000 items/s at a round trip of 100 ms.
+	receiveWindowBytes = 4<<20 - 1
+	// shutdownTimeout is the time that calls get to report the shutdown to their clients.
+	shutdownTimeout = 2 * time.Second
+)
+
+// Serve serves the API on listener until ctx ends. Calls in progress then fail
+// with UNAVAILABLE, which clients retry on another gateway.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	callCtx, cancelCalls := context.WithCancelCause(context.WithoutCancel(ctx))
+	server := &http.Server{
+		Handler:           g.newHandler(),
+		TLSConfig:         tlsConfig,
+		BaseContext:       func(net.Listener) context.Context { return callCtx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConnectionStreams,
+			MaxReceiveBufferPerConnection: receiveWindowBytes,
+			MaxReceiveBufferPerStream:     receiveWindowBytes / 2,
+			SendPingTimeout:               pingInterval,
+			PingTimeout:                   pingTimeout,
+		},
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancelCalls(nil)
+	tasks.Go(func() { g.runBackgroundTasks(callCtx) })
+	failure := make(chan error, 1)
+	tasks.Go(func() { failure <- server.ServeTLS(listener, "", "") })
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	cancelCalls(pb.NewError(codeUnavailable, "the gateway is shutting down"))
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownCtx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
+
+// newHandler routes a request. Only ClearingService needs a token: the other
+// paths serve the schema, the gateway's readiness and the console's static files.
+func (g *Gateway) newHandler() http.Handler {
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec{name: "json"}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		connect.WithConditionalHandlerOptions(getSizeLimit),
+		// Compressing a response costs more CPU time than all its other handling.
+		connect.WithCompressMinBytes(math.MaxInt32),
+	)
+	mux := http.NewServeMux()
+	path, service := cervanev1connect.NewClearingServiceHandler(g, options, connect.WithInterceptors(resultInterceptor{g.metrics}))
+	errorWriter := connect.NewErrorWriter(options)
+	mux.Handle(path, g.requireToken(service, errorWriter))
+	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure, g.requireToken(coalesceWrites(service), errorWriter))
+	reflector := grpcreflect.NewStaticReflector(cervanev1connect.ClearingServiceName, grpchealth.HealthV1ServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	mux.Handle(grpchealth.NewHandler(healthChecker{g}, options))
+	mux.Handle("GET /openapi.json", newOpenAPIHandler())
+	if g.config.Console != nil {
+		mux.Handle("/", g.config.Console)
+	}
+	return mux
+}
+
+// CheckReadiness returns nil once the gateway can authenticate clients.
+func (g *Gateway) CheckReadiness() error {
+	select {
+	case <-g.tokens.loaded:
+		return nil
+	default:
+		return errRevocationsUnknown
+	}
+}
+
+type healthChecker struct{ gateway *Gateway }
+
+func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if request.Service != "" && request.Service != cervanev1connect.ClearingServiceName {
+		return nil, wire.EncodeError(pb.NewError(codeNotFound, "service=%.128q is unknown", request.Service))
+	}
+	status := grpchealth.StatusNotServing
+	if c.gateway.CheckReadiness() == nil {
+		status = grpchealth.StatusServing
+	}
+	return &grpchealth.CheckResponse{Status: status}, nil
+}
+
+// newOpenAPIHandler generates the document on first use.
+func newOpenAPIHandler() http.HandlerFunc {
+	getDocument := sync.OnceValues(func() ([]byte, error) {
+		return openapi.Generate(pb.File_cervane_v1_api_proto.Services().Get(0), pb.Sources, version.Get())
+	})
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		document, err := getDocument()
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		// A write error means that the client is gone.
+		_, _ = writer.Write(document)
+	}
+}

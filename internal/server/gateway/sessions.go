@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxCachedTokens bounds the cache of verified tokens, which is emptied when full.
+const maxCachedTokens = 500_000
+
+var (
+	errTokenExpired       = pb.NewError(codeUnauthenticated, "the token has expired")
+	errTokenRevoked       = pb.NewError(codeUnauthenticated, "the token is revoked")
+	errRevocationsUnknown = pb.NewError(codeUnavailable, "the gateway cannot read the revoked tokens from any ledger")
+)
+
+// tokenRegistry verifies each token once, and ends the calls of a token that
+// expires or is revoked.
+type tokenRegistry struct {
+	verifier *auth.TokenVerifier
+	// loaded is closed when the revocations have first been read. Until then no
+	// token is accepted, so that a restart does not revive a revoked one.
+	loaded chan struct{}
+
+	mutex    sync.Mutex
+	verified map[string]auth.Claims
+	// revoked maps a token ID to the Unix time in milliseconds at which the token expires.
+	revoked     map[string]int64
+	refreshedAt time.Time
+	sessions    map[*session]struct{}
+}
+
+// session is one call in progress.
+type session struct {
+	tokenID string
+	cancel  context.CancelCauseFunc
+}
+
+func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
+	return &tokenRegistry{
+		verifier: verifier,
+		loaded:   make(chan struct{}),
+		verified: map[string]auth.Claims{},
+		revoked:  map[string]int64{},
+		sessions: map[*session]struct{}{},
+	}
+}
+
+// startSession authenticates a call, which the caller ends with endSession.
+func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
+	if claims, err = r.verifyToken(token); err != nil {
+		return nil, claims, nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.refreshedAt.IsZero() {
+		return nil, claims, nil, errRevocationsUnknown
+	}
+	if _, isRevoked := r.revoked[claims.TokenID]; isRevoked {
+		return nil, claims, nil, errTokenRevoked
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	expiry := time.AfterFunc(time.Until(claims.ExpiresAt), func() { cancel(errTokenExpired) })
+	started := &session{tokenID: claims.TokenID, cancel: cancel}
+	r.sessions[started] = struct{}{}
+	return ctx, claims, func() {
+		expiry.Stop()
+		cancel(nil)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.sessions, started)
+	}, nil
+}
+
+func (r *tokenRegistry) verifyToken(token string) (auth.Claims, *pb.Error) {
+	r.mutex.Lock()
+	claims, isCached := r.verified[token]
+	r.mutex.Unlock()
+	if isCached {
+		if !time.Now().Before(claims.ExpiresAt) {
+			return claims, errTokenExpired
+		}
+		return claims, nil
+	}
+	claims, err := r.verifier.VerifyToken(token)
+	if err != nil {
+		return claims, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.verified) >= maxCachedTokens {
+		clear(r.verified)
+	}
+	r.verified[token] = claims
+	return claims, nil
+}
+
+// addRevocations records tokens as revoked and ends their calls.
+func (r *tokenRegistry) addRevocations(tokens []*pb.RevokedToken) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	knownCount := len(r.revoked)
+	for _, token := range tokens {
+		r.revoked[token.TokenId] = max(r.revoked[token.TokenId], token.ExpiresAtMs)
+	}
+	if len(r.revoked) == knownCount {
+		return
+	}
+	for open := range r.sessions {
+		if _, isRevoked := r.revoked[open.tokenID]; isRevoked {
+			open.cancel(errTokenRevoked)
+		}
+	}
+}
+
+// finishRefresh notes that a ledger has been read, and returns the revocations of unexpired tokens.
+func (r *tokenRegistry) finishRefresh() map[string]int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.refreshedAt.IsZero() {
+		close(r.loaded)
+	}
+	r.refreshedAt = time.Now()
+	maps.DeleteFunc(r.revoked, func(_ string, expiresAtMS int64) bool { return expiresAtMS < r.refreshedAt.UnixMilli() })
+	return maps.Clone(r.revoked)
+}
+
+// isFresh reports whether the revocations were read within maxAge.
+func (r *tokenRegistry) isFresh(maxAge time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.refreshedAt) < maxAge
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// GetNetwork implements ClearingService.
+func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
+	network := &pb.Network{
+		ShardCount:     uint32(len(g.shards)),
+		FirstTimeoutMs: g.settings.FirstTimeout.Milliseconds(),
+		MinStaggerMs:   g.settings.Stagger.Milliseconds(),
+		RefundGuard:    g.settings.RefundGuard,
+		RetentionMs:    g.settings.HistoryRetention.Milliseconds(),
+		FaultInjection: g.config.FaultInjector != nil,
+	}
+	for _, ledger := range g.ledgers {
+		network.Ledgers = append(network.Ledgers, g.describeLedger(ledger))
+	}
+	return network, nil
+}
+
+func (g *Gateway) describeLedger(ledger *ledgerGroup) *pb.LedgerDescription {
+	settings := g.settings.GetLedger(ledger.number)
+	return &pb.LedgerDescription{
+		Ledger:        ledger.number,
+		Currency:      settings.Currency,
+		DecimalPlaces: uint32(settings.Decimals),
+		CommitDelayMs: settings.CommitDelay.Milliseconds(),
+	}
+}
+
+// GetClusterStatus implements ClearingService. It asks every part at once, and
+// leaves out what a part that does not answer in time would have said.
+func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
+	var probes sync.WaitGroup
+	for _, ledger := range g.ledgers {
+		info := &pb.LedgerInfo{Description: g.describeLedger(ledger)}
+		status.Ledgers = append(status.Ledgers, info)
+		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleLedger, &ledger.group) })
+	}
+	probes.Go(func() {
+		for index, ledgerStatus := range g.probeLedgers(ctx) {
+			status.Ledgers[index].Status = ledgerStatus
+		}
+	})
+	for _, shard := range g.shards {
+		info := &pb.ShardInfo{Shard: shard.number}
+		status.Shards = append(status.Shards, info)
+		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleCoordinator, &shard.group) })
+		probes.Go(func() { info.Status = shard.probeStatus(ctx) })
+	}
+	finderStatuses := g.getFinderStatuses(ctx)
+	for index, node := range g.config.Cluster.ListNodes(config.RoleFinder, 0) {
+		status.Finders = append(status.Finders, &pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Status: finderStatuses[index]})
+	}
+	probes.Wait()
+	for _, info := range status.Ledgers {
+		for _, source := range status.Ledgers {
+			// A watermark of 0 means that the watcher has yet to hear the source for the first time.
+			if watermarkMS := info.Status.GetWatermarksMs()[source.Description.Ledger]; watermarkMS > 0 && source.Status != nil {
+				info.WatcherLagMs = max(info.WatcherLagMs, source.Status.TimeMs-watermarkMS)
+			}
+		}
+	}
+	return status, nil
+}
+
+func (g *Gateway) describeReplicas(ctx context.Context, role config.Role, target *group) []*pb.ReplicaInfo {
+	nodes := g.config.Cluster.ListNodes(role, target.number)
+	members := target.client.GetStatus(ctx)
+	// A deposed leader that is cut off from its group may still claim the role.
+	var newestTerm uint64
+	for _, member := range members {
+		newestTerm = max(newestTerm, member.Term)
+	}
+	replicas := make([]*pb.ReplicaInfo, len(members))
+	for index, member := range members {
+		replicas[index] = &pb.ReplicaInfo{
+			Name:         nodes[index].ID.String(),
+			Address:      nodes[index].Address,
+			Reachable:    member.Role != pb.MemberRole_MEMBER_ROLE_UNREACHABLE,
+			Leader:       member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && member.Term == newestTerm,
+			Fenced:       member.Fenced,
+			Term:         member.Term,
+			CommitIndex:  member.CommitIndex,
+			AppliedIndex: member.AppliedIndex,
+			TimeMs:       member.TimeMs,
+		}
+	}
+	return replicas
+}
+
+// getFinderStatuses returns nil for each finder that does not answer.
+func (g *Gateway) getFinderStatuses(ctx context.Context) []*pb.FinderStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return mapConcurrently(g.config.Finders, func(finder pb.FinderServiceClient) *pb.FinderStatus {
+		status, _ := finder.GetStatus(ctx, &pb.GetFinderStatusRequest{})
+		return status
+	})
+}

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// SubmitCycle implements ClearingService.
+func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmission) (*pb.Cycle, error) {
+	plan := g.newSubmissionPlan(newResultQueue[*pb.SubmitResult]())
+	if err := plan.addSubmission(0, submission); err != nil {
+		return nil, err
+	}
+	result, err := getOnlyResult(plan.executeCycles(ctx, 1))
+	return result.GetCycle(), err
+}
+
+// SubmitCycles implements ClearingService.
+func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequest) (*pb.SubmitCyclesResponse, error) {
+	if err := validateBatchSize("submissions", len(request.Submissions)); err != nil {
+		return nil, err
+	}
+	plan := g.newSubmissionPlan(newResultQueue[*pb.SubmitResult]())
+	for index, submission := range request.Submissions {
+		if err := plan.addSubmission(uint64(index), submission); err != nil {
+			return nil, addItemContext(err, "submissions", index)
+		}
+	}
+	results, err := plan.executeCycles(ctx, len(request.Submissions))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SubmitCyclesResponse{Results: results}, nil
+}
+
+// SubmitCycleStream implements ClearingService.
+func (g *Gateway) SubmitCycleStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse]) error {
+	start := func(request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult]) (int, *pb.Error) {
+		if err := validateBatchSize("submissions", len(request.Submissions)); err != nil {
+			return 0, err
+		}
+		plan := g.newSubmissionPlan(queue)
+		for offset, submission := range request.Submissions {
+			index := firstIndex + uint64(offset)
+			if err := plan.addSubmission(index, submission); err != nil {
+				queue.addResults(&pb.SubmitResult{Index: index, Error: err})
+			}
+		}
+		plan.submitCycles()
+		return len(request.Submissions), nil
+	}
+	return serveItemStream(ctx, stream, start, func(results []*pb.SubmitResult) *pb.SubmitCyclesResponse {
+		return &pb.SubmitCyclesResponse{Results: results}
+	})
+}
+
+// submissionPlan splits the submissions of one message by shard.
+type submissionPlan struct {
+	gateway *Gateway
+	queue   *resultQueue[*pb.SubmitResult]
+	// waiters is indexed by shard - 1.
+	waiters [][]*outcomeWaiter
+}
+
+func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submissionPlan {
+	return submissionPlan{gateway: g, queue: queue, waiters: make([][]*outcomeWaiter, len(g.shards))}
+}
+
+func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
+	if err := swap.ValidateSubmission(submission, p.gateway.currencies); err != nil {
+		return err
+	}
+	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
+		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
+	}
+	shardIndex := swap.GetShard(submission.SubmissionId, len(p.waiters)) - 1
+	p.waiters[shardIndex] = append(p.waiters[shardIndex], &outcomeWaiter{submission: submission, index: index, queue: p.queue})
+	return nil
+}
+
+func (p submissionPlan) submitCycles() {
+	for shardIndex, waiters := range p.waiters {
+		if len(waiters) > 0 {
+			p.gateway.trackers[shardIndex].trackSubmissions(waiters)
+		}
+	}
+}
+
+func (p submissionPlan) executeCycles(ctx context.Context, submissionCount int) ([]*pb.SubmitResult, error) {
+	p.submitCycles()
+	return collectResults(ctx, p.queue, submissionCount)
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var errStopRequested = errors.New("the admin requested a stop")
+
+func (e *Environment) registerAdminServices() {
+	pb.RegisterAdminServiceServer(e.Server, &adminServer{environment: e})
+	if e.options.EnableFaults {
+		e.Logger.Warn("this node accepts injected faults")
+		pb.RegisterFaultServiceServer(e.Server, &faultServer{state: e.Faults})
+	}
+}
+
+// getReadiness returns why the node cannot do its job now, or nil.
+func (e *Environment) getReadiness() error {
+	if !e.isStarted.Load() {
+		return errors.New("starting")
+	}
+	if e.ctx.Err() != nil {
+		return errors.New("stopping")
+	}
+	if e.replica != nil {
+		switch status := e.replica.GetStatus(); {
+		case len(status.AwaitedMemberIds) > 0:
+			return fmt.Errorf("fenced until members %v answer", status.AwaitedMemberIds)
+		case status.Fenced:
+			return errors.New("fenced until it has caught up")
+		case status.LeaderId == 0:
+			return errors.New("the group has no leader")
+		}
+	}
+	if e.checkReadiness != nil {
+		return e.checkReadiness()
+	}
+	return nil
+}
+
+type adminServer struct {
+	pb.UnimplementedAdminServiceServer
+	environment *Environment
+}
+
+func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	e := s.environment
+	status := &pb.NodeStatus{
+		Name:                   e.ID.String(),
+		Version:                version.Get(),
+		Leader:                 e.isActive != nil && e.isActive(),
+		ProcessId:              int64(os.Getpid()),
+		StartedAtMs:            e.startTime.UnixMilli(),
+		ResidentBytes:          getResidentBytes(),
+		CredentialsFingerprint: e.Credentials.GetFingerprint(),
+	}
+	if err := e.getReadiness(); err != nil {
+		status.NotReadyReason = err.Error()
+	}
+	if e.replica != nil {
+		member := e.replica.GetStatus()
+		status.Leader = member.Role == pb.MemberRole_MEMBER_ROLE_LEADER
+		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
+	}
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		return nil, err
+	}
+	status.CpuSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	return status, nil
+}
+
+func (s *adminServer) StopNode(ctx context.Context, _ *pb.StopNodeRequest) (*pb.StopNodeResponse, error) {
+	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	s.environment.cancel(errStopRequested)
+	return &pb.StopNodeResponse{}, nil
+}
+
+// getResidentBytes returns 0 on a system without /proc.
+func getResidentBytes() int64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statistics, err := process.Stat()
+	if err != nil {
+		return 0
+	}
+	return int64(statistics.ResidentMemory())
+}
+
+type faultServer struct {
+	pb.UnimplementedFaultServiceServer
+	state *fault.State
+}
+
+func (s *faultServer) SetFaultState(ctx context.Context, state *pb.FaultState) (*pb.SetFaultStateResponse, error) {
+	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	s.state.Set(state)
+	return &pb.SetFaultStateResponse{}, nil
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/coordinator"
+)
+
+// driverBatchWindow is the minimum interval between the driver's steps, so
+// that the answers of several ledgers share the calls that they cause.
+const driverBatchWindow = 2 * time.Millisecond
+
+// coordinatorRole runs one replica of a shard and, while it leads, the shard's driver.
+type coordinatorRole struct {
+	environment *Environment
+	config      coordinator.Config
+	state       *coordinator.Machine
+	member      *replica.Node
+	startTime   time.Time
+	// term is nil unless the replica leads. The state lock guards it.
+	term *driverTerm
+	// wake has capacity 1, and says that the driver has new input.
+	wake chan struct{}
+}
+
+func startCoordinator(environment *Environment) error {
+	config, err := coordinator.NewConfig(environment.Settings)
+	if err != nil {
+		return err
+	}
+	role := &coordinatorRole{
+		environment: environment,
+		config:      config,
+		state:       coordinator.NewMachine(int(environment.ID.Group), environment.Settings.ShardCount),
+		startTime:   time.Now(),
+		wake:        make(chan struct{}, 1),
+	}
+	hooks := replica.Hooks{OnApplied: func(*machine.Entry) { role.wakeDriver() }, OnLeadership: role.setLeadership}
+	if role.member, err = environment.StartReplica(role.state, hooks); err != nil {
+		return err
+	}
+	environment.Go("driver", role.runDriver)
+	return environment.Metrics.Register(coordinatorCollector{role})
+}
+
+func (r *coordinatorRole) getNowMS() int64 {
+	return time.Since(r.startTime).Milliseconds()
+}
+
+func (r *coordinatorRole) wakeDriver() {
+	wait.NotifyWaiter(r.wake)
+}
+
+// setLeadership runs under the state lock.
+func (r *coordinatorRole) setLeadership(isLeader bool) {
+	if !isLeader {
+		r.term.cancel()
+		r.term = nil
+		r.state.EndChanges()
+		return
+	}
+	term := &driverTerm{role: r}
+	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
+	term.driver = coordinator.NewDriver(r.config, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
+	r.term = term
+	for ledger := range uint32(len(r.config.Ledgers)) {
+		go term.followNotices(ledger + 1)
+		go term.probeQuorum(ledger + 1)
+	}
+	r.wakeDriver()
+}
+
+func (r *coordinatorRole) runDriver(ctx context.Context) error {
+	ticker := time.NewTicker(coordinator.TickIntervalMS * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-r.wake:
+		}
+		stepTime := time.Now()
+		var term *driverTerm
+		var changes coordinator.Changes
+		r.member.WithState(func() { term, changes = r.term, r.state.TakeChanges() })
+		if term != nil {
+			term.advanceDriver(changes)
+		}
+		time.Sleep(driverBatchWindow - time.Since(stepTime))
+	}
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// explainPauseRatio limits explanations to a tenth of the planning goroutine's time.
+const explainPauseRatio = 9
+
+// GetStatus implements pb.FinderServiceServer.
+func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.FinderStatus, error) {
+	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	view := r.view.Load()
+	if !view.isStarted.Load() {
+		return view.status.Load(), nil
+	}
+	var result *pb.FinderStatus
+	if err := view.executeInput(ctx, func() { result = view.core.GetStatus() }); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return result, nil
+}
+
+// ExplainObligation implements pb.FinderServiceServer.
+func (r *finderRole) ExplainObligation(ctx context.Context, request *pb.FinderExplainRequest) (*pb.ObligationExplanation, error) {
+	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	view := r.view.Load()
+	if !view.isStarted.Load() {
+		return nil, status.Error(codes.Unavailable, "the finder is loading the ledgers' open state")
+	}
+	select {
+	case r.explainSlot <- struct{}{}:
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	var result *pb.ObligationExplanation
+	var duration time.Duration
+	err := view.executeInput(context.WithoutCancel(ctx), func() {
+		startTime := time.Now()
+		result = view.core.Explain(request.Ledger, request.Debtor, request.Id)
+		duration = time.Since(startTime)
+	})
+	if err != nil {
+		<-r.explainSlot
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	time.AfterFunc(explainPauseRatio*duration, func() { <-r.explainSlot })
+	if result == nil {
+		return nil, status.Errorf(codes.NotFound, "the finder knows no open obligation id=%q of debtor=%q on ledger=%d",
+			request.Id, request.Debtor, request.Ledger)
+	}
+	return result, nil
+}
+
+func (r *finderRole) registerMetrics() {
+	type reader = func(*pb.FinderStatus) uint64
+	bind := func(read reader) func() float64 {
+		return func() float64 { return float64(read(r.view.Load().status.Load())) }
+	}
+	addGauge := func(name, help string, read reader) {
+		r.environment.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cervane_finder_" + name, Help: help}, bind(read)))
+	}
+	addCounter := func(name, help string, read reader) {
+		r.environment.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "cervane_finder_" + name, Help: help}, bind(read)))
+	}
+	addGauge("active", "1 if this finder submits cycles, 0 if it is a standby.", func(current *pb.FinderStatus) uint64 {
+		if current.Active {
+			return 1
+		}
+		return 0
+	})
+	addGauge("open_obligations", "Open obligations in the view.", (*pb.FinderStatus).GetOpenObligationCount)
+	addGauge("in_flight_cycles", "Cycles submitted and not finished.", (*pb.FinderStatus).GetInFlightCycleCount)
+	addGauge("pending_searches", "Edges and accounts that wait for a search.", (*pb.FinderStatus).GetPendingSearchCount)
+	addGauge("backed_off_participants", "Participants left out for not locking their legs.", (*pb.FinderStatus).GetBackedOffParticipantCount)
+	addCounter("submitted_cycles_total", "Cycles submitted.", (*pb.FinderStatus).GetSubmittedCycleCount)
+	addCounter("settled_cycles_total", "Submitted cycles whose every leg was claimed.", (*pb.FinderStatus).GetSettledCycleCount)
+	addCounter("refused_cycles_total", "Submitted cycles that did not settle.", (*pb.FinderStatus).GetRefusedCycleCount)
+	addCounter("stale_cycles_total", "Cycles refused for a stale balance or obligation.", (*pb.FinderStatus).GetStaleCycleCount)
+}

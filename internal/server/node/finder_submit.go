@@ -1,0 +1,59 @@
+package node
+
+import (
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxFinderRequestBytes keeps a request far below the replica's payload limit
+// and, at 100 bytes or more for each submission, below the shard's count limit.
+const maxFinderRequestBytes = 512 << 10
+
+func (v *finderView) sendSubmissions() error {
+	for {
+		select {
+		case <-v.stopped:
+			return nil
+		case submissions := <-v.submissions:
+			byShard, sizes := make([][]*pb.CycleSubmission, len(v.shards)), make([]int, len(v.shards))
+			for _, submission := range submissions {
+				index := swap.GetShard(submission.SubmissionId, len(v.shards)) - 1
+				byShard[index] = append(byShard[index], submission)
+				if sizes[index] += max(submission.SizeVT(), 100); sizes[index] >= maxFinderRequestBytes {
+					v.sendRequest(index, byShard[index])
+					byShard[index], sizes[index] = nil, 0
+				}
+			}
+			for index, rest := range byShard {
+				if len(rest) > 0 {
+					v.sendRequest(index, rest)
+				}
+			}
+		}
+	}
+}
+
+func (v *finderView) sendRequest(shardIndex int, submissions []*pb.CycleSubmission) {
+	payload := pb.Encode(&pb.CoordinatorRequest{Submissions: submissions})
+	v.shards[shardIndex].client.Submit(payload, replica.PriorityNormal, func(encoded []byte, err error) {
+		response, err := decodeShardResponse(encoded, err)
+		var failed []*pb.Cycle
+		for index, submission := range submissions {
+			switch {
+			case err != nil:
+				failed = append(failed, &pb.Cycle{SubmissionId: submission.SubmissionId})
+			case response.Results[index].Error != nil:
+				v.role.environment.Logger.Error("shard rejected a finder's submission",
+					"submission_id", submission.SubmissionId, "cause", response.Results[index].Error)
+				failed = append(failed, &pb.Cycle{SubmissionId: submission.SubmissionId})
+			case response.Results[index].Cycle != nil:
+				failed = append(failed, response.Results[index].Cycle)
+			}
+		}
+		if len(failed) > 0 {
+			// The callback must not block. The in-flight limit bounds these goroutines.
+			go v.postInput(func() { v.applyOutcomes(failed) })
+		}
+	})
+}

@@ -1,0 +1,147 @@
+// Package node runs one process of a cluster. It gives a role its Environment:
+// configuration, network, replica, logs, metrics and life cycle.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/cervane/cervane/internal/base/version"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// shutdownTimeout bounds the wait for a role's tasks after their context has ended.
+const shutdownTimeout = 10 * time.Second
+
+// roles maps each role to the function that starts it. That function registers
+// the role's services, starts its tasks with Environment.Go, and returns.
+var roles = map[config.Role]func(*Environment) error{
+	config.RoleLedger:      startLedger,
+	config.RoleCoordinator: startCoordinator,
+	config.RoleFinder:      startFinder,
+	config.RoleGateway:     startGateway,
+}
+
+// Options holds the command-line flags of a node.
+type Options struct {
+	ConfigFile   string
+	EnableFaults bool
+	// EnablePprof serves profiles on the metrics address, which has no
+	// authentication. Turn it on to measure; see journal/process-tuning.md.
+	EnablePprof bool
+	// Supervised makes the process exit when its standard input is closed.
+	Supervised bool
+}
+
+// BindFlags defines the flags that fill o.
+func (o *Options) BindFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.ConfigFile, "config", "", "node `file`, as written by \"cluster init\"")
+	flags.BoolVar(&o.EnableFaults, "enable-faults", false, "accept injected faults (for tests only)")
+	flags.BoolVar(&o.EnablePprof, "enable-pprof", false, "serve /debug/pprof on the metrics address")
+	flags.BoolVar(&o.Supervised, "supervised", false, "exit at once when standard input is closed")
+}
+
+// Run runs a node until ctx ends, SIGINT or SIGTERM arrives, or a task fails.
+func Run(ctx context.Context, options Options) error {
+	ctx, stopSignals := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	if options.Supervised {
+		go exitWithParent()
+	}
+	environment, err := newEnvironment(ctx, options)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(environment.Logger)
+	tuneRuntime(environment.file)
+	if err := environment.startNode(); err != nil {
+		environment.cancel(err)
+	}
+	<-environment.ctx.Done()
+	failure := context.Cause(environment.ctx)
+	if ctx.Err() != nil || errors.Is(failure, errStopRequested) {
+		failure = nil
+	}
+	return errors.Join(failure, environment.shutDown())
+}
+
+// exitWithParent relies on the kernel closing the parent's end of the pipe,
+// whatever ends the parent.
+func exitWithParent() {
+	// A read error means the same as the end of the input.
+	_, _ = io.Copy(io.Discard, os.Stdin)
+	os.Exit(1)
+}
+
+func (e *Environment) startNode() error {
+	// Listening comes first: a second copy of the node fails before it opens any data.
+	metricsListener, err := e.openListener(e.node.MetricsAddress)
+	if err != nil {
+		return err
+	}
+	e.serveMonitoring(metricsListener)
+	listener, err := e.openListener(e.node.Address)
+	if err != nil {
+		return err
+	}
+	e.OnShutdown(func() error {
+		e.Server.Stop()
+		// Stop has closed the listener already, unless Serve was never reached.
+		_ = listener.Close()
+		return nil
+	})
+	startRole, found := roles[e.ID.Role]
+	if !found {
+		return fmt.Errorf("role %s cannot run as a node", e.ID.Role)
+	}
+	if err := startRole(e); err != nil {
+		return fmt.Errorf("start %s: %w", e.ID, err)
+	}
+	e.registerAdminServices()
+	e.isStarted.Store(true)
+	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
+	e.Go("reload configuration", e.reloadPeriodically)
+	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
+	return nil
+}
+
+func (e *Environment) openListener(address string) (net.Listener, error) {
+	if e.file.BindHost != "" {
+		_, port, _ := net.SplitHostPort(address)
+		address = net.JoinHostPort(e.file.BindHost, port)
+	}
+	return net.Listen("tcp", address)
+}
+
+func (e *Environment) shutDown() error {
+	e.Logger.Info("node is stopping", "cause", context.Cause(e.ctx))
+	tasksDone := make(chan struct{})
+	go func() {
+		e.tasks.Wait()
+		close(tasksDone)
+	}()
+	var problems []error
+	select {
+	case <-tasksDone:
+	case <-time.After(shutdownTimeout):
+		problems = append(problems, fmt.Errorf("tasks are still running %s after the shutdown began", shutdownTimeout))
+	}
+	e.mutex.Lock()
+	hooks := e.shutdownHooks
+	e.mutex.Unlock()
+	for index := len(hooks) - 1; index >= 0; index-- {
+		problems = append(problems, hooks[index]())
+	}
+	e.closeClients()
+	return errors.Join(problems...)
+}

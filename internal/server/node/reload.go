@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const reloadInterval = time.Second
+
+// reloadPeriodically follows changes to the certificates, and to the addresses
+// and generations in the cluster file. Settings change only with a restart.
+func (e *Environment) reloadPeriodically(ctx context.Context) error {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	// The first pass always reloads, in case a file changed during the start.
+	var previousFingerprint string
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		fingerprint := e.getFileFingerprint()
+		if fingerprint == previousFingerprint {
+			continue
+		}
+		if err := errors.Join(e.reloadCluster(), e.Credentials.Reload()); err != nil {
+			e.Logger.Error("cannot reload the configuration; the previous one stays in use", "error", err)
+		} else if previousFingerprint != "" {
+			e.Logger.Info("reloaded certificates and peer addresses", "certificate_expiry", e.Credentials.GetExpiry())
+		}
+		e.network.CloseRetiredConnections()
+		previousFingerprint = fingerprint
+	}
+}
+
+// getFileFingerprint changes when a file is modified, created or removed.
+func (e *Environment) getFileFingerprint() string {
+	paths := []string{e.file.ClusterFile}
+	entries, err := os.ReadDir(e.CredentialsDirectory)
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(e.CredentialsDirectory, entry.Name()))
+	}
+	fingerprint := fmt.Sprintln(err)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			fingerprint += fmt.Sprintln(path, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return fingerprint
+}
+
+func (e *Environment) reloadCluster() error {
+	cluster, err := config.LoadCluster(e.file.ClusterFile)
+	if err != nil {
+		return err
+	}
+	if cluster.ID != e.Cluster.ID {
+		return fmt.Errorf("%s has cluster_id=%s, expected %s", e.file.ClusterFile, cluster.ID, e.Cluster.ID)
+	}
+	if err := e.Settings.ValidateChange(cluster.Settings); err != nil {
+		return err
+	}
+	e.network.SetCluster(cluster)
+	return nil
+}

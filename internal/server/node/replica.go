@@ -1,0 +1,170 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const (
+	// submitTimeout covers a failover. The commit delay is added to it.
+	submitTimeout = 3 * time.Second
+	ownerFileName = "owner"
+)
+
+// StartReplica starts this node's member of its group, registers the group
+// service, and stops the member at shutdown. Hooks can run before it returns.
+func (e *Environment) StartReplica(stateMachine machine.StateMachine, hooks replica.Hooks) (*replica.Node, error) {
+	if err := e.claimDataDirectory(); err != nil {
+		return nil, err
+	}
+	member, err := replica.Start(e.buildReplicaConfig(stateMachine, hooks))
+	if err != nil {
+		return nil, err
+	}
+	e.replica = member
+	member.Register(e.Server)
+	e.OnShutdown(member.Stop)
+	e.Go("replica", func(ctx context.Context) error {
+		select {
+		case <-member.Done():
+			return errors.New("stopped by a storage failure")
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return member, nil
+}
+
+// GetLedgerClient returns the shared client of a ledger, numbered from 1.
+func (e *Environment) GetLedgerClient(ledger uint32) *replica.Client {
+	return e.getClient(config.NodeID{Role: config.RoleLedger, Group: ledger}, e.Settings.GetLedger(ledger).CommitDelay)
+}
+
+// GetShardClient returns the shared client of a coordinator shard, numbered from 1.
+func (e *Environment) GetShardClient(shard uint32) *replica.Client {
+	return e.getClient(config.NodeID{Role: config.RoleCoordinator, Group: shard}, 0)
+}
+
+// GetLedgerClients returns the client of each ledger; ledger N has index N-1.
+func (e *Environment) GetLedgerClients() []*replica.Client {
+	return listClients(e.Settings.LedgerCount, e.GetLedgerClient)
+}
+
+// GetShardClients returns the client of each shard; shard N has index N-1.
+func (e *Environment) GetShardClients() []*replica.Client {
+	return listClients(e.Settings.ShardCount, e.GetShardClient)
+}
+
+func listClients(groupCount int, getClient func(uint32) *replica.Client) []*replica.Client {
+	clients := make([]*replica.Client, groupCount)
+	for index := range clients {
+		clients[index] = getClient(uint32(index + 1))
+	}
+	return clients
+}
+
+func (e *Environment) getClient(group config.NodeID, commitDelay time.Duration) *replica.Client {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.clients[group] == nil {
+		e.clients[group] = replica.NewClient(replica.ClientConfig{
+			Group:         group.GetGroupName(),
+			Members:       e.network.GetGroupConnections(group.Role, group.Group),
+			SubmitTimeout: submitTimeout + commitDelay,
+			Faults:        e.getReplicaFaults(),
+		})
+	}
+	return e.clients[group]
+}
+
+func (e *Environment) closeClients() {
+	e.mutex.Lock()
+	clients := e.clients
+	e.clients = map[config.NodeID]*replica.Client{}
+	e.mutex.Unlock()
+	for _, client := range clients {
+		client.Close()
+	}
+	e.network.Close()
+}
+
+func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hooks replica.Hooks) replica.Config {
+	replicaConfig := replica.Config{
+		Group:         e.ID.GetGroupName(),
+		MemberID:      uint64(e.ID.Member),
+		Members:       e.network.GetGroupConnections(e.ID.Role, e.ID.Group),
+		Directory:     config.GetReplicaDirectory(e.file.DataDirectory),
+		StateMachine:  stateMachine,
+		Hooks:         hooks,
+		Identify:      identifyCaller,
+		BatchWindow:   e.Settings.BatchWindow,
+		SnapshotBytes: int64(e.Settings.SnapshotBytes),
+		Retention:     e.Settings.HistoryRetention,
+		Faults:        e.getReplicaFaults(),
+		Logger:        e.Logger,
+		Registerer:    e.Metrics,
+	}
+	if e.ID.Role == config.RoleLedger {
+		ledger := e.Settings.GetLedger(e.ID.Group)
+		replicaConfig.CommitDelay = ledger.CommitDelay
+		replicaConfig.ClockSkew = ledger.ClockSkew
+		replicaConfig.ClockDriftPPM = int64(ledger.ClockDriftPPM)
+	}
+	if e.options.EnableFaults {
+		replicaConfig.FS = e.Faults.WrapFileSystem(vfs.Default)
+	}
+	return replicaConfig
+}
+
+func (e *Environment) getReplicaFaults() replica.Faults {
+	if !e.options.EnableFaults {
+		return replica.Faults{}
+	}
+	return replica.Faults{GetClockOffset: e.Faults.GetClockOffset, GetCopyCount: e.Faults.DrawCopyCount}
+}
+
+func identifyCaller(ctx context.Context) (replica.Caller, error) {
+	identity, err := auth.GetPeerIdentity(ctx)
+	caller := replica.Caller{Role: identity.Role.GetMachineRole()}
+	if identity.Role.IsReplicated() {
+		caller.Group = identity.GetGroupName()
+	}
+	return caller, err
+}
+
+// claimDataDirectory refuses data that another cluster or group wrote, or that
+// was written under settings that give it another meaning. Raft alone would
+// accept such a log, and could elect it.
+func (e *Environment) claimDataDirectory() error {
+	expected := fmt.Sprintf("version=1 cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d",
+		e.Cluster.ID, e.ID.GetGroupName(), e.Settings.LedgerCount, e.Settings.ShardCount, e.Settings.ReplicaCount)
+	if e.ID.Role == config.RoleLedger {
+		ledger := e.Settings.GetLedger(e.ID.Group)
+		expected += fmt.Sprintf(" currency=%s decimals=%d", ledger.Currency, ledger.Decimals)
+	}
+	path := filepath.Join(e.file.DataDirectory, ownerFileName)
+	actual, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return atomicfile.Write(path, []byte(expected))
+	case err != nil:
+		return err
+	case string(actual) != expected:
+		return fmt.Errorf("data_directory=%s was written with %q, but the configuration says %q",
+			e.file.DataDirectory, actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// handshaker builds a new TLS configuration for each handshake, so that rotated
+// certificates and authorities take effect without a restart.
+type handshaker struct {
+	network *Network
+	// server is the expected peer of an outgoing connection.
+	server config.NodeID
+}
+
+func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	tlsConfig := h.network.credentials.NewClientConfig(h.server)
+	return h.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, raw))
+}
+
+func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return h.admitPeer(credentials.NewTLS(h.network.credentials.NewServerConfig()).ServerHandshake(raw))
+}
+
+// admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
+func (h *handshaker) admitPeer(connection net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
+	if err != nil {
+		return nil, nil, err
+	}
+	admitted := &peerConnection{Conn: connection, network: h.network, state: info.(credentials.TLSInfo).State}
+	// Registering first leaves no moment at which a retirement could miss it.
+	h.network.peerConnections.Store(admitted, nil)
+	if err := admitted.checkPeer(); err != nil {
+		return nil, nil, errors.Join(err, admitted.Close())
+	}
+	return admitted, info, nil
+}
+
+// peerConnection is a TLS connection with another node.
+type peerConnection struct {
+	net.Conn
+	network *Network
+	state   tls.ConnectionState
+}
+
+func (c *peerConnection) checkPeer() error {
+	identity, err := auth.GetConnectionIdentity(c.state)
+	if err != nil {
+		return err
+	}
+	return CheckMembership(c.network.cluster.Load(), identity)
+}
+
+func (c *peerConnection) Close() error {
+	c.network.peerConnections.Delete(c)
+	return c.Conn.Close()
+}
+
+// CloseRetiredConnections disconnects the peers that have been replaced, or whose
+// authority is no longer trusted. A peer with a newer certificate reconnects.
+func (n *Network) CloseRetiredConnections() {
+	for key := range n.peerConnections.Range {
+		connection := key.(*peerConnection)
+		if connection.checkPeer() != nil || !n.credentials.IsTrusted(connection.state.PeerCertificates[0]) {
+			// gRPC sees the closed connection and reports it to the calls on it.
+			_ = connection.Close()
+		}
+	}
+}
+
+// CheckMembership reports an error unless identity is the admin or the current
+// generation of a node of cluster.
+func CheckMembership(cluster *config.Cluster, identity auth.Identity) error {
+	if identity.NodeID == auth.AdminID {
+		return nil
+	}
+	node, err := cluster.GetNode(identity.NodeID)
+	if err != nil {
+		return err
+	}
+	if identity.Generation != node.Generation {
+		return fmt.Errorf("the certificate of %s has generation=%d, but the cluster file has generation=%d",
+			identity, identity.Generation, node.Generation)
+	}
+	return nil
+}
+
+func (h *handshaker) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+func (h *handshaker) Clone() credentials.TransportCredentials { return h }
+
+func (h *handshaker) OverrideServerName(string) error {
+	return errors.New("the server name follows from the node's name")
+}

@@ -1,0 +1,144 @@
+// Package transport connects nodes with gRPC over mutual TLS.
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+const (
+	// maxMessageBytes exceeds the largest batch, log entry and query page.
+	maxMessageBytes = 128 << 20
+
+	// Fixed windows cover 10 Gbit/s at a 5 ms round trip, and disable gRPC's
+	// bandwidth probing, which costs a ping for each batch.
+	streamWindowBytes     = 8 << 20
+	connectionWindowBytes = 32 << 20
+
+	// gRPC clients ping at most every 10 s. Failover does not wait for this:
+	// keepalive only replaces the connection to a machine that has vanished.
+	// keepaliveTimeout also bounds unacknowledged writes (TCP_USER_TIMEOUT), so
+	// that traffic does not wait for a long retransmission timer after a partition.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+
+	// A restarted node must hear from its leader within one election timeout.
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = 250 * time.Millisecond
+	connectTimeout    = 3 * time.Second
+)
+
+// Network is one process's access to the other nodes of its cluster. It is safe
+// for concurrent use.
+type Network struct {
+	credentials *auth.Credentials
+	cluster     atomic.Pointer[config.Cluster]
+	peerOptions func(peer config.NodeID) []grpc.DialOption
+
+	mutex       sync.Mutex
+	connections map[config.NodeID]*grpc.ClientConn
+
+	// peerConnections is the set of open *peerConnection, in both directions.
+	peerConnections sync.Map
+}
+
+// NewNetwork opens no connection. peerOptions, which may be nil, adds options
+// to the connection with each peer.
+func NewNetwork(cluster *config.Cluster, credentials *auth.Credentials, peerOptions func(config.NodeID) []grpc.DialOption) *Network {
+	network := &Network{credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]*grpc.ClientConn{}}
+	network.cluster.Store(cluster)
+	return network
+}
+
+// SetCluster changes the addresses and generations that later connections use.
+func (n *Network) SetCluster(cluster *config.Cluster) {
+	n.cluster.Store(cluster)
+}
+
+// GetConnection returns the shared connection to peer. It connects on first use
+// and reconnects by itself.
+func (n *Network) GetConnection(peer config.NodeID) *grpc.ClientConn {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if connection, found := n.connections[peer]; found {
+		return connection
+	}
+	connection, err := grpc.NewClient("passthrough:///"+peer.String(), n.buildDialOptions(peer)...)
+	if err != nil {
+		panic(fmt.Sprintf("invalid dial options for %s: %v", peer, err))
+	}
+	n.connections[peer] = connection
+	return connection
+}
+
+// GetGroupConnections returns the connections to the nodes of a role and group;
+// member M has index M-1.
+func (n *Network) GetGroupConnections(role config.Role, group uint32) []grpc.ClientConnInterface {
+	var connections []grpc.ClientConnInterface
+	for _, node := range n.cluster.Load().ListNodes(role, group) {
+		connections = append(connections, n.GetConnection(node.ID))
+	}
+	return connections
+}
+
+// Close closes every outgoing connection.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, connection := range n.connections {
+		// The only error reports a second Close.
+		_ = connection.Close()
+	}
+}
+
+// NewServer returns a server that accepts only nodes of this cluster.
+func (n *Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(&handshaker{network: n}),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(connectTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+	}, options...)...)
+}
+
+func (n *Network) buildDialOptions(peer config.NodeID) []grpc.DialOption {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(&handshaker{network: n, server: peer}),
+		// The address is looked up for each attempt, so a replaced node is found.
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			address, err := n.cluster.Load().GetAddress(peer)
+			if err != nil {
+				return nil, err
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithDisableRetry(),
+	}
+	if n.peerOptions != nil {
+		options = append(options, n.peerOptions(peer)...)
+	}
+	return options
+}

@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const reasonContention = pb.RefusalReason_REFUSAL_REASON_CONTENTION
+
+// maxOptimisticAttempts is the number of attempts before an ordered one, which
+// never gives a leg back and so cannot livelock. Fewer lose throughput under
+// moderate contention, and more under heavy; see journal/reservation-order.md.
+const maxOptimisticAttempts = 3
+
+// isOptimistic reports whether the current attempt locks each leg as it reserves
+// it, and all of them at once. It needs no order, because it never waits while
+// it holds anything (S1): at most it waits first for the leg that failed the
+// preceding attempt.
+func (c *cycle) isOptimistic() bool {
+	record := c.record
+	return record.Reservation == pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC &&
+		(record.Terms.Attempt == 0 || record.ContendedLegIndex != nil)
+}
+
+// mayWait reports whether the reservation of a leg may queue on its ledger.
+func (c *cycle) mayWait(index int) bool {
+	if c.isOptimistic() {
+		return c.record.ContendedLegIndex != nil && index == int(*c.record.ContendedLegIndex)
+	}
+	return !c.record.NoWait
+}
+
+// advanceUndecided reserves and locks the legs, and proposes the decision.
+func (d *Driver) advanceUndecided(c *cycle) {
+	// Only a shard whose every replica has lost its latest entries finds a claim
+	// without a REVEAL. The secret is public then, and ABORT would split the cycle.
+	if c.selectLegs(stateClaimed, stateClaimed) != 0 {
+		d.proposeDecision(c, proposal{kind: proposalReveal})
+		return
+	}
+	if decision := d.findAbortCause(c); decision.kind != proposalNone {
+		d.proposeDecision(c, decision)
+		return
+	}
+	switch allLegs := c.getAllLegs(); {
+	case c.selectLegs(stateLocked, stateLocked) == allLegs:
+		d.proposeDecision(c, proposal{kind: proposalReveal})
+	case !d.cancelSupersededAttempt(c):
+		// The cycle would otherwise wait while it holds legs out of order (S1).
+	case c.isOptimistic() && c.selectLegsAwaitingPayer() != 0:
+		// A silent payer must not tie up the escrows that this attempt has locked.
+		d.proposeDecision(c, proposal{kind: proposalSupersede})
+	case c.selectLegs(stateReserved, stateLocked) == allLegs:
+		d.lockLegs(c)
+	case !c.isOptimistic():
+		d.reserveNextLeg(c)
+	case c.record.ContendedLegIndex == nil || d.acquireLeg(c, int(*c.record.ContendedLegIndex)):
+		d.requestOnLegs(c, taskReserve, allLegs)
+	}
+}
+
+// findAbortCause returns the decision that ends the current attempt, if it must end.
+func (d *Driver) findAbortCause(c *cycle) proposal {
+	if index, reason := c.findFailedLeg(); reason != reasonNone {
+		decision := proposal{kind: proposalAbort, reason: reason, blockingLeg: new(uint32(index))}
+		if reason == reasonContention && !c.mayWait(index) && !c.record.NoWait {
+			decision.kind = proposalSupersede
+			if c.record.Terms.Attempt+1 >= maxOptimisticAttempts {
+				decision.blockingLeg = nil
+			}
+		}
+		return decision
+	}
+	if unavailable := d.selectUnavailableLegs(c); unavailable != 0 {
+		return proposal{
+			kind:        proposalAbort,
+			reason:      pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
+			blockingLeg: new(uint32(unavailable.getFirst())),
+		}
+	}
+	if d.estimateLatestTimeMS(c) < d.getDecisionDeadlineMS(c) {
+		return proposal{}
+	}
+	reason := pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+	if c.selectLegs(stateQueued, stateQueued) != 0 {
+		reason = reasonContention
+	} else if c.lockDeadline.isStarted && c.selectLegsAwaitingPayer() != 0 {
+		reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
+	}
+	return proposal{kind: proposalAbort, reason: reason, blockingLeg: c.findBlockingLeg()}
+}
+
+// findFailedLeg returns a leg that can no longer be locked and the reason, or
+// reasonNone. It prefers any reason to contention, which another attempt could overcome.
+func (c *cycle) findFailedLeg() (failedIndex int, reason pb.RefusalReason) {
+	for index, leg := range c.getLegs() {
+		if leg.state >= stateRefunded && (reason == reasonNone || reason == reasonContention) {
+			failedIndex, reason = index, leg.reason
+			if reason == reasonNone {
+				reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
+			}
+		}
+	}
+	return failedIndex, reason
+}
+
+// getDecisionDeadlineMS returns the ledger time from which the decision is ABORT.
+func (d *Driver) getDecisionDeadlineMS(c *cycle) int64 {
+	return c.record.Terms.FirstTimeoutMs - d.config.getRevealMarginMS()
+}
+
+// cancelSupersededAttempt reports whether every ledger has released the preceding attempt.
+func (d *Driver) cancelSupersededAttempt(c *cycle) bool {
+	if c.record.Terms.Attempt == 0 {
+		return true
+	}
+	d.requestOnLedgers(c, taskCancelSuperseded, c.getAllLegs())
+	return c.answered[taskCancelSuperseded] == c.getAllLegs()
+}
+
+// reserveNextLeg requests the first leg, in participant order, that the cycle does not hold (S1).
+func (d *Driver) reserveNextLeg(c *cycle) {
+	if c.reservationOrder == nil {
+		c.reservationOrder = swap.GetReservationOrder(c.record.Legs)
+	}
+	for _, index := range c.reservationOrder {
+		if !d.acquireLeg(c, index) {
+			return
+		}
+	}
+}
+
+// acquireLeg requests one leg, follows it through its ledger's queue, and reports whether the cycle holds it.
+func (d *Driver) acquireLeg(c *cycle, index int) bool {
+	switch c.legs[index].state {
+	case stateUnknown:
+		d.requestOnLegs(c, taskReserve, selectLeg(index))
+	case stateQueued:
+		d.pollLegs(c, selectLeg(index))
+	default:
+		return true
+	}
+	return false
+}
+
+// lockLegs waits for the payers that lock for themselves, and then locks the other legs.
+func (d *Driver) lockLegs(c *cycle) {
+	switch awaited := c.selectLegsAwaitingPayer(); {
+	case awaited == 0:
+		d.requestOnLegs(c, taskLock, c.selectLegs(stateReserved, stateReserved))
+	case c.lockDeadline.hasPassed(d.nowMS, d.config.LockTimeout.Milliseconds()):
+		d.proposeDecision(c, proposal{
+			kind:        proposalAbort,
+			reason:      pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
+			blockingLeg: new(uint32(awaited.getFirst())),
+		})
+	default:
+		d.pollLegs(c, awaited)
+	}
+}
+
+// getWaitDeadlineMS returns the wait_until_ms of a leg's reservation. Only the
+// first copy that a ledger applies sets it, so a repetition may carry a later one.
+func (d *Driver) getWaitDeadlineMS(c *cycle, index int) int64 {
+	if !c.mayWait(index) {
+		return 0
+	}
+	target := d.links[c.record.Legs[index].Ledger-1]
+	arrivalMS := target.health.clock.estimateTimeMS(d.nowMS) + target.commitDelayMS
+	return min(arrivalMS+d.config.ReservationTimeout.Milliseconds(), d.getDecisionDeadlineMS(c))
+}

@@ -1,0 +1,133 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// pollIntervalMS is the time without news after which a waiting cycle asks its
+// ledgers, in case a notice was lost.
+const pollIntervalMS = 1_000
+
+// advanceRevealed claims the legs, and reports the outcome once each has ended (S6).
+func (d *Driver) advanceRevealed(c *cycle) {
+	open, claimed := c.selectLegs(stateUnknown, stateLocked), c.selectLegs(stateClaimed, stateClaimed)
+	switch {
+	case claimed == c.getAllLegs():
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
+		return
+	case open == 0 && claimed == 0:
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUNDED, reasonNone)
+		return
+	case open == 0:
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_PARTIAL, reasonNone)
+		return
+	case claimed == 0:
+		d.requestOnLedgers(c, taskReveal, d.selectRevealLegs(c))
+	default:
+		// The answer to a reveal reports every leg of its ledger, so those need no other claim.
+		d.requestOnLedgers(c, taskClaim, open&^(c.requested[taskReveal]&^c.answered[taskReveal]))
+	}
+	d.pollLegs(c, open)
+	d.flagIfOverdue(c, open)
+}
+
+// selectRevealLegs returns the legs whose ledgers may receive the secret while
+// no claim is known to have committed (S3). With the refund guard, a claim on
+// any ledger before the first timeout reaches all the others.
+func (d *Driver) selectRevealLegs(c *cycle) legSet {
+	lastLeg := selectLeg(len(c.record.Legs) - 1)
+	if c.record.Terms.RefundGuard && d.selectUnavailableLegs(c)&lastLeg != 0 {
+		return c.getAllLegs()
+	}
+	return lastLeg
+}
+
+// advanceAborted cancels the legs, reports the outcome and retires the cycle.
+func (d *Driver) advanceAborted(c *cycle) {
+	allLegs := c.getAllLegs()
+	d.requestOnLedgers(c, taskCancel, allLegs)
+	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
+	switch {
+	case hasOutcome(c.record):
+		// Past the release bound, a ledger that returns refunds by itself.
+		if isReleased || d.isPastReleaseBound(c) {
+			d.proposeDecision(c, proposal{kind: proposalRetire})
+		}
+	case c.hasRefusalMarker:
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.Reason)
+	case isReleased:
+		d.deriveOutcome(c)
+	default:
+		d.flagIfOverdue(c, allLegs&^c.answered[taskCancel])
+	}
+}
+
+// deriveOutcome handles an ABORT that reached every ledger after the first
+// timeout. A gateway may already have derived the outcome from the ledgers, so
+// the shard must derive it in the same way (S6).
+func (d *Driver) deriveOutcome(c *cycle) {
+	if c.views == nil {
+		c.views = map[uint32]swap.LedgerView{}
+	}
+	if derived := swap.DeriveCycle(c.record.Terms.SubmissionId, c.views); derived.GetStatus().IsFinal() {
+		d.proposeOutcome(c, derived.Status, derived.Reason)
+	} else {
+		d.pollLegs(c, c.getAllLegs())
+	}
+}
+
+// pollLegs queries the ledgers of legs if the cycle has awaited no answer and
+// learned nothing for pollIntervalMS. A slow ledger therefore gets no extra load.
+func (d *Driver) pollLegs(c *cycle, legs legSet) {
+	if c.taskCount > 0 {
+		c.pollDeadline = deadline{}
+	} else if c.pollDeadline.hasPassed(d.nowMS, pollIntervalMS) {
+		c.requested[taskQuery] = 0
+		d.requestOnLedgers(c, taskQuery, legs)
+	}
+}
+
+func (d *Driver) isPastReleaseBound(c *cycle) bool {
+	return d.estimateLatestTimeMS(c) >= swap.GetFinalTimeoutMS(c.record.Terms)+swap.ReleaseBoundMS
+}
+
+// flagIfOverdue makes a cycle that has missed the bound on its outcome IN_DOUBT.
+// It names the ledgers that the guard awaits, or else those of the unresolved legs.
+func (d *Driver) flagIfOverdue(c *cycle, unresolved legSet) {
+	if !d.isPastReleaseBound(c) || !c.overdueDeadline.hasPassed(d.nowMS, 0) {
+		return
+	}
+	awaited := slices.Clone(c.awaitedLedgers)
+	for index, ledger := range c.record.Terms.Ledgers {
+		if len(c.awaitedLedgers) == 0 && unresolved&selectLeg(index) != 0 {
+			awaited = append(awaited, ledger)
+		}
+	}
+	if awaited = sortLedgers(awaited); !slices.Equal(awaited, c.record.AwaitedLedgers) {
+		update := d.getUpdate()
+		update.Overdue = append(update.Overdue, &pb.OverdueDecision{Sequence: c.record.Sequence, AwaitedLedgers: awaited})
+		c.overdueDeadline.timeMS = d.nowMS + proposalTimeoutMS
+	}
+}
+
+// estimateLatestTimeMS returns the time on the cycle's ledger whose clock is furthest ahead.
+func (d *Driver) estimateLatestTimeMS(c *cycle) int64 {
+	var latestMS int64
+	for _, ledger := range c.record.Terms.Ledgers {
+		latestMS = max(latestMS, d.links[ledger-1].health.clock.estimateTimeMS(d.nowMS))
+	}
+	return latestMS
+}
+
+func (d *Driver) selectUnavailableLegs(c *cycle) legSet {
+	var selected legSet
+	for index, ledger := range c.record.Terms.Ledgers {
+		if d.links[ledger-1].health.isUnavailable {
+			selected |= selectLeg(index)
+		}
+	}
+	return selected
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"crypto/sha256"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// prefetchBatchSize commands touch few enough cache lines to stay in the first-level cache.
+const prefetchBatchSize = 32
+
+// prefetchState holds the buffers of prefetch.
+type prefetchState struct {
+	prefetcher                      compact.Prefetcher
+	accountHashes, obligationHashes []uint64
+	accounts                        []*account
+	obligations                     []*obligation
+}
+
+// prefetchCommands loads the accounts and obligations that commands will use, and
+// changes no state. They lie at random addresses, so without it a command
+// spends most of its time in a chain of cache misses. See journal/ledger-state.md.
+func (l *Ledger) prefetchCommands(commands []*pb.LedgerCommand) {
+	state := &l.prefetching
+	state.accountHashes, state.obligationHashes = state.accountHashes[:0], state.obligationHashes[:0]
+	state.accounts, state.obligations = state.accounts[:0], state.obligations[:0]
+	for _, command := range commands {
+		l.collectKeys(command)
+	}
+	prefetcher := &state.prefetcher
+	state.obligations = l.obligations.prefetchEntries(prefetcher, state.obligationHashes, state.obligations)
+	state.accounts = l.accounts.prefetchEntries(prefetcher, state.accountHashes, state.accounts)
+	for _, entry := range state.obligations {
+		compact.Prefetch(prefetcher, entry)
+		compact.Prefetch(prefetcher, &entry.closed)
+	}
+	prefetcher.Flush()
+	for _, entry := range state.obligations {
+		prefetcher.PrefetchString(entry.id)
+		state.accounts = append(state.accounts, entry.debtor, entry.creditor)
+	}
+	for _, entry := range state.accounts {
+		compact.Prefetch(prefetcher, entry)
+		compact.Prefetch(prefetcher, &entry.activityCursor)
+	}
+	prefetcher.Flush()
+	for _, entry := range state.accounts {
+		prefetcher.PrefetchString(entry.name)
+		compact.PrefetchEnds(prefetcher, entry.activity)
+	}
+	prefetcher.Flush()
+}
+
+func (l *Ledger) collectKeys(command *pb.LedgerCommand) {
+	state := &l.prefetching
+	switch kind := command.Kind.(type) {
+	case *pb.LedgerCommand_Post:
+		state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Post.Debtor, kind.Post.Id))
+		state.accountHashes = append(state.accountHashes, compact.HashString(kind.Post.Debtor), compact.HashString(kind.Post.Creditor))
+	case *pb.LedgerCommand_Reserve:
+		for _, allocation := range kind.Reserve.Leg.GetAllocations() {
+			state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Reserve.Leg.Payer, allocation.ObligationId))
+		}
+	case *pb.LedgerCommand_Claim:
+		if claimed := l.swaps[sha256.Sum256(kind.Claim.Secret)]; claimed != nil {
+			for _, target := range claimed.legs {
+				state.obligations = append(state.obligations, target.obligations...)
+			}
+		}
+	}
+}
