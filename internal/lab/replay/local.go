@@ -48,7 +48,14 @@ func RunLocal(ctx context.Context, clusterOptions cluster.Options, day *Day, opt
 	}
 	err = WithLocalCluster(ctx, clusterOptions, func(local *cluster.Local) error {
 		options.clusterDirectory = filepath.Dir(local.ClusterFile)
-		report, err = Run(ctx, local.Access, day, options)
+		if options.Before != nil {
+			if err := options.Before(ctx, local); err != nil {
+				return err
+			}
+		}
+		if report, err = Run(ctx, local.Access, day, options); err == nil && options.After != nil {
+			err = options.After(ctx, local)
+		}
 		for _, crash := range local.GetCrashes() {
 			if _, isPanic := cluster.FindRuntimeFailure(crash.LogOutput); isPanic {
 				return errors.Join(err, crash)

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/money"
-	"github.com/cervane/cervane/internal/lab/cases/bench"
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -237,7 +237,7 @@ func TestDemoSettlesThroughTwoLeaderKills(t *testing.T) {
 
 func TestBenchSubmitsCycles(t *testing.T) {
 	for _, mode := range [][]string{{"--concurrency=0"}, {"--concurrency=50", "--defer-audit"}} {
-		result := runOnSmallCluster[bench.Result](t, nil,
+		result := runOnSmallCluster[struct{ Runs []cases.Run }](t, nil,
 			append([]string{"bench", "settlement", "--seed=1", "--duration=1s", "--rate=300", "--participants=100", "--pool-size=20"}, mode...)...)
 		if report := result.Runs[0].Report; !report.Audit.Passed || report.Outcomes["SETTLED"] == 0 || len(report.Rejections) > 0 {
 			t.Errorf("%v: outcomes %v and rejections %v, expected settled cycles and a clean audit", mode, report.Outcomes, report.Rejections)

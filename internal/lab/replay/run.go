@@ -33,6 +33,9 @@ type Options struct {
 	OnOutcome func(cycle *pb.Cycle)
 	OnLegRow  func(row audit.LegRow)
 
+	// Before and After, if set, run on the fresh cluster of RunLocal: before the day, and after an audit that passed.
+	Before, After func(ctx context.Context, local *cluster.Local) error
+
 	// clusterDirectory holds the nodes' data, if they run on this machine.
 	clusterDirectory string
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +9,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/bench"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cluster"
 )
+
+// benchOutput is what a benchmark prints.
+type benchOutput struct {
+	Case    string         `json:"case"`
+	Target  string         `json:"target"`
+	Seed    uint64         `json:"seed"`
+	Runs    []cases.Run    `json:"runs"`
+	Figures []cases.Figure `json:"figures"`
+}
 
 // drawSeed returns a seed that is new for each run and short enough to retype.
 func drawSeed() uint64 {
@@ -22,15 +31,15 @@ func drawSeed() uint64 {
 
 func newBenchCommand() *cobra.Command {
 	var commands []*cobra.Command
-	for _, benchCase := range bench.ListCases(drawSeed()) {
+	for _, benchCase := range bench.List(drawSeed()) {
 		commands = append(commands, newBenchCaseCommand(benchCase))
 	}
 	return newGroupCommand("bench", "Measure one case on fresh local clusters, with an audit", commands...)
 }
 
-func newBenchCaseCommand(benchCase bench.Case) *cobra.Command {
+func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	var (
-		local       cluster.Options
+		options     cases.Options
 		clusterPath string
 		isQuiet     bool
 	)
@@ -44,11 +53,24 @@ func newBenchCaseCommand(benchCase bench.Case) *cobra.Command {
 			if isQuiet {
 				progress = io.Discard
 			}
-			result, err := executeBenchCase(command.Context(), benchCase, clusterPath, local, replay.NewProgressPrinter(progress))
-			if result == nil || len(result.Runs) == 0 {
+			options.Observer = replay.NewProgressPrinter(progress)
+			if clusterPath != "" {
+				access, err := cluster.Open(clusterPath)
+				if err != nil {
+					return err
+				}
+				defer access.Close()
+				options.Access = access
+			}
+			result, err := benchCase.BuildCase().Run(command.Context(), options)
+			if len(result.Runs) == 0 {
 				return err
 			}
-			return errors.Join(err, printResult(command, result, func(writer io.Writer) { writeBenchResult(writer, result) }))
+			output := benchOutput{
+				Case: benchCase.Name, Target: benchCase.Target, Seed: benchCase.Load.Seed,
+				Runs: result.Runs, Figures: result.Figures,
+			}
+			return errors.Join(err, printResult(command, output, output.writeText))
 		},
 	}
 	flags, load := command.Flags(), &benchCase.Load
@@ -59,28 +81,16 @@ func newBenchCaseCommand(benchCase bench.Case) *cobra.Command {
 	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize, "distinct chains that the submitted cycles pay in instalments")
 	flags.BoolVar(&load.DeferAudit, "defer-audit", false, "with --submit, read the ledgers' events after the traffic, to spare the client's CPU")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
-	addLocalClusterFlags(command, &local)
+	addLocalClusterFlags(command, &options.Cluster)
 	if benchCase.IsSingleRun() {
 		addRunningClusterFlag(command, &clusterPath)
 	}
 	return command
 }
 
-func executeBenchCase(ctx context.Context, benchCase bench.Case, clusterPath string, local cluster.Options, observer replay.Observer) (*bench.Result, error) {
-	if clusterPath == "" {
-		return benchCase.Execute(ctx, local, observer)
-	}
-	access, err := cluster.Open(clusterPath)
-	if err != nil {
-		return nil, err
-	}
-	defer access.Close()
-	return benchCase.ExecuteOnCluster(ctx, access, observer)
-}
-
-func writeBenchResult(writer io.Writer, result *bench.Result) {
-	for _, run := range result.Runs {
-		fmt.Fprintf(writer, "\nRun\t%s, seed %d, set-up %.1f s\n", run.Name, result.Seed, run.Report.SetUpSeconds)
+func (o benchOutput) writeText(writer io.Writer) {
+	for _, run := range o.Runs {
+		fmt.Fprintf(writer, "\nRun\t%s, seed %d, set-up %.1f s\n", run.Name, o.Seed, run.Report.SetUpSeconds)
 		replay.WriteFigures(writer, run.Report)
 		replay.WriteFootprints(writer, run.Report)
 		verdict := "passed"
@@ -89,8 +99,8 @@ func writeBenchResult(writer io.Writer, result *bench.Result) {
 		}
 		fmt.Fprintf(writer, "Audit\t%s\n", verdict)
 	}
-	fmt.Fprintf(writer, "\nTarget: %s\n", result.Target)
-	for _, figure := range result.Figures {
+	fmt.Fprintf(writer, "\nTarget: %s\n", o.Target)
+	for _, figure := range o.Figures {
 		fmt.Fprintf(writer, "%s\t%s %s\n", figure.Name, strings.TrimSuffix(fmt.Sprintf("%.1f", figure.Value), ".0"), figure.Unit)
 	}
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/chaos"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/operator/cluster"
-	"github.com/cervane/cervane/internal/server/config"
 )
 
 func newChaosCommand() *cobra.Command {
@@ -35,22 +35,11 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 		Example: "  cervane chaos --seed 7\n  cervane chaos --duration 5m --fault-gap 1s --set ledger_count=4",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			repeatCommand := formatRepeatCommand(command, parameters)
-			local.Overrides = slices.Concat(chaos.ShortTimeouts, local.Overrides)
-			settings, err := config.NewSettings(local.Overrides...)
-			if err != nil {
-				return err
-			}
-			day, err := chaos.NewDay(parameters, settings, meanGap)
-			if err != nil {
-				return err
-			}
 			progress := command.ErrOrStderr()
-			fmt.Fprintf(progress, "Seed %d: %d faults in %s\n\n", parameters.Seed, len(day.Faults), parameters.Duration)
-			options.Observer = replay.NewProgressPrinter(progress)
-			report, err := replay.RunLocal(command.Context(), local, day, options)
-			err = errors.Join(err, printRunReport(command, report))
-			fmt.Fprintf(progress, "\nRepeat with: %s\n", repeatCommand)
+			result, err := chaos.BuildCase(parameters, meanGap, options, progress).Run(command.Context(),
+				cases.Options{Cluster: local, Observer: replay.NewProgressPrinter(progress)})
+			err = errors.Join(err, printRunReport(command, result.GetLastReport()))
+			fmt.Fprintf(progress, "\nRepeat with: %s\n", formatRepeatCommand(command, parameters))
 			return err
 		},
 	}

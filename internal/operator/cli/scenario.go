@@ -7,9 +7,19 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/scenario"
 	"github.com/cervane/cervane/internal/lab/replay"
 )
+
+// scenarioOutput is what a scenario prints.
+type scenarioOutput struct {
+	Scenario string         `json:"scenario"`
+	Seed     uint64         `json:"seed"`
+	Passed   bool           `json:"passed"`
+	Checks   []cases.Check  `json:"checks"`
+	Report   *replay.Report `json:"report"`
+}
 
 func newScenarioCommand() *cobra.Command {
 	var commands []*cobra.Command
@@ -20,18 +30,25 @@ func newScenarioCommand() *cobra.Command {
 }
 
 func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {
-	var options scenario.Options
+	var (
+		options    scenario.Options
+		runOptions cases.Options
+	)
 	command := &cobra.Command{
 		Use:   selected.Name,
 		Short: selected.Summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
-			result, err := selected.Execute(command.Context(), options)
-			if result == nil {
+			runOptions.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
+			result, err := selected.BuildCase(options).Run(command.Context(), runOptions)
+			output := scenarioOutput{
+				Scenario: selected.Name, Seed: options.Seed, Passed: err == nil,
+				Checks: result.Checks, Report: result.GetLastReport(),
+			}
+			if output.Report == nil {
 				return err
 			}
-			return errors.Join(err, printResult(command, result, func(writer io.Writer) { writeScenarioResult(writer, result) }))
+			return errors.Join(err, printResult(command, output, output.writeText))
 		},
 	}
 	flags := command.Flags()
@@ -41,15 +58,15 @@ func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {
 	if selected.HasConcurrency {
 		flags.IntVar(&options.Concurrency, "concurrency", 0, "cycles in flight, instead of 20,000 times --scale")
 	}
-	addLocalClusterFlags(command, &options.Cluster)
+	addLocalClusterFlags(command, &runOptions.Cluster)
 	return command
 }
 
-func writeScenarioResult(writer io.Writer, result *scenario.Result) {
+func (o scenarioOutput) writeText(writer io.Writer) {
 	verdicts := map[bool]string{true: "passed", false: "FAILED"}
-	replay.WriteSummary(writer, result.Report)
-	fmt.Fprintf(writer, "\nScenario %s, seed %d: %s\n", result.Scenario, result.Seed, verdicts[result.Passed])
-	for _, check := range result.Checks {
+	replay.WriteSummary(writer, o.Report)
+	fmt.Fprintf(writer, "\nScenario %s, seed %d: %s\n", o.Scenario, o.Seed, verdicts[o.Passed])
+	for _, check := range o.Checks {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", verdicts[check.Passed], check.Expected, check.Observed)
 	}
 }

@@ -1,18 +1,15 @@
-// Package bench defines the benchmark cases. Each starts fresh local clusters,
-// runs generated traffic through package replay and ends in its audit.
+// Package bench defines the benchmark cases.
 package bench
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
-	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -32,8 +29,8 @@ type Load struct {
 	DeferAudit bool
 }
 
-// Case is one named benchmark.
-type Case struct {
+// Benchmark is one named case.
+type Benchmark struct {
 	Name    string
 	Summary string
 	// Target is what the case is meant to show.
@@ -45,85 +42,32 @@ type Case struct {
 	execute func(ctx context.Context, session *session) error
 }
 
-// Result is the outcome of a case.
-type Result struct {
-	Case   string `json:"case"`
-	Target string `json:"target"`
-	Seed   uint64 `json:"seed"`
-	Runs   []Run  `json:"runs"`
-	// Figures holds what the case derives beyond the reports of its runs.
-	Figures []Figure `json:"figures"`
-}
-
-// Run is one replay on its own cluster.
-type Run struct {
-	Name   string         `json:"name"`
-	Report *replay.Report `json:"report"`
-}
-
-// Figure is a named measurement.
-type Figure struct {
-	Name  string  `json:"name"`
-	Value float64 `json:"value"`
-	Unit  string  `json:"unit"`
-}
-
-// session is the state of one execution of a case.
+// session is the state of one execution of a benchmark.
 type session struct {
-	load           Load
-	clusterOptions cluster.Options
-	observer       replay.Observer
-	result         *Result
+	*cases.Runner
+	name string
+	load Load
 }
 
-func (c Case) newSession(observer replay.Observer) *session {
-	return &session{load: c.Load, observer: observer, result: &Result{Case: c.Name, Target: c.Target, Seed: c.Load.Seed}}
+// BuildCase returns the case that runs the benchmark's present Load.
+func (b Benchmark) BuildCase() cases.Case {
+	built := cases.Case{Overrides: b.Overrides, Execute: func(ctx context.Context, runner *cases.Runner) error {
+		s := &session{Runner: runner, name: b.Name, load: b.Load}
+		if b.execute != nil {
+			return b.execute(ctx, s)
+		}
+		_, err := s.replayLoad(ctx, b.Name, b.Load)
+		return err
+	}}
+	if b.Load.Submit {
+		built.RequiredOverrides = []string{"finder_count=0"}
+	}
+	return built
 }
 
-// Execute runs the case. The result holds the runs that reached their audit, also with an error.
-func (c Case) Execute(ctx context.Context, clusterOptions cluster.Options, observer replay.Observer) (*Result, error) {
-	s := c.newSession(observer)
-	s.clusterOptions = clusterOptions
-	s.clusterOptions.Overrides = slices.Concat(c.Overrides, clusterOptions.Overrides)
-	if c.execute != nil {
-		return s.result, c.execute(ctx, s)
-	}
-	_, err := s.replayLoad(ctx, c.Name, c.Load)
-	return s.result, err
-}
-
-// IsSingleRun reports whether the case is one run without faults, which any fresh cluster can serve.
-func (c Case) IsSingleRun() bool {
-	return c.execute == nil
-}
-
-// ExecuteOnCluster runs a single-run case on a running cluster, with that cluster's settings.
-func (c Case) ExecuteOnCluster(ctx context.Context, access *cluster.Access, observer replay.Observer) (*Result, error) {
-	s := c.newSession(observer)
-	day, err := c.Load.createDay(access.Config.Settings)
-	if err != nil {
-		return s.result, err
-	}
-	report, err := replay.Run(ctx, access, day, replay.Options{Observer: observer})
-	s.addRun(c.Name, report)
-	return s.result, err
-}
-
-// prepareRun returns the day of load and the options of a cluster for the run called name.
-func (s *session) prepareRun(name string, load Load) (*replay.Day, cluster.Options, error) {
-	options := s.clusterOptions
-	if options.Directory != "" {
-		options.Directory = filepath.Join(options.Directory, name)
-	}
-	if load.Submit {
-		options.Overrides = append(slices.Clone(options.Overrides), "finder_count=0")
-	}
-	settings, err := config.NewSettings(options.Overrides...)
-	if err != nil {
-		return nil, options, err
-	}
-	day, err := load.createDay(settings)
-	return day, options, err
+// IsSingleRun reports whether the benchmark is one run without faults, which any fresh cluster can serve.
+func (b Benchmark) IsSingleRun() bool {
+	return b.execute == nil
 }
 
 func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
@@ -152,24 +96,14 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 	return day, nil
 }
 
-// replayLoad replays load on a fresh cluster and adds its report to the result.
-func (s *session) replayLoad(ctx context.Context, name string, load Load, faults ...fault.Fault) (*replay.Report, error) {
-	day, options, err := s.prepareRun(name, load)
+// replayLoad replays load with faults, as the run called name.
+func (s *session) replayLoad(
+	ctx context.Context, name string, load Load, faults ...fault.Fault,
+) (*replay.Report, error) {
+	day, err := load.createDay(s.Settings)
 	if err != nil {
 		return nil, err
 	}
 	day.Faults = faults
-	report, err := replay.RunLocal(ctx, options, day, replay.Options{Observer: s.observer})
-	s.addRun(name, report)
-	return report, err
-}
-
-func (s *session) addRun(name string, report *replay.Report) {
-	if report != nil {
-		s.result.Runs = append(s.result.Runs, Run{Name: name, Report: report})
-	}
-}
-
-func (s *session) addFigure(name string, value float64, unit string) {
-	s.result.Figures = append(s.result.Figures, Figure{Name: name, Value: value, Unit: unit})
+	return s.Replay(ctx, name, day, replay.Options{})
 }

@@ -14,8 +14,8 @@ const (
 	overloadFactor      = 3
 )
 
-// ListCases returns every case, with the given seed.
-func ListCases(seed uint64) []Case {
+// List returns every benchmark, with the given seed.
+func List(seed uint64) []Benchmark {
 	peak := Load{Parameters: workload.NewDefaultParameters(), PoolSize: 100_000}
 	peak.Seed = seed
 
@@ -33,7 +33,7 @@ func ListCases(seed uint64) []Case {
 	saturated := submitted
 	saturated.Concurrency = 48_000
 
-	return append([]Case{
+	return append([]Benchmark{
 		{
 			Name: "peak", Summary: "The required peak: 40,000 participants, 2,000 cycles/s",
 			Target: "p99 <= 1.0 s on at most 6 cores", Load: peak,
@@ -72,7 +72,7 @@ var (
 	killCoordinatorLeader = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
 )
 
-func listPeakFaultCases(peak Load) []Case {
+func listPeakFaultCases(peak Load) []Benchmark {
 	// A paused process closes no connection, like a machine that loses power.
 	losses := []fault.Fault{killLedgerLeader, killCoordinatorLeader, {Action: fault.ActionKill, Target: "finder"}, {Action: fault.ActionKill, Target: "gateway-1"}}
 	for _, loss := range losses {
@@ -84,7 +84,7 @@ func listPeakFaultCases(peak Load) []Case {
 	recovery.Duration = time.Duration(len(losses)+1) * 12 * time.Second
 	outage := keepEqualChainsOnly(peak)
 	outage.Submit = true
-	return []Case{
+	return []Benchmark{
 		{
 			Name: "recovery", Summary: "One process of each role killed, then paused, at the required peak",
 			Target: "no cycle delayed by more than 2 s, throughput back within 3 s", Load: recovery,
@@ -111,7 +111,7 @@ func executeHubComparison(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	s.addFigure("throughput relative to even traffic", 100*s.load.getThroughput(hub)/s.load.getThroughput(even), "%")
+	s.AddFigure("throughput relative to even traffic", 100*s.load.getThroughput(hub)/s.load.getThroughput(even), "%")
 	return nil
 }
 
@@ -135,8 +135,8 @@ func executeOverload(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	s.addFigure("offered load", offered.CyclesPerSecond, "cycles/s")
-	s.addFigure("settled, relative to capacity", 100*s.load.getThroughput(overload)/s.load.getThroughput(capacity), "%")
-	s.addFigure("p99 of a refusal", float64(overload.RefusalLatency.P99), "ms")
+	s.AddFigure("offered load", offered.CyclesPerSecond, "cycles/s")
+	s.AddFigure("settled, relative to capacity", 100*s.load.getThroughput(overload)/s.load.getThroughput(capacity), "%")
+	s.AddFigure("p99 of a refusal", float64(overload.RefusalLatency.P99), "ms")
 	return nil
 }

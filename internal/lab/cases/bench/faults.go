@@ -34,7 +34,7 @@ func measureFaults(faults ...fault.Fault) func(context.Context, *session) error 
 		for index := range faults {
 			faults[index].AtMS, faults[index].DurationMS = int64(index+1)*int64(periodSeconds)*1000, new(int64(periodSeconds)*500)
 		}
-		report, err := s.replayLoad(ctx, s.result.Case, s.load, faults...)
+		report, err := s.replayLoad(ctx, s.name, s.load, faults...)
 		if err != nil {
 			return err
 		}
@@ -42,11 +42,11 @@ func measureFaults(faults ...fault.Fault) func(context.Context, *session) error 
 			return report.Series[min(index*periodSeconds, len(report.Series)):min((index+1)*periodSeconds, len(report.Series))]
 		}
 		normal := getPeriod(0)[replay.RampUpSeconds:]
-		s.addFigure("no fault: longest latency", float64(getWorstLatency(normal).Max), "ms")
+		s.AddFigure("no fault: longest latency", float64(getWorstLatency(normal).Max), "ms")
 		for index, injected := range faults {
 			period := getPeriod(index + 1)
-			s.addFigure(injected.String()+": longest latency", float64(getWorstLatency(period).Max), "ms")
-			s.addFigure(injected.String()+": throughput back after", float64(countRecoverySeconds(period, getMeanSettled(normal))), "s")
+			s.AddFigure(injected.String()+": longest latency", float64(getWorstLatency(period).Max), "ms")
+			s.AddFigure(injected.String()+": throughput back after", float64(countRecoverySeconds(period, getMeanSettled(normal))), "s")
 		}
 		return nil
 	}
@@ -63,10 +63,10 @@ func executeOutage(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	s.addFigure("before: worst p99 of one second", float64(getWorstLatency(report.Series[replay.RampUpSeconds:thirdSeconds]).P99), "ms")
-	s.addFigure("ledger 1 down: worst p99 of one second", float64(getWorstLatency(report.Series[thirdSeconds:2*thirdSeconds]).P99), "ms")
-	s.addFigure("p50 of a refusal", float64(report.RefusalLatency.P50), "ms")
-	s.addFigure("p99 of a refusal", float64(report.RefusalLatency.P99), "ms")
+	s.AddFigure("before: worst p99 of one second", float64(getWorstLatency(report.Series[replay.RampUpSeconds:thirdSeconds]).P99), "ms")
+	s.AddFigure("ledger 1 down: worst p99 of one second", float64(getWorstLatency(report.Series[thirdSeconds:2*thirdSeconds]).P99), "ms")
+	s.AddFigure("p50 of a refusal", float64(report.RefusalLatency.P50), "ms")
+	s.AddFigure("p99 of a refusal", float64(report.RefusalLatency.P99), "ms")
 	return nil
 }
 

@@ -20,32 +20,30 @@ const (
 
 // executeRestart fills a cluster through a short replay, and then times restarts after SIGKILL.
 func executeRestart(ctx context.Context, s *session) error {
-	day, options, err := s.prepareRun("restart", s.load)
+	day, err := s.load.createDay(s.Settings)
 	if err != nil {
 		return err
 	}
-	s.observer.ObservePhase(replay.PhaseStart)
-	return replay.WithLocalCluster(ctx, options, func(local *cluster.Local) error {
-		report, err := replay.Run(ctx, local.Access, day, replay.Options{Observer: s.observer})
-		if s.addRun("restart", report); err != nil {
-			return err
+	_, err = s.Replay(ctx, s.name, day, replay.Options{After: s.timeRestarts})
+	return err
+}
+
+func (s *session) timeRestarts(ctx context.Context, local *cluster.Local) error {
+	for _, restart := range []struct {
+		figure string
+		nodes  []config.Node
+	}{
+		{"until a ledger replica serves", local.Config.ListNodes(config.RoleLedger, 1)[:1]},
+		{"until a finder has planned, all finders killed", local.Config.ListNodes(config.RoleFinder, 0)},
+		{"until all serve and a finder has planned, every node killed", local.Config.Nodes},
+	} {
+		elapsed, err := timeRestart(ctx, local, restart.nodes)
+		if err != nil {
+			return fmt.Errorf("time %s: %w", restart.figure, err)
 		}
-		for _, restart := range []struct {
-			figure string
-			nodes  []config.Node
-		}{
-			{"until a ledger replica serves", local.Config.ListNodes(config.RoleLedger, 1)[:1]},
-			{"until a finder has planned, all finders killed", local.Config.ListNodes(config.RoleFinder, 0)},
-			{"until all serve and a finder has planned, every node killed", local.Config.Nodes},
-		} {
-			elapsed, err := timeRestart(ctx, local, restart.nodes)
-			if err != nil {
-				return fmt.Errorf("time %s: %w", restart.figure, err)
-			}
-			s.addFigure(restart.figure, elapsed.Seconds(), "s")
-		}
-		return nil
-	})
+		s.AddFigure(restart.figure, elapsed.Seconds(), "s")
+	}
+	return nil
 }
 
 // timeRestart returns the time from starting the killed nodes until they are ready and a finder is idle.

@@ -3,12 +3,15 @@ package chaos
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
@@ -46,6 +49,21 @@ var (
 		fault.ActionLoss, fault.ActionClockSkew, fault.ActionWatcherLag,
 	}
 )
+
+// BuildCase returns the case that replays NewDay. It announces the schedule on progress.
+func BuildCase(
+	parameters workload.Parameters, meanGap time.Duration, options replay.Options, progress io.Writer,
+) cases.Case {
+	return cases.Case{Overrides: ShortTimeouts, Execute: func(ctx context.Context, runner *cases.Runner) error {
+		day, err := NewDay(parameters, runner.Settings, meanGap)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(progress, "Seed %d: %d faults in %s\n\n", parameters.Seed, len(day.Faults), parameters.Duration)
+		_, err = runner.Replay(ctx, "", day, options)
+		return err
+	}}
+}
 
 // NewDay returns the day of parameters with faults that start, on average,
 // meanGap apart and may overlap. parameters.Seed determines all of it.

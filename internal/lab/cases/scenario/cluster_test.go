@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/scenario"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/lab/replay"
@@ -34,14 +34,13 @@ func TestScenariosPassOnASmallCluster(t *testing.T) {
 		}
 		t.Run(listed.Name, func(t *testing.T) {
 			t.Parallel()
-			result, err := listed.Execute(t.Context(), scenario.Options{
-				Cluster:  cluster.Options{Directory: t.TempDir(), Overrides: []string{"ledger_count=4", "replica_count=1"}},
-				Observer: replay.NewProgressPrinter(io.Discard), Seed: 1, Scale: 0.02,
+			result, err := listed.BuildCase(scenario.Options{Seed: 1, Scale: 0.02}).Run(t.Context(), cases.Options{
+				Cluster: cluster.Options{Directory: t.TempDir(), Overrides: []string{"ledger_count=4", "replica_count=1"}},
 			})
 			// Whether a run hits the moment before the first timeout depends on the
 			// machine's speed. The promises must hold either way.
-			if result != nil && strings.HasPrefix(listed.Name, "watcher-lag") {
-				err = result.Report.Audit.GetError()
+			if report := result.GetLastReport(); report != nil && strings.HasPrefix(listed.Name, "watcher-lag") {
+				err = report.Audit.GetError()
 			}
 			if err != nil {
 				t.Fatal(err)

@@ -95,22 +95,19 @@ func executeContention(ctx context.Context, s *session, funding Funding) error {
 	}
 	outcomes := &contentionCounts{byParticipant: map[string]participation{}}
 	day := replay.NewSubmissionDay(load.Pool, cmp.Or(s.Concurrency, s.scaleCount(contentionConcurrency)), contentionLength)
-	s.Observer.ObservePhase(replay.PhaseStart)
-	err = replay.WithLocalCluster(ctx, s.Cluster, func(local *cluster.Local) (err error) {
-		if err := setEscrowCaps(ctx, local.Access, load.EscrowCaps); err != nil {
-			return fmt.Errorf("set the escrow caps: %w", err)
-		}
-		s.result.Report, err = replay.Run(ctx, local.Access, day, replay.Options{Observer: s.Observer, OnOutcome: outcomes.addOutcome})
-		return err
+	report, err := s.Replay(ctx, "", day, replay.Options{
+		Before: func(ctx context.Context, local *cluster.Local) error {
+			return setEscrowCaps(ctx, local.Access, load.EscrowCaps)
+		},
+		OnOutcome: outcomes.addOutcome,
 	})
 	if err != nil {
 		return err
 	}
-	report := s.result.Report
 	stall := findLongestStall(report.Series)
-	s.addCheck(stall < progressWindow, "no deadlock or livelock: cycles settle throughout",
+	s.AddCheck(stall < progressWindow, "no deadlock or livelock: cycles settle throughout",
 		"%d settled, at most %s without a settlement", report.Outcomes["SETTLED"], stall)
-	s.addCheck(outcomes.maxDurationMS < s.settings.FirstTimeout.Milliseconds(), "every cycle has its outcome before its first timeout",
+	s.AddCheck(outcomes.maxDurationMS < s.Settings.FirstTimeout.Milliseconds(), "every cycle has its outcome before its first timeout",
 		"the slowest took %d ms", outcomes.maxDurationMS)
 
 	starvedCount := 0
@@ -120,7 +117,7 @@ func executeContention(ctx context.Context, s *session, funding Funding) error {
 		}
 	}
 	hub := outcomes.byParticipant[load.Hub]
-	s.addCheck(starvedCount == 0, "no participant is starved", "%d of %d are; the busiest settled %d of its %d cycles",
+	s.AddCheck(starvedCount == 0, "no participant is starved", "%d of %d are; the busiest settled %d of its %d cycles",
 		starvedCount, len(outcomes.byParticipant), hub.settledCount, hub.cycleCount)
 	return nil
 }

@@ -33,14 +33,14 @@ func executeStaleGraph(ctx context.Context, s *session, changesPerSecond float64
 	if err != nil {
 		return err
 	}
-	if err := s.replayDay(ctx, replay.NewGeneratedDay(generator), replay.Options{}); err != nil {
+	report, err := s.Replay(ctx, "", replay.NewGeneratedDay(generator), replay.Options{})
+	if err != nil {
 		return err
 	}
-	report := s.result.Report
 	settledCount, staleCount := report.Outcomes["SETTLED"], report.Refusals["STALE_BALANCE"]+report.Refusals["STALE_OBLIGATION"]
-	s.addCheck(settledCount > staleCount, "most found cycles settle", "%d settled, %d refused as stale (%.3f%%)",
+	s.AddCheck(settledCount > staleCount, "most found cycles settle", "%d settled, %d refused as stale (%.3f%%)",
 		settledCount, staleCount, 100*float64(staleCount)/float64(max(settledCount+staleCount, 1)))
-	s.addCheck(report.Outcomes["REFUNDED"] == 0, "a stale cycle is refused without waiting for a timeout",
+	s.AddCheck(report.Outcomes["REFUNDED"] == 0, "a stale cycle is refused without waiting for a timeout",
 		"%d refunded", report.Outcomes["REFUNDED"])
 	return nil
 }

@@ -130,25 +130,24 @@ func (c lagCase) executeCase(ctx context.Context, s *session) error {
 		return err
 	}
 	claims := &claimLog{byCycle: map[string][]audit.LegRow{}}
-	err = s.replayDay(ctx, day, replay.Options{OnLegRow: claims.addLeg})
-	report := s.result.Report
+	report, err := s.Replay(ctx, "", day, replay.Options{OnLegRow: claims.addLeg})
 	if report == nil {
 		return err
 	}
 	summary := claims.summarizeClaims()
-	s.addCheck(summary.minMarginMS < lateRevealMarginMS, "a secret is revealed just before its first timeout", "%d ms before", summary.minMarginMS)
-	s.addCheck(summary.maxDelayMS >= c.lag.Milliseconds(), "the other legs wait for the lagging watchers", "up to %d ms", summary.maxDelayMS)
+	s.AddCheck(summary.minMarginMS < lateRevealMarginMS, "a secret is revealed just before its first timeout", "%d ms before", summary.minMarginMS)
+	s.AddCheck(summary.maxDelayMS >= c.lag.Milliseconds(), "the other legs wait for the lagging watchers", "up to %d ms", summary.maxDelayMS)
 	if c.isMeasured {
-		s.addCheck(summary.minStaggerMS >= 2*c.lag.Milliseconds(), "the stagger has grown to twice the lag", "at least %d ms", summary.minStaggerMS)
+		s.AddCheck(summary.minStaggerMS >= 2*c.lag.Milliseconds(), "the stagger has grown to twice the lag", "at least %d ms", summary.minStaggerMS)
 	}
 	counts := report.Audit.Counts
 	if !c.expectsLoss {
-		s.addCheck(counts.ClaimedLegs > 0 && report.Outcomes["PARTIAL"] == 0, "no cycle is split",
+		s.AddCheck(counts.ClaimedLegs > 0 && report.Outcomes["PARTIAL"] == 0, "no cycle is split",
 			"%d settled, %d partial, %d escrows overdue", report.Outcomes["SETTLED"], report.Outcomes["PARTIAL"], len(report.Audit.Overdue))
 		return err
 	}
 	failed := listFailedPromises(report.Audit)
-	s.addCheck(slices.Equal(failed, []audit.Promise{audit.PromiseAtomicity}), "the audit fails on atomicity alone",
+	s.AddCheck(slices.Equal(failed, []audit.Promise{audit.PromiseAtomicity}), "the audit fails on atomicity alone",
 		"it fails on %v, with %d partial cycles", failed, report.Outcomes["PARTIAL"])
 	return nil
 }
