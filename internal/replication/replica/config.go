@@ -18,6 +18,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -55,6 +56,9 @@ type Hooks struct {
 	// every entry of earlier terms and one with the present time, or has ceased
 	// to be one. Values alternate, starting with true.
 	OnLeadership func(isLeader bool)
+	// OnSettings receives each revision of the group's settings that the member
+	// applies or restores, and must not modify it. An error stops the member.
+	OnSettings func(settings *pb.GroupSettings) error
 }
 
 // Faults inject failures in tests. Each may be nil, and must be safe for
@@ -75,7 +79,12 @@ func (f Faults) getCopyCount() int {
 }
 
 // Config describes one member. A zero duration or size selects its default,
-// except for CommitDelay and ClockSkew.
+// except for CommitDelay, MinRetention and ClockSkew.
+//
+// CommitDelay, Retention, MinRetention, ClockSkew, ClockDriftPPM and
+// SettingValues are only the member's initial settings. A group logs those that
+// a majority of its members has, and from then on every member uses the logged
+// ones; see Node.ProposeSettings.
 type Config struct {
 	// Group names the group, such as "ledger-3".
 	Group string
@@ -102,6 +111,9 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// Retention is how long history is kept, in group time.
 	Retention time.Duration
+	// MinRetention is how long work that starts now needs its history. A later,
+	// shorter Retention is deferred by this duration.
+	MinRetention time.Duration
 	// SnapshotBytes is the growth of the log that triggers a snapshot.
 	SnapshotBytes int64
 	// ClockSkew is added to the median of the members' wall clocks.
@@ -109,6 +121,8 @@ type Config struct {
 	// ClockDriftPPM is the rate error of the group's clock, in parts per
 	// million, counted from the group's first entry.
 	ClockDriftPPM int64
+	// SettingValues are stored with the group's settings, and not interpreted.
+	SettingValues []string
 
 	Faults Faults
 	// Logger and Registerer may be nil.

@@ -112,6 +112,7 @@ func (n *Node) openStorage() (err error) {
 		StateMachine: config.StateMachine,
 		OnApplied:    config.Hooks.OnApplied,
 		OnLeadership: config.Hooks.OnLeadership,
+		OnSettings:   config.Hooks.OnSettings,
 		// The members of a group then take their snapshots at different times.
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)
@@ -125,6 +126,8 @@ func (n *Node) openStorage() (err error) {
 			BatchWindow:     config.BatchWindow,
 			ElectionTimeout: config.ElectionTimeout,
 			Retention:       config.Retention,
+			MinRetention:    config.MinRetention,
+			SettingValues:   config.SettingValues,
 			ClockSkew:       config.ClockSkew,
 			ClockDriftPPM:   config.ClockDriftPPM,
 			HasServedBefore: n.hasMarker(),
@@ -250,6 +253,14 @@ func (n *Node) submitCommands(commands ...core.Command) []error {
 		n.metrics.countCommand(refusals[index])
 	}
 	return refusals
+}
+
+// ProposeSettings asks this member, if it leads, to log settings, and takes
+// ownership of them. They apply if their revision is then the greatest.
+func (n *Node) ProposeSettings(settings *pb.GroupSettings) error {
+	err := core.ErrNotLeader
+	n.driveCore(func(core.Instant) { err = n.core.ProposeSettings(settings) })
+	return err
 }
 
 // GetStatus returns the member's view of itself.

@@ -131,6 +131,95 @@ func (*StopNodeResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
+type ProposeSettingsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// KEY=VALUE.
+	Values        []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposeSettingsRequest) Reset() {
+	*x = ProposeSettingsRequest{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposeSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposeSettingsRequest) ProtoMessage() {}
+
+func (x *ProposeSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposeSettingsRequest.ProtoReflect.Descriptor instead.
+func (*ProposeSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProposeSettingsRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ProposeSettingsRequest) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type ProposeSettingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposeSettingsResponse) Reset() {
+	*x = ProposeSettingsResponse{}
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposeSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposeSettingsResponse) ProtoMessage() {}
+
+func (x *ProposeSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposeSettingsResponse.ProtoReflect.Descriptor instead.
+func (*ProposeSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -150,13 +239,15 @@ type NodeStatus struct {
 	ResidentBytes int64   `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// Identifies the certificate and the trusted authorities that the node has loaded.
 	CredentialsFingerprint string `protobuf:"bytes,12,opt,name=credentials_fingerprint,json=credentialsFingerprint,proto3" json:"credentials_fingerprint,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
+	FileSettings  []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +259,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[3]
+	mi := &file_cervane_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +272,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -268,6 +359,13 @@ func (x *NodeStatus) GetCredentialsFingerprint() string {
 	return ""
 }
 
+func (x *NodeStatus) GetFileSettings() []string {
+	if x != nil {
+		return x.FileSettings
+	}
+	return nil
+}
+
 // FaultState is the combined effect of the faults that are injected into one node.
 type FaultState struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +385,7 @@ type FaultState struct {
 
 func (x *FaultState) Reset() {
 	*x = FaultState{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +397,7 @@ func (x *FaultState) String() string {
 func (*FaultState) ProtoMessage() {}
 
 func (x *FaultState) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[4]
+	mi := &file_cervane_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +410,7 @@ func (x *FaultState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultState.ProtoReflect.Descriptor instead.
 func (*FaultState) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FaultState) GetLinkBlocks() []*LinkBlock {
@@ -383,7 +481,7 @@ type LinkBlock struct {
 
 func (x *LinkBlock) Reset() {
 	*x = LinkBlock{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +493,7 @@ func (x *LinkBlock) String() string {
 func (*LinkBlock) ProtoMessage() {}
 
 func (x *LinkBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[5]
+	mi := &file_cervane_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +506,7 @@ func (x *LinkBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkBlock.ProtoReflect.Descriptor instead.
 func (*LinkBlock) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkBlock) GetInbound() bool {
@@ -440,7 +538,7 @@ type SetFaultStateResponse struct {
 
 func (x *SetFaultStateResponse) Reset() {
 	*x = SetFaultStateResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +550,7 @@ func (x *SetFaultStateResponse) String() string {
 func (*SetFaultStateResponse) ProtoMessage() {}
 
 func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[6]
+	mi := &file_cervane_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +563,7 @@ func (x *SetFaultStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultStateResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultStateResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // StartFaultRequest has the fields of an element of faults.json.
@@ -483,7 +581,7 @@ type StartFaultRequest struct {
 
 func (x *StartFaultRequest) Reset() {
 	*x = StartFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +593,7 @@ func (x *StartFaultRequest) String() string {
 func (*StartFaultRequest) ProtoMessage() {}
 
 func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[7]
+	mi := &file_cervane_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +606,7 @@ func (x *StartFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultRequest.ProtoReflect.Descriptor instead.
 func (*StartFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartFaultRequest) GetAction() string {
@@ -557,7 +655,7 @@ type StartFaultResponse struct {
 
 func (x *StartFaultResponse) Reset() {
 	*x = StartFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +667,7 @@ func (x *StartFaultResponse) String() string {
 func (*StartFaultResponse) ProtoMessage() {}
 
 func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[8]
+	mi := &file_cervane_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +680,7 @@ func (x *StartFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartFaultResponse.ProtoReflect.Descriptor instead.
 func (*StartFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartFaultResponse) GetFaultId() uint64 {
@@ -608,7 +706,7 @@ type EndFaultRequest struct {
 
 func (x *EndFaultRequest) Reset() {
 	*x = EndFaultRequest{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +718,7 @@ func (x *EndFaultRequest) String() string {
 func (*EndFaultRequest) ProtoMessage() {}
 
 func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[9]
+	mi := &file_cervane_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +731,7 @@ func (x *EndFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultRequest.ProtoReflect.Descriptor instead.
 func (*EndFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EndFaultRequest) GetFaultId() uint64 {
@@ -651,7 +749,7 @@ type EndFaultResponse struct {
 
 func (x *EndFaultResponse) Reset() {
 	*x = EndFaultResponse{}
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +761,7 @@ func (x *EndFaultResponse) String() string {
 func (*EndFaultResponse) ProtoMessage() {}
 
 func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_admin_proto_msgTypes[10]
+	mi := &file_cervane_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +774,7 @@ func (x *EndFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFaultResponse.ProtoReflect.Descriptor instead.
 func (*EndFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 var File_cervane_v1_admin_proto protoreflect.FileDescriptor
@@ -687,7 +785,11 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"cervane.v1\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x11\n" +
 	"\x0fStopNodeRequest\"\x12\n" +
-	"\x10StopNodeResponse\"\x9c\x03\n" +
+	"\x10StopNodeResponse\"L\n" +
+	"\x16ProposeSettingsRequest\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
+	"\x17ProposeSettingsResponse\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -704,7 +806,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x03R\rresidentBytes\x127\n" +
-	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\"\xbb\x02\n" +
+	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12#\n" +
+	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +
 	"\vlink_blocks\x18\x01 \x03(\v2\x15.cervane.v1.LinkBlockR\n" +
@@ -734,10 +837,11 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\",\n" +
 	"\x0fEndFaultRequest\x12\x19\n" +
 	"\bfault_id\x18\x01 \x01(\x04R\afaultId\"\x12\n" +
-	"\x10EndFaultResponse2\xa0\x01\n" +
+	"\x10EndFaultResponse2\xfc\x01\n" +
 	"\fAdminService\x12I\n" +
 	"\rGetNodeStatus\x12 .cervane.v1.GetNodeStatusRequest\x1a\x16.cervane.v1.NodeStatus\x12E\n" +
-	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse2Z\n" +
+	"\bStopNode\x12\x1b.cervane.v1.StopNodeRequest\x1a\x1c.cervane.v1.StopNodeResponse\x12Z\n" +
+	"\x0fProposeSettings\x12\".cervane.v1.ProposeSettingsRequest\x1a#.cervane.v1.ProposeSettingsResponse2Z\n" +
 	"\fFaultService\x12J\n" +
 	"\rSetFaultState\x12\x16.cervane.v1.FaultState\x1a!.cervane.v1.SetFaultStateResponse2\xa7\x01\n" +
 	"\x11SupervisorService\x12K\n" +
@@ -761,34 +865,38 @@ func file_cervane_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_admin_proto_rawDescData
 }
 
-var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cervane_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cervane_v1_admin_proto_goTypes = []any{
-	(*GetNodeStatusRequest)(nil),  // 0: cervane.v1.GetNodeStatusRequest
-	(*StopNodeRequest)(nil),       // 1: cervane.v1.StopNodeRequest
-	(*StopNodeResponse)(nil),      // 2: cervane.v1.StopNodeResponse
-	(*NodeStatus)(nil),            // 3: cervane.v1.NodeStatus
-	(*FaultState)(nil),            // 4: cervane.v1.FaultState
-	(*LinkBlock)(nil),             // 5: cervane.v1.LinkBlock
-	(*SetFaultStateResponse)(nil), // 6: cervane.v1.SetFaultStateResponse
-	(*StartFaultRequest)(nil),     // 7: cervane.v1.StartFaultRequest
-	(*StartFaultResponse)(nil),    // 8: cervane.v1.StartFaultResponse
-	(*EndFaultRequest)(nil),       // 9: cervane.v1.EndFaultRequest
-	(*EndFaultResponse)(nil),      // 10: cervane.v1.EndFaultResponse
+	(*GetNodeStatusRequest)(nil),    // 0: cervane.v1.GetNodeStatusRequest
+	(*StopNodeRequest)(nil),         // 1: cervane.v1.StopNodeRequest
+	(*StopNodeResponse)(nil),        // 2: cervane.v1.StopNodeResponse
+	(*ProposeSettingsRequest)(nil),  // 3: cervane.v1.ProposeSettingsRequest
+	(*ProposeSettingsResponse)(nil), // 4: cervane.v1.ProposeSettingsResponse
+	(*NodeStatus)(nil),              // 5: cervane.v1.NodeStatus
+	(*FaultState)(nil),              // 6: cervane.v1.FaultState
+	(*LinkBlock)(nil),               // 7: cervane.v1.LinkBlock
+	(*SetFaultStateResponse)(nil),   // 8: cervane.v1.SetFaultStateResponse
+	(*StartFaultRequest)(nil),       // 9: cervane.v1.StartFaultRequest
+	(*StartFaultResponse)(nil),      // 10: cervane.v1.StartFaultResponse
+	(*EndFaultRequest)(nil),         // 11: cervane.v1.EndFaultRequest
+	(*EndFaultResponse)(nil),        // 12: cervane.v1.EndFaultResponse
 }
 var file_cervane_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
+	7,  // 0: cervane.v1.FaultState.link_blocks:type_name -> cervane.v1.LinkBlock
 	0,  // 1: cervane.v1.AdminService.GetNodeStatus:input_type -> cervane.v1.GetNodeStatusRequest
 	1,  // 2: cervane.v1.AdminService.StopNode:input_type -> cervane.v1.StopNodeRequest
-	4,  // 3: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
-	7,  // 4: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
-	9,  // 5: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
-	3,  // 6: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
-	2,  // 7: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
-	6,  // 8: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
-	8,  // 9: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
-	10, // 10: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
+	3,  // 3: cervane.v1.AdminService.ProposeSettings:input_type -> cervane.v1.ProposeSettingsRequest
+	6,  // 4: cervane.v1.FaultService.SetFaultState:input_type -> cervane.v1.FaultState
+	9,  // 5: cervane.v1.SupervisorService.StartFault:input_type -> cervane.v1.StartFaultRequest
+	11, // 6: cervane.v1.SupervisorService.EndFault:input_type -> cervane.v1.EndFaultRequest
+	5,  // 7: cervane.v1.AdminService.GetNodeStatus:output_type -> cervane.v1.NodeStatus
+	2,  // 8: cervane.v1.AdminService.StopNode:output_type -> cervane.v1.StopNodeResponse
+	4,  // 9: cervane.v1.AdminService.ProposeSettings:output_type -> cervane.v1.ProposeSettingsResponse
+	8,  // 10: cervane.v1.FaultService.SetFaultState:output_type -> cervane.v1.SetFaultStateResponse
+	10, // 11: cervane.v1.SupervisorService.StartFault:output_type -> cervane.v1.StartFaultResponse
+	12, // 12: cervane.v1.SupervisorService.EndFault:output_type -> cervane.v1.EndFaultResponse
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -799,14 +907,14 @@ func file_cervane_v1_admin_proto_init() {
 	if File_cervane_v1_admin_proto != nil {
 		return
 	}
-	file_cervane_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cervane_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_admin_proto_rawDesc), len(file_cervane_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

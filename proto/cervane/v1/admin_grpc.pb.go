@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetNodeStatus_FullMethodName = "/cervane.v1.AdminService/GetNodeStatus"
-	AdminService_StopNode_FullMethodName      = "/cervane.v1.AdminService/StopNode"
+	AdminService_GetNodeStatus_FullMethodName   = "/cervane.v1.AdminService/GetNodeStatus"
+	AdminService_StopNode_FullMethodName        = "/cervane.v1.AdminService/StopNode"
+	AdminService_ProposeSettings_FullMethodName = "/cervane.v1.AdminService/ProposeSettings"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -34,6 +35,8 @@ type AdminServiceClient interface {
 	GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// StopNode starts a graceful shutdown. The node's service manager then restarts it.
 	StopNode(ctx context.Context, in *StopNodeRequest, opts ...grpc.CallOption) (*StopNodeResponse, error)
+	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
+	ProposeSettings(ctx context.Context, in *ProposeSettingsRequest, opts ...grpc.CallOption) (*ProposeSettingsResponse, error)
 }
 
 type adminServiceClient struct {
@@ -64,6 +67,16 @@ func (c *adminServiceClient) StopNode(ctx context.Context, in *StopNodeRequest, 
 	return out, nil
 }
 
+func (c *adminServiceClient) ProposeSettings(ctx context.Context, in *ProposeSettingsRequest, opts ...grpc.CallOption) (*ProposeSettingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProposeSettingsResponse)
+	err := c.cc.Invoke(ctx, AdminService_ProposeSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type AdminServiceServer interface {
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error)
 	// StopNode starts a graceful shutdown. The node's service manager then restarts it.
 	StopNode(context.Context, *StopNodeRequest) (*StopNodeResponse, error)
+	// ProposeSettings asks a group's leader to log a revision of the stored settings. MemberStatus shows the result.
+	ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedAdminServiceServer) GetNodeStatus(context.Context, *GetNodeSt
 }
 func (UnimplementedAdminServiceServer) StopNode(context.Context, *StopNodeRequest) (*StopNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StopNode not implemented")
+}
+func (UnimplementedAdminServiceServer) ProposeSettings(context.Context, *ProposeSettingsRequest) (*ProposeSettingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProposeSettings not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -146,6 +164,24 @@ func _AdminService_StopNode_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_ProposeSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProposeSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ProposeSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ProposeSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ProposeSettings(ctx, req.(*ProposeSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StopNode",
 			Handler:    _AdminService_StopNode_Handler,
+		},
+		{
+			MethodName: "ProposeSettings",
+			Handler:    _AdminService_ProposeSettings_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -709,7 +709,9 @@ type MemberStatus struct {
 	// The size of the commands that the member has admitted and not answered.
 	PendingBytes uint64 `protobuf:"varint,13,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	// Why the member is UNREACHABLE.
-	Error         string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	// The group's settings at applied_index. Absent until the group has logged them.
+	Settings      *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *MemberStatus) GetError() string {
 	return ""
 }
 
+func (x *MemberStatus) GetSettings() *GroupSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // MemberReport asks for, or answers with, a member's log position and wall clock.
 type MemberReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -856,9 +865,11 @@ type MemberReport struct {
 	LastIndex        uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	WallTimeNs       int64  `protobuf:"varint,8,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
 	// Set in a question by a fenced member: it can follow only a leader of this term or a later one.
-	RequiredTerm  uint64 `protobuf:"varint,9,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequiredTerm uint64 `protobuf:"varint,9,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
+	// Set in an answer by a member that has applied no settings: those of its configuration.
+	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -952,6 +963,13 @@ func (x *MemberReport) GetRequiredTerm() uint64 {
 		return x.RequiredTerm
 	}
 	return 0
+}
+
+func (x *MemberReport) GetInitialSettings() *GroupSettings {
+	if x != nil {
+		return x.InitialSettings
+	}
+	return nil
 }
 
 type PeerMessage struct {
@@ -1216,9 +1234,11 @@ type LogEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// History that was written before this time has expired.
-	HorizonMs     int64            `protobuf:"varint,2,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	Entropy       []byte           `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
-	Requests      []*LoggedRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	HorizonMs int64            `protobuf:"varint,2,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	Entropy   []byte           `protobuf:"bytes,3,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	Requests  []*LoggedRequest `protobuf:"bytes,4,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Replaces the group's settings after this entry, if its revision is greater.
+	Settings      *GroupSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1301,146 @@ func (x *LogEntry) GetRequests() []*LoggedRequest {
 	return nil
 }
 
+func (x *LogEntry) GetSettings() *GroupSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// GroupSettings is the part of a group's replicated state that only an operator changes.
+type GroupSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Starts at 1, and is equal on all groups that have the same values.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The cluster's stored settings as KEY=VALUE. The replica does not interpret them.
+	Values []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// What the values mean for this group's replica.
+	CommitDelayNs int64 `protobuf:"varint,3,opt,name=commit_delay_ns,json=commitDelayNs,proto3" json:"commit_delay_ns,omitempty"`
+	ClockSkewNs   int64 `protobuf:"varint,4,opt,name=clock_skew_ns,json=clockSkewNs,proto3" json:"clock_skew_ns,omitempty"`
+	ClockDriftPpm int64 `protobuf:"varint,5,opt,name=clock_drift_ppm,json=clockDriftPpm,proto3" json:"clock_drift_ppm,omitempty"`
+	RetentionMs   int64 `protobuf:"varint,6,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The time for which work that starts under these settings needs its history.
+	MinRetentionMs int64 `protobuf:"varint,7,opt,name=min_retention_ms,json=minRetentionMs,proto3" json:"min_retention_ms,omitempty"`
+	// The remaining fields are computed when a revision replaces another.
+	// The group's clock at that moment.
+	ChangedAtMs int64 `protobuf:"varint,16,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
+	// The drift of the group's clock up to changed_at_ms.
+	AccumulatedDriftMs int64 `protobuf:"varint,17,opt,name=accumulated_drift_ms,json=accumulatedDriftMs,proto3" json:"accumulated_drift_ms,omitempty"`
+	// History is kept for at least previous_retention_ms until the group's clock reaches previous_retention_until_ms.
+	PreviousRetentionMs      int64 `protobuf:"varint,18,opt,name=previous_retention_ms,json=previousRetentionMs,proto3" json:"previous_retention_ms,omitempty"`
+	PreviousRetentionUntilMs int64 `protobuf:"varint,19,opt,name=previous_retention_until_ms,json=previousRetentionUntilMs,proto3" json:"previous_retention_until_ms,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *GroupSettings) Reset() {
+	*x = GroupSettings{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSettings) ProtoMessage() {}
+
+func (x *GroupSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
+func (*GroupSettings) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GroupSettings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *GroupSettings) GetCommitDelayNs() int64 {
+	if x != nil {
+		return x.CommitDelayNs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetClockSkewNs() int64 {
+	if x != nil {
+		return x.ClockSkewNs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetClockDriftPpm() int64 {
+	if x != nil {
+		return x.ClockDriftPpm
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetMinRetentionMs() int64 {
+	if x != nil {
+		return x.MinRetentionMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetChangedAtMs() int64 {
+	if x != nil {
+		return x.ChangedAtMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetAccumulatedDriftMs() int64 {
+	if x != nil {
+		return x.AccumulatedDriftMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetPreviousRetentionMs() int64 {
+	if x != nil {
+		return x.PreviousRetentionMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetPreviousRetentionUntilMs() int64 {
+	if x != nil {
+		return x.PreviousRetentionUntilMs
+	}
+	return 0
+}
+
 var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_replica_proto_rawDesc = "" +
@@ -1321,7 +1481,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xd6\x03\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\x8d\x04\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -1338,7 +1498,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\atime_ms\x18\v \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0eclock_error_ms\x18\f \x01(\x03R\fclockErrorMs\x12#\n" +
 	"\rpending_bytes\x18\r \x01(\x04R\fpendingBytes\x12\x14\n" +
-	"\x05error\x18\x0e \x01(\tR\x05error\"\xb1\x02\n" +
+	"\x05error\x18\x0e \x01(\tR\x05error\x125\n" +
+	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xf7\x02\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1350,7 +1511,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12 \n" +
 	"\fwall_time_ns\x18\b \x01(\x03R\n" +
 	"wallTimeNs\x12#\n" +
-	"\rrequired_term\x18\t \x01(\x04R\frequiredTerm\"_\n" +
+	"\rrequired_term\x18\t \x01(\x04R\frequiredTerm\x12D\n" +
+	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.cervane.v1.MemberReportH\x00R\x06reportB\x06\n" +
@@ -1366,13 +1528,27 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"A\n" +
 	"\rLoggedRequest\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\rR\x06caller\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x93\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xca\x01\n" +
 	"\bLogEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x02 \x01(\x03R\thorizonMs\x12\x18\n" +
 	"\aentropy\x18\x03 \x01(\fR\aentropy\x125\n" +
-	"\brequests\x18\x04 \x03(\v2\x19.cervane.v1.LoggedRequestR\brequests*k\n" +
+	"\brequests\x18\x04 \x03(\v2\x19.cervane.v1.LoggedRequestR\brequests\x125\n" +
+	"\bsettings\x18\n" +
+	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xcd\x03\n" +
+	"\rGroupSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +
+	"\x0fcommit_delay_ns\x18\x03 \x01(\x03R\rcommitDelayNs\x12\"\n" +
+	"\rclock_skew_ns\x18\x04 \x01(\x03R\vclockSkewNs\x12&\n" +
+	"\x0fclock_drift_ppm\x18\x05 \x01(\x03R\rclockDriftPpm\x12!\n" +
+	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12(\n" +
+	"\x10min_retention_ms\x18\a \x01(\x03R\x0eminRetentionMs\x12\"\n" +
+	"\rchanged_at_ms\x18\x10 \x01(\x03R\vchangedAtMs\x120\n" +
+	"\x14accumulated_drift_ms\x18\x11 \x01(\x03R\x12accumulatedDriftMs\x122\n" +
+	"\x15previous_retention_ms\x18\x12 \x01(\x03R\x13previousRetentionMs\x12=\n" +
+	"\x1bprevious_retention_until_ms\x18\x13 \x01(\x03R\x18previousRetentionUntilMs*k\n" +
 	"\x0eGroupReplyCode\x12\x17\n" +
 	"\x13GROUP_REPLY_CODE_OK\x10\x00\x12\x1f\n" +
 	"\x1bGROUP_REPLY_CODE_NOT_LEADER\x10\x01\x12\x1f\n" +
@@ -1410,7 +1586,7 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),       // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),           // 1: cervane.v1.MemberRole
@@ -1432,6 +1608,7 @@ var file_cervane_v1_replica_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),     // 17: cervane.v1.SnapshotChunk
 	(*LoggedRequest)(nil),     // 18: cervane.v1.LoggedRequest
 	(*LogEntry)(nil),          // 19: cervane.v1.LogEntry
+	(*GroupSettings)(nil),     // 20: cervane.v1.GroupSettings
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
 	4,  // 0: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
@@ -1439,30 +1616,33 @@ var file_cervane_v1_replica_proto_depIdxs = []int32{
 	6,  // 2: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
 	10, // 3: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 4: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	14, // 5: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	15, // 6: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	18, // 7: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	5,  // 8: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	8,  // 9: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	9,  // 10: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	2,  // 11: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	2,  // 12: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	2,  // 13: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	16, // 14: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	17, // 15: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	7,  // 16: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	3,  // 17: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	11, // 18: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	12, // 19: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	13, // 20: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	3,  // 21: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	2,  // 22: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	2,  // 23: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 5: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	20, // 6: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	14, // 7: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	15, // 8: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	18, // 9: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	20, // 10: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	5,  // 11: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	8,  // 12: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	9,  // 13: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	2,  // 14: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	2,  // 15: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	2,  // 16: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	16, // 17: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	17, // 18: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	7,  // 19: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	3,  // 20: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	11, // 21: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	12, // 22: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	13, // 23: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	3,  // 24: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	2,  // 25: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	2,  // 26: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -1480,7 +1660,7 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // entryOverheadBytes stands for the fixed cost of replaying an entry, so that an
@@ -33,11 +34,12 @@ type Task struct {
 }
 
 // ApplierConfig connects an Applier to its state machine. replica.Hooks
-// documents the two hooks, which may be nil.
+// documents the hooks, which may be nil.
 type ApplierConfig struct {
 	StateMachine machine.StateMachine
 	OnApplied    func(entry *machine.Entry)
 	OnLeadership func(isLeader bool)
+	OnSettings   func(settings *pb.GroupSettings) error
 	// SnapshotBytes is the size of the entries after which a snapshot is due.
 	SnapshotBytes int64
 }
@@ -139,6 +141,9 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	if err := history.EndEntry(); err != nil {
 		return nil, err
 	}
+	if err := a.applySettings(logEntry.GetSettings()); err != nil {
+		return nil, err
+	}
 	if a.config.OnApplied != nil {
 		a.config.OnApplied(entry)
 	}
@@ -161,6 +166,9 @@ func (a *Applier) restoreSnapshot() error {
 			return err
 		}
 		a.position = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm(), TimeMS: header.TimeMS, OriginMS: header.OriginMS}
+		if err := a.restoreSettings(header, reader); err != nil {
+			return err
+		}
 		a.bytesSinceSnapshot = 0
 		return a.config.StateMachine.Restore(reader)
 	})

@@ -90,7 +90,7 @@ func (c *Core) getLag() time.Duration {
 	return 0
 }
 
-func (c *Core) getDueAt(b *batch) time.Duration { return b.sealedAt + c.config.CommitDelay }
+func (c *Core) getDueAt(b *batch) time.Duration { return b.sealedAt + c.getCommitDelay() }
 
 // getOpenBatch returns the batch for a command that arrives now.
 func (c *Core) getOpenBatch() *batch {
@@ -108,10 +108,10 @@ func (c *Core) getOpenBatch() *batch {
 }
 
 // canPropose requires an applied entry of the current term, because an entry's
-// time depends on the applied position.
+// time and horizon depend on the applied position and settings.
 func (c *Core) canPropose() bool {
 	return c.state.RaftState == raft.StateLeader && c.applied.Term == c.hardState.GetTerm() &&
-		c.raft.BasicStatus().LeadTransferee == raft.None
+		c.raft.BasicStatus().LeadTransferee == raft.None && c.hasAgreedSettings()
 }
 
 func (c *Core) getBatchDeadline() time.Duration {
@@ -123,7 +123,7 @@ func (c *Core) getBatchDeadline() time.Duration {
 		return b.lastSealedAt + idleInterval
 	default:
 		// The other half of the delay is left for the Raft round.
-		return b.unproposed[0].sealedAt + min(c.config.CommitDelay/2, maxProposalWait)
+		return b.unproposed[0].sealedAt + min(c.getCommitDelay()/2, maxProposalWait)
 	}
 }
 
@@ -156,7 +156,8 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	timeMS := c.getTimeMSAt(max(c.getDueAt(sealed), c.now.Monotonic))
 	logEntry := &pb.LogEntry{
 		TimeMs:    timeMS,
-		HorizonMs: timeMS - c.config.Retention.Milliseconds(),
+		HorizonMs: timeMS - getRetentionMS(c.getSettings(), timeMS),
+		Settings:  c.getUnloggedSettings(),
 		Entropy:   make([]byte, entropyBytes),
 		Requests:  make([]*pb.LoggedRequest, len(sealed.commands)),
 	}

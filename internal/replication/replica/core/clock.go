@@ -38,9 +38,11 @@ func (c *Core) getMedianWallTime() time.Duration {
 
 // getTimeMSAt returns the group's clock at a monotonic time near c.now.
 func (c *Core) getTimeMSAt(monotonic time.Duration) int64 {
-	timeMS := (c.getMedianWallTime() + c.config.ClockSkew + monotonic - c.now.Monotonic).Milliseconds()
-	if c.applied.OriginMS != 0 {
-		timeMS += (timeMS - c.applied.OriginMS) * c.config.ClockDriftPPM / 1_000_000
+	settings := c.getSettings()
+	wallTime := c.getMedianWallTime() + monotonic - c.now.Monotonic
+	timeMS := (wallTime + time.Duration(settings.ClockSkewNs)).Milliseconds() + settings.AccumulatedDriftMs
+	if originMS := getDriftOriginMS(settings, c.applied); originMS != 0 {
+		timeMS += (timeMS - originMS) * settings.ClockDriftPpm / partsPerMillion
 	}
 	return max(timeMS, c.applied.TimeMS)
 }

@@ -62,6 +62,7 @@ type Core struct {
 	batcher    batcher
 	pipeline   pipeline
 	reads      reads
+	settings   settingsState
 }
 
 // peer is what a member knows about another member.
@@ -74,6 +75,8 @@ type peer struct {
 	incarnation uint64
 	// answer is the peer's first answer in the fence's current survey.
 	answer *pb.MemberReport
+	// initialSettings are those of the peer's configuration, or nil if it has applied the group's.
+	initialSettings *pb.GroupSettings
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
@@ -101,6 +104,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		hardState: raftStorage.getHardState(),
 		last:      last,
 		applied:   applied,
+		settings:  newSettingsState(config),
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
@@ -126,7 +130,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	if err != nil {
 		return nil, fmt.Errorf("start Raft: %w", err)
 	}
-	c.pipeline.earliestDueAt = now.Monotonic + config.CommitDelay
+	c.pipeline.earliestDueAt = now.Monotonic + c.getCommitDelay()
 	c.postponeElection()
 	c.startFence(binary.LittleEndian.Uint64(seed[16:]) | 1)
 	return c, nil
@@ -223,6 +227,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		TimeMs:           c.applied.TimeMS,
 		ClockErrorMs:     (now.Wall - c.getMedianWallTime()).Milliseconds(),
 		PendingBytes:     uint64(c.batcher.pendingBytes),
+		Settings:         c.applied.Settings,
 	}
 }
 

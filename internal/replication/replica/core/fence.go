@@ -103,6 +103,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.answerQuestion(sender, report)
 	case report.GetAskerIncarnation() == c.fence.incarnation:
 		sender.observeWallTime(report, c.now.Monotonic)
+		c.observeInitialSettings(sender, report.GetInitialSettings())
 		if !c.fence.isLifted {
 			c.recordAnswer(sender, report)
 		}
@@ -119,6 +120,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 		LastTerm:         c.last.term,
 		LastIndex:        max(c.last.index, c.getMinimumLog().index),
 		WallTimeNs:       int64(c.now.Wall),
+		InitialSettings:  c.getReportedSettings(),
 	}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {

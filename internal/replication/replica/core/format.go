@@ -9,8 +9,11 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// formatVersion is the first byte of each entry and of each snapshot's state.
+// formatVersion is the first byte of each entry.
 const formatVersion = 1
+
+// snapshotVersion is the first byte of a snapshot's state. From version 2, the group's settings follow the header.
+const snapshotVersion = 2
 
 const entropyBytes = len(machine.Entry{}.Entropy)
 
@@ -44,7 +47,11 @@ type snapshotHeader struct {
 }
 
 func writeSnapshotHeader(writer io.Writer, position Position) error {
-	return binary.Write(writer, binary.LittleEndian, snapshotHeader{formatVersion, position.TimeMS, position.OriginMS})
+	header := snapshotHeader{snapshotVersion, position.TimeMS, position.OriginMS}
+	if err := binary.Write(writer, binary.LittleEndian, header); err != nil {
+		return err
+	}
+	return writeSettings(writer, position.Settings)
 }
 
 func readSnapshotHeader(reader io.Reader) (snapshotHeader, error) {
@@ -52,8 +59,8 @@ func readSnapshotHeader(reader io.Reader) (snapshotHeader, error) {
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
 		return header, fmt.Errorf("read snapshot header: %w", err)
 	}
-	if header.Version != formatVersion {
-		return header, fmt.Errorf("snapshot has version=%d, expected %d", header.Version, formatVersion)
+	if header.Version < 1 || header.Version > snapshotVersion {
+		return header, fmt.Errorf("snapshot has version=%d, expected 1 to %d", header.Version, snapshotVersion)
 	}
 	return header, nil
 }

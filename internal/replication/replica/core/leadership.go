@@ -56,6 +56,7 @@ func (c *Core) updateLeadership() {
 	c.postponeElection()
 	c.failCommands()
 	c.failReads()
+	c.settings.proposed = nil
 	if l.isReady {
 		l.isReady = false
 		c.output.Tasks = append(c.output.Tasks, Task{kind: taskLoseLeadership})

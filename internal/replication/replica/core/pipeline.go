@@ -32,7 +32,7 @@ func (c *Core) holdEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		dueAt := c.now.Monotonic
 		if len(entry.GetData()) > 0 {
-			dueAt += c.config.CommitDelay
+			dueAt += c.getCommitDelay()
 		}
 		p.holds = append(p.holds, hold{index: entry.GetIndex(), dueAt: dueAt})
 	}

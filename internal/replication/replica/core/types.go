@@ -40,8 +40,10 @@ type Config struct {
 	BatchWindow     time.Duration
 	ElectionTimeout time.Duration
 	Retention       time.Duration
+	MinRetention    time.Duration
 	ClockSkew       time.Duration
 	ClockDriftPPM   int64
+	SettingValues   []string
 	// HasServedBefore is true if there is evidence, outside the store, that the
 	// group has existed. It then never starts again from an empty log.
 	HasServedBefore bool
@@ -110,4 +112,6 @@ type Position struct {
 	TimeMS      int64
 	// OriginMS is the time of the group's first entry, or 0 before it.
 	OriginMS int64
+	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
+	Settings *pb.GroupSettings
 }
