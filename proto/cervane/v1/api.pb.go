@@ -134,9 +134,12 @@ type PostObligationRequest struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Debtor string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	// Chosen by the client; unique for the debtor and ledger.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Creditor      string `protobuf:"bytes,4,opt,name=creditor,proto3" json:"creditor,omitempty"`
-	Amount        int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// A participant may name only an existing member of the network.
+	Creditor string `protobuf:"bytes,4,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	Amount   int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Optional in every write with an amount: the write is refused unless this is the ledger's currency.
+	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +209,13 @@ func (x *PostObligationRequest) GetAmount() int64 {
 	return 0
 }
 
+func (x *PostObligationRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
 type PostObligationsRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Obligations   []*PostObligationRequest `protobuf:"bytes,1,rep,name=obligations,proto3" json:"obligations,omitempty"`
@@ -259,6 +269,7 @@ type AmendObligationRequest struct {
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Chosen by the client; unique for the participant and ledger. The ledger's first result for it is final.
 	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +335,13 @@ func (x *AmendObligationRequest) GetAmount() int64 {
 func (x *AmendObligationRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
+	}
+	return ""
+}
+
+func (x *AmendObligationRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
 	}
 	return ""
 }
@@ -403,6 +421,7 @@ type TransferRequest struct {
 	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
 	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency      string                 `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +491,13 @@ func (x *TransferRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *TransferRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
 // FundsRequest is a deposit or a withdrawal.
 type FundsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -480,6 +506,7 @@ type FundsRequest struct {
 	Amount      int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// A deposit's is unique among all deposits on the ledger.
 	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency      string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +565,13 @@ func (x *FundsRequest) GetAmount() int64 {
 func (x *FundsRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
+	}
+	return ""
+}
+
+func (x *FundsRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
 	}
 	return ""
 }
@@ -3225,7 +3259,9 @@ type ConfigureParticipantRequest struct {
 	SelfLocking *bool `protobuf:"varint,4,opt,name=self_locking,json=selfLocking,proto3,oneof" json:"self_locking,omitempty"`
 	Suspended   *bool `protobuf:"varint,5,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	// The upper limit of reserved + escrowed on each ledger; 0 means no limit.
-	EscrowCap     *int64 `protobuf:"varint,6,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
+	EscrowCap *int64 `protobuf:"varint,6,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
+	// If set, the call is refused unless every selected ledger has this currency.
+	Currency      string `protobuf:"bytes,7,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3300,6 +3336,13 @@ func (x *ConfigureParticipantRequest) GetEscrowCap() int64 {
 		return *x.EscrowCap
 	}
 	return 0
+}
+
+func (x *ConfigureParticipantRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
 }
 
 type ConfigureParticipantResponse struct {
@@ -3791,41 +3834,45 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\x8b\x01\n" +
+	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x01\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x04 \x01(\tR\bcreditor\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x03R\x06amount\"]\n" +
+	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"]\n" +
 	"\x16PostObligationsRequest\x12C\n" +
-	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\x8f\x01\n" +
+	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xab\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"x\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"x\n" +
 	"\x17CancelObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\x8c\x01\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\xa8\x01\n" +
 	"\x0fTransferRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\x7f\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x9b\x01\n" +
 	"\fFundsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\xec\x02\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xec\x02\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +
@@ -4023,7 +4070,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\aledgers\x18\x02 \x03(\v2\x16.cervane.v1.LedgerInfoR\aledgers\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cervane.v1.ShardInfoR\x06shards\x120\n" +
-	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"\x95\x02\n" +
+	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"\xb1\x02\n" +
 	"\x1bConfigureParticipantRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -4032,7 +4079,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fself_locking\x18\x04 \x01(\bH\x00R\vselfLocking\x88\x01\x01\x12!\n" +
 	"\tsuspended\x18\x05 \x01(\bH\x01R\tsuspended\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"escrow_cap\x18\x06 \x01(\x03H\x02R\tescrowCap\x88\x01\x01B\x0f\n" +
+	"escrow_cap\x18\x06 \x01(\x03H\x02R\tescrowCap\x88\x01\x01\x12\x1a\n" +
+	"\bcurrency\x18\a \x01(\tR\bcurrencyB\x0f\n" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +

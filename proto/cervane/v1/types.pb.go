@@ -1082,7 +1082,9 @@ type CycleSubmission struct {
 	// Nothing is reserved from this time on; 0 selects the default. It is not compared when an ID is reused.
 	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Refuse on contention instead of waiting in a queue.
-	NoWait        bool `protobuf:"varint,5,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	NoWait bool `protobuf:"varint,5,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// Optional: a gateway refuses the submission unless this is its ledgers' currency. It is not stored.
+	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1152,13 @@ func (x *CycleSubmission) GetNoWait() bool {
 		return x.NoWait
 	}
 	return false
+}
+
+func (x *CycleSubmission) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
 }
 
 // Cycle is the state of one submission.
@@ -1382,14 +1391,15 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\flocked_at_ms\x18\x05 \x01(\x03R\n" +
 	"lockedAtMs\x12$\n" +
 	"\x0ereleased_at_ms\x18\x06 \x01(\x03R\freleasedAtMs\x12'\n" +
-	"\x0fawaited_ledgers\x18\a \x03(\rR\x0eawaitedLedgers\"\xad\x01\n" +
+	"\x0fawaited_ledgers\x18\a \x03(\rR\x0eawaitedLedgers\"\xc9\x01\n" +
 	"\x0fCycleSubmission\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12#\n" +
 	"\x04legs\x18\x03 \x03(\v2\x0f.cervane.v1.LegR\x04legs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
-	"\ano_wait\x18\x05 \x01(\bR\x06noWait\"\xfb\x04\n" +
+	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xfb\x04\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
