@@ -81,6 +81,10 @@ func (s *session) parseAmount(ledger uint32, text string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	currency := s.command.Flag("currency").Value.String()
+	if err := swap.ValidateCurrency(currency, ledger, description.Currency); err != nil {
+		return 0, err
+	}
 	amount, err := money.Parse(text, int(description.DecimalPlaces))
 	if err != nil {
 		return 0, fmt.Errorf("--amount %q (%s, %d decimal places): %w", text, description.Currency, description.DecimalPlaces, err)

@@ -14,6 +14,11 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 	if err := getFirstError(validateConfiguration(getCaller(ctx), request), err); err != nil {
 		return nil, err
 	}
+	for _, ledger := range ledgers {
+		if err := g.checkCurrency(ledger.number, request.Currency); err != nil {
+			return nil, err
+		}
+	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: &pb.ConfigureAccountCommand{
 		RequestId: request.RequestId, Participant: request.Participant,
 		SelfLocking: request.SelfLocking, Suspended: request.Suspended, EscrowCap: request.EscrowCap,

@@ -43,9 +43,9 @@ func attachEncodedFields[Message proto.Message](message Message, encoded []byte)
 	return message
 }
 
-// jsonCodec differs from Connect's in three ways: it refuses unknown fields, so
-// that a misspelled filter is not ignored; it writes zero values; and it
-// expands what attachEncodedFields has added.
+// jsonCodec differs from Connect's in four ways: it refuses unknown fields, so
+// that a misspelled filter is not ignored; it refuses decimal amounts; it writes
+// zero values; and it expands what attachEncodedFields has added.
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
@@ -75,5 +75,8 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if bytes.Count(data, []byte("{")) > maxJSONObjects {
 		return errTooManyItems
 	}
-	return protojson.Unmarshal(data, message)
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return err
+	}
+	return checkJSONAmounts(data, message.ProtoReflect().Descriptor())
 }

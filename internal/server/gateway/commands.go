@@ -7,8 +7,10 @@ import (
 
 // routedCommand is a write that has passed every check that needs no ledger state.
 type routedCommand struct {
-	ledger  uint32
-	command *pb.LedgerCommand
+	ledger uint32
+	// currency is empty unless the write states it.
+	currency string
+	command  *pb.LedgerCommand
 }
 
 // routeWrite authorises and validates write, and returns its ledger command.
@@ -32,14 +34,25 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 	if err != nil {
 		return routed, err
 	}
-	return routed, swap.ValidateLedger(routed.ledger, len(g.ledgers))
+	if err := swap.ValidateLedger(routed.ledger, len(g.ledgers)); err != nil {
+		return routed, err
+	}
+	return routed, g.checkCurrency(routed.ledger, routed.currency)
+}
+
+// checkCurrency refuses a stated currency that is not that of ledger, which must exist.
+func (g *Gateway) checkCurrency(ledger uint32, currency string) *pb.Error {
+	return swap.ValidateCurrency(currency, ledger, g.currencies[ledger-1])
 }
 
 func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
 	command := &pb.PostCommand{Debtor: request.Debtor, Id: request.Id, Creditor: request.Creditor, Amount: request.Amount}
 	err := client.resolveOwner("debtor", &command.Debtor)
-	err = getFirstError(err, swap.ValidateID("id", command.Id), swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount))
-	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: command}}}, err
+	err = getFirstError(err,
+		swap.ValidateNewID("id", command.Id),
+		swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount))
+	kind := &pb.LedgerCommand_Post{Post: command}
+	return routedCommand{request.Ledger, request.Currency, &pb.LedgerCommand{Kind: kind}}, err
 }
 
 func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
@@ -48,8 +61,9 @@ func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedC
 		client.resolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
 		swap.ValidateAmount("amount", command.Amount),
-		swap.ValidateID("request_id", command.RequestId))
-	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{Amend: command}}}, err
+		swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_Amend{Amend: command}
+	return routedCommand{request.Ledger, request.Currency, &pb.LedgerCommand{Kind: kind}}, err
 }
 
 func routeCancellation(client *caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
@@ -57,9 +71,9 @@ func routeCancellation(client *caller, request *pb.CancelObligationRequest) (rou
 	err := getFirstError(
 		client.resolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
-		swap.ValidateID("request_id", command.RequestId))
+		swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
-	return routedCommand{request.Ledger, &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{request.Ledger, "", &pb.LedgerCommand{Kind: kind}}, err
 }
 
 // routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.
@@ -67,7 +81,7 @@ func routeTransfer(client *caller, request *pb.TransferRequest) (routedCommand, 
 	command := &pb.TransferCommand{RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount}
 	err := client.resolveOwner("payer", &command.Payer)
 	err = getFirstError(err, swap.ValidateParticipant("payer", command.Payer), swap.ValidateParticipant("payee", command.Payee))
-	return finishTransfer(request.Ledger, command, err)
+	return finishTransfer(request.Ledger, request.Currency, command, err)
 }
 
 func routeFunds(client *caller, request *pb.FundsRequest, isDeposit bool) (routedCommand, *pb.Error) {
@@ -80,12 +94,16 @@ func routeFunds(client *caller, request *pb.FundsRequest, isDeposit bool) (route
 	if isDeposit {
 		command.Payer, command.Payee = swap.Issuer, participant
 	}
-	return finishTransfer(request.Ledger, command, getFirstError(err, swap.ValidateParticipant("participant", participant)))
+	err = getFirstError(err, swap.ValidateParticipant("participant", participant))
+	return finishTransfer(request.Ledger, request.Currency, command, err)
 }
 
-func finishTransfer(ledger uint32, command *pb.TransferCommand, partyError *pb.Error) (routedCommand, *pb.Error) {
+func finishTransfer(
+	ledger uint32, currency string, command *pb.TransferCommand, partyError *pb.Error,
+) (routedCommand, *pb.Error) {
 	err := getFirstError(partyError,
 		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
-		swap.ValidateID("request_id", command.RequestId))
-	return routedCommand{ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: command}}}, err
+		swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_Transfer{Transfer: command}
+	return routedCommand{ledger, currency, &pb.LedgerCommand{Kind: kind}}, err
 }

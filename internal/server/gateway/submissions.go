@@ -75,6 +75,11 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 	if err := swap.ValidateSubmission(submission, p.gateway.currencies); err != nil {
 		return err
 	}
+	currencyError := p.gateway.checkCurrency(submission.Legs[0].Ledger, submission.Currency)
+	if err := getFirstError(currencyError, swap.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
+		return err
+	}
+	submission.Currency = ""
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
 		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
 	}
