@@ -53,7 +53,9 @@ func (c *Core) FinishSnapshotTransfer(now Instant, transfer SnapshotTransfer, is
 // instead of needing a newer snapshot after each one.
 func (c *Core) GetCompactionIndex(now Instant, previousSnapshotIndex uint64) uint64 {
 	c.now = now
-	index := previousSnapshotIndex
+	// Raft reads the entries after its applied index, which trails the Applier
+	// until FinishTasks, and panics if they are gone.
+	index := min(previousSnapshotIndex, c.raft.BasicStatus().Applied)
 	if c.state.RaftState != raft.StateLeader {
 		return index
 	}

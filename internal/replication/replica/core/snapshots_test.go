@@ -1,0 +1,43 @@
+package core
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+// A driver reports tasks in groups, so two snapshots can follow entries that
+// Raft does not know to be applied. A campaign reads the log from that index on.
+func TestMemberCampaignsAfterSnapshotsAheadOfReportedTasks(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, followers := g.getRoles()
+	for _, follower := range followers {
+		follower.isApplyStalled = true
+	}
+	g.runFor(2 * time.Second)
+	for _, follower := range followers {
+		for _, task := range follower.pending.Tasks {
+			_, err := follower.applier.Run(task)
+			g.requireNoError(err)
+			previousIndex := follower.store.GetSnapshotMetadata().GetIndex()
+			g.requireNoError(follower.applier.BeginSnapshot()())
+			g.requireNoError(follower.store.Log.Compact(follower.core.GetCompactionIndex(g.getInstant(), previousIndex)))
+		}
+	}
+	leader.isPaused = true
+	g.runFor(2 * time.Second)
+
+	for _, follower := range followers {
+		follower.isApplyStalled = false
+	}
+	g.runFor(2 * time.Second)
+	successor, _ := g.getRoles()
+	g.requireNoError(g.submitCommand(successor, []byte("after the election"), false))
+	if g.runFor(time.Second); len(successor.state.requests) != 1 {
+		t.Errorf("the successor applied %d requests, expected 1", len(successor.state.requests))
+	}
+}
+
+func (m *recordingMachine) Snapshot() func(io.Writer) error {
+	return func(io.Writer) error { return nil }
+}
