@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -23,7 +22,7 @@ import (
 )
 
 var (
-	// ErrCorrupt reports damaged data. The remedy is Quarantine, after which the
+	// ErrCorrupt reports damaged or unreadable data. The remedy is Quarantine, after which the
 	// replica catches up from its peers. From ImportSnapshot it concerns the
 	// stream and not the store.
 	ErrCorrupt = disk.ErrCorrupt
@@ -34,13 +33,12 @@ var (
 )
 
 const (
-	lockName       = "lock"
-	currentName    = "current"
-	quarantineName = "quarantine"
-	identityName   = "identity"
-	manifestName   = "manifest"
-	logName        = "log"
-	filesName      = "files"
+	lockName     = "lock"
+	currentName  = "current"
+	identityName = "identity"
+	manifestName = "manifest"
+	logName      = "log"
+	filesName    = "files"
 
 	defaultSegmentBytes  = 16 << 20
 	defaultMemtableBytes = 8 << 20
@@ -94,6 +92,7 @@ func Open(options Options) (*Store, error) {
 	}
 	store := &Store{group: options.Group, lock: lock}
 	if err := store.recoverState(root, options); err != nil {
+		err = disk.ConvertMediaError(err)
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), store.Close())
 	}
 	return store, nil
@@ -185,25 +184,4 @@ func (s *Store) Close() (err error) {
 		err = s.Log.Close()
 	}
 	return errors.Join(err, s.lock.Close())
-}
-
-// Quarantine atomically moves the contents of a closed data directory to its
-// subdirectory "quarantine", so that Open starts empty. Only the latest
-// quarantined contents are kept.
-func Quarantine(options Options) error {
-	root, lock, err := lockDirectory(options)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if _, err := root.FS.Stat(root.GetPath(currentName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := root.FS.RemoveAll(root.GetPath(quarantineName)); err != nil {
-		return err
-	}
-	if err := root.Rename(currentName, quarantineName); err != nil {
-		return err
-	}
-	return root.Sync()
 }

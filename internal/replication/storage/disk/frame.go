@@ -9,12 +9,13 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/klauspost/compress/s2"
 )
 
-// ErrCorrupt reports stored or transferred bytes that fail validation. A crash
-// or a power loss alone never causes it.
+// ErrCorrupt reports stored or transferred bytes that fail validation or that
+// the device cannot read. A crash or a power loss alone never causes it.
 var ErrCorrupt = errors.New("data is corrupt")
 
 // NewCorruptionError returns an error that wraps ErrCorrupt.
@@ -92,16 +93,25 @@ func appendFromReader(buffer []byte, reader io.Reader, size int) ([]byte, error)
 		step := min(end-start, max(start, 1<<20))
 		buffer = slices.Grow(buffer, step)[:start+step]
 		if _, err := io.ReadFull(reader, buffer[start:]); err != nil {
-			return nil, convertEndOfFile(err)
+			return nil, convertReadError(err)
 		}
 	}
 	return buffer, nil
 }
 
-// convertEndOfFile reports missing bytes as corruption: every read has a known size.
-func convertEndOfFile(err error) error {
+// convertReadError also reports missing bytes as corruption: every read has a known size.
+func convertReadError(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return NewCorruptionError("data is truncated")
+	}
+	return ConvertMediaError(err)
+}
+
+// ConvertMediaError adds ErrCorrupt to an error with which the device or the
+// file system reports damaged blocks. Every later read would fail the same way.
+func ConvertMediaError(err error) error {
+	if (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	return err
 }

@@ -14,7 +14,8 @@ import (
 func writeSegment(t failer, directory disk.Directory, sequence uint64, contents []byte) {
 	file, err := directory.FS.Create(directory.GetPath(formatSegmentName(sequence)), vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
-	_, err = file.Write(contents)
+	// With the race detector, vfs.MemFS overwrites the argument of Write.
+	_, err = file.Write(bytes.Clone(contents))
 	requireNoError(t, errors.Join(err, file.Close()))
 }
 
