@@ -65,6 +65,15 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs but is not ready."
           runbook: runbook.md#nodenotready
+      - alert: ReplicaStalled
+        # A write that never returns adds no sample to the histogram of DiskSlow.
+        expr: >-
+          changes(cervane_replica_applied_index[1m]) == 0 and cervane_replica_applied_index offset 1m
+          and on (node) cervane_replica_has_leader == 1 and on (node) cervane_replica_is_fenced == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} knows a leader but has applied no entry for a minute."
+          runbook: runbook.md#replicastalled
       - alert: NodeRestarting
         expr: changes(process_start_time_seconds{job="cervane"}[15m]) > 3
         labels: {severity: warning}

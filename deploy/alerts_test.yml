@@ -28,3 +28,23 @@ tests:
               runbook: runbook.md#cyclepartial
       - eval_time: 80m
         alertname: CyclePartial
+
+  - name: a follower whose disk hangs is stalled
+    interval: 15s
+    input_series:
+      - {series: 'cervane_replica_applied_index{node="ledger-1-1"}', values: 0+75x20}
+      - {series: 'cervane_replica_applied_index{node="ledger-1-2"}', values: 0+75x8 600x12}
+      - {series: 'cervane_replica_has_leader{node="ledger-1-1"}', values: 1x20}
+      - {series: 'cervane_replica_has_leader{node="ledger-1-2"}', values: 1x20}
+      - {series: 'cervane_replica_is_fenced{node="ledger-1-1"}', values: 0x20}
+      - {series: 'cervane_replica_is_fenced{node="ledger-1-2"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: ReplicaStalled}
+      - {eval_time: 2m, alertname: ReplicaStalled}
+      - eval_time: 3m
+        alertname: ReplicaStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, node: ledger-1-2}
+            exp_annotations:
+              summary: ledger-1-2 knows a leader but has applied no entry for a minute.
+              runbook: runbook.md#replicastalled

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -47,9 +48,14 @@ func (a *Access) restartNode(ctx context.Context, id config.NodeID) error {
 	for _, member := range a.Config.ListNodes(id.Role, id.Group) {
 		groupIDs = append(groupIDs, member.ID)
 	}
-	// With another member down, this restart would cost the group its quorum.
+	// With another member down or stalled, this restart would cost the group its quorum.
 	if err := a.WaitUntilReady(ctx, groupIDs...); err != nil {
 		return err
+	}
+	if id.Role.IsReplicated() {
+		if err := a.waitForNewEntry(ctx, groupIDs); err != nil {
+			return err
+		}
 	}
 	admin := pb.NewAdminServiceClient(a.network.GetConnection(id))
 	previous, err := admin.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
@@ -65,6 +71,30 @@ func (a *Access) restartNode(ctx context.Context, id config.NodeID) error {
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
 			return fmt.Errorf("the node has not started again: %w", errors.Join(stopErr, err, ctx.Err()))
+		}
+	}
+}
+
+// waitForNewEntry returns once each of memberIDs has written and applied an
+// entry that was committed after the call began. Readiness reports a hung disk
+// only after a timeout.
+func (a *Access) waitForNewEntry(ctx context.Context, memberIDs []config.NodeID) error {
+	var commitIndex uint64
+	for _, status := range a.GetNodeStatuses(ctx, memberIDs) {
+		commitIndex = max(commitIndex, status.CommitIndex)
+	}
+	// The next entry may be on a disk already.
+	expectedIndex := commitIndex + 2
+	for pendingIDs := slices.Clone(memberIDs); ; {
+		statuses := a.GetNodeStatuses(ctx, pendingIDs)
+		pendingIDs = slices.DeleteFunc(pendingIDs, func(id config.NodeID) bool {
+			return statuses[id].GetAppliedIndex() >= expectedIndex && statuses[id].GetNotReadyReason() == ""
+		})
+		if len(pendingIDs) == 0 {
+			return nil
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("members %v have not applied index=%d: %w", pendingIDs, expectedIndex, context.Cause(ctx))
 		}
 	}
 }

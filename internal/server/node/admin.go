@@ -44,6 +44,9 @@ func (e *Environment) getReadiness() error {
 		case status.LeaderId == 0:
 			return errors.New("the group has no leader")
 		}
+		if err := e.replica.CheckProgress(); err != nil {
+			return err
+		}
 	}
 	if e.checkReadiness != nil {
 		return e.checkReadiness()

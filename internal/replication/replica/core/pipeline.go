@@ -20,6 +20,8 @@ type pipeline struct {
 	// earliestDueAt stands in for the holds of the entries that were on disk.
 	earliestDueAt time.Duration
 	committed     []*raftpb.Entry
+	// lastAppliedAt is when FinishTasks last reported an entry.
+	lastAppliedAt time.Duration
 }
 
 // holdEntries records when newly appended entries fall due. A follower does not
@@ -113,6 +115,12 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 	for len(b.released) > 0 && b.released[0].position.index <= entries[len(entries)-1].GetIndex() {
 		b.pendingBytes -= popFront(&b.released).bytes
 	}
-	c.applied = applied
+	c.applied, c.pipeline.lastAppliedAt = applied, now.Monotonic
 	c.liftFenceIfCaughtUp()
+}
+
+// GetAppliedAge returns the time since the member last applied an entry. It
+// applies only entries that are durable on its own disk.
+func (c *Core) GetAppliedAge(now Instant) time.Duration {
+	return now.Monotonic - c.pipeline.lastAppliedAt
 }
