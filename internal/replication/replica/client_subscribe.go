@@ -3,7 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -41,7 +44,9 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 	defer cancel()
 	watchdog := time.AfterFunc(s.silenceTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := member.Subscribe(ctx, &pb.GroupSubscription{Stream: uint32(s.stream), AfterCursor: s.cursor}, acceptLargeMessages)
+	// A record can be many times larger than the commands of its entry, and must be delivered whatever its size.
+	stream, err := member.Subscribe(ctx, &pb.GroupSubscription{Stream: uint32(s.stream), AfterCursor: s.cursor},
+		grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return err
 	}

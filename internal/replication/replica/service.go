@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,6 +21,8 @@ var (
 type service struct {
 	pb.UnimplementedGroupServiceServer
 	node *Node
+	// queryMutex lets one query at a time contend for the state lock, so an entry waits for at most one.
+	queryMutex sync.Mutex
 }
 
 // allowNodes admits every role of the node network. State machines decide what
@@ -84,37 +87,6 @@ func (s *service) WatchLeadership(_ *pb.GroupEmpty, stream pb.GroupService_Watch
 				return ctx.Err()
 			}
 		}
-	})
-}
-
-// Query implements the group service.
-func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer) error {
-	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, caller Caller) error {
-		if err := checkPayloadSize(query.GetPayload()); err != nil {
-			return status.Error(codes.InvalidArgument, err.Error())
-		}
-		n := s.node
-		if !query.GetAllowStale() {
-			if err := n.passReadBarrier(ctx); err != nil {
-				return err
-			}
-		} else if !n.isCaughtUp.Load() {
-			return errStatusFenced
-		}
-		var continuation machine.Continuation
-		isRunning := n.withApplier(func() error {
-			continuation = n.config.StateMachine.Query(machine.Request{Caller: caller.Role, Payload: query.GetPayload()})
-			return nil
-		})
-		if !isRunning {
-			return errStatusStopped
-		}
-		response, err := continuation(n.store.History.GetReader())
-		if err != nil {
-			return err
-		}
-		_, err = chunkWriter(func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }).Write(response)
-		return err
 	})
 }
 

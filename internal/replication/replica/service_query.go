@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxQueryDuration bounds a query whose caller has set no deadline. The longest,
+// the open state of a full ledger, takes a few seconds.
+const maxQueryDuration = time.Minute
+
+// scanSlots bounds the queries of this process that scan at one time, which
+// leaves most processors to Raft and the state machine. Waiters are served in order.
+var scanSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 2))
+
+// Query implements the group service.
+func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer) error {
+	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, caller Caller) error {
+		if err := checkPayloadSize(query.GetPayload()); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		n := s.node
+		if !query.GetAllowStale() {
+			if err := n.passReadBarrier(ctx); err != nil {
+				return err
+			}
+		} else if !n.isCaughtUp.Load() {
+			return errStatusFenced
+		}
+		continuation, err := s.startQuery(ctx, machine.Request{Caller: caller.Role, Payload: query.GetPayload()})
+		if err != nil {
+			return err
+		}
+		response, err := runContinuation(ctx, continuation, n.store.History.GetReader())
+		if err != nil {
+			return err
+		}
+		_, err = chunkWriter(func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) }).Write(response)
+		return err
+	})
+}
+
+// startQuery runs the part of a query that needs the state lock.
+func (s *service) startQuery(ctx context.Context, request machine.Request) (machine.Continuation, error) {
+	s.queryMutex.Lock()
+	defer s.queryMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var continuation machine.Continuation
+	isRunning := s.node.withApplier(func() error {
+		continuation = s.node.config.StateMachine.Query(request)
+		return nil
+	})
+	if !isRunning {
+		return nil, errStatusStopped
+	}
+	return continuation, nil
+}
+
+// runContinuation runs continuation until it returns, ctx ends or maxQueryDuration has passed.
+func runContinuation(ctx context.Context, continuation machine.Continuation, history machine.HistoryReader) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
+	defer cancel()
+	reader := &boundedReader{ctx: ctx, history: history}
+	defer reader.releaseSlot()
+	return continuation(reader)
+}
+
+// boundedReader is one query's machine.HistoryReader. It fails once ctx has
+// ended, and takes one of scanSlots before the query's first scan. A query that
+// reads only memory and single keys therefore never waits for a scan.
+type boundedReader struct {
+	ctx     context.Context
+	history machine.HistoryReader
+	hasSlot bool
+}
+
+// AdmitScan implements machine.ScanAdmitter.
+func (r *boundedReader) AdmitScan() error {
+	if !r.hasSlot {
+		select {
+		case scanSlots <- struct{}{}:
+			r.hasSlot = true
+		case <-r.ctx.Done():
+		}
+	}
+	return r.ctx.Err()
+}
+
+func (r *boundedReader) releaseSlot() {
+	if r.hasSlot {
+		<-scanSlots
+	}
+}
+
+func (r *boundedReader) Get(key []byte) ([]byte, error) {
+	if err := r.ctx.Err(); err != nil {
+		return nil, err
+	}
+	return r.history.Get(key)
+}
+
+func (r *boundedReader) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if err := r.AdmitScan(); err != nil {
+		return err
+	}
+	err := r.history.Scan(start, end, func(key, value []byte) bool { return r.ctx.Err() == nil && visit(key, value) })
+	return cmp.Or(err, r.ctx.Err())
+}
+
+func (r *boundedReader) ReadRecords(stream machine.Stream, afterCursor uint64, visit func(uint64, []byte) bool) error {
+	if err := r.AdmitScan(); err != nil {
+		return err
+	}
+	err := r.history.ReadRecords(stream, afterCursor, func(cursor uint64, record []byte) bool {
+		return r.ctx.Err() == nil && visit(cursor, record)
+	})
+	return cmp.Or(err, r.ctx.Err())
+}
