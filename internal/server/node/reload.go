@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/cervane/cervane/internal/server/config"
@@ -13,13 +14,16 @@ import (
 
 const reloadInterval = time.Second
 
+// digitPattern removes the current time from an error, so that a lasting failure is logged once.
+var digitPattern = regexp.MustCompile(`[0-9]`)
+
 // reloadPeriodically follows changes to the certificates, and to the addresses
 // and generations in the cluster file. Settings change only with a restart.
 func (e *Environment) reloadPeriodically(ctx context.Context) error {
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	// The first pass always reloads, in case a file changed during the start.
-	var previousFingerprint string
+	var previousFingerprint, previousFailure string
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,13 +31,18 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		fingerprint := e.getFileFingerprint()
-		if fingerprint == previousFingerprint {
+		// A failure is retried, because its cure may be a change of owner or the passing of time.
+		if fingerprint == previousFingerprint && previousFailure == "" {
 			continue
 		}
-		if err := errors.Join(e.reloadCluster(), e.Credentials.Reload()); err != nil {
+		if err := errors.Join(e.reloadCluster(), e.Credentials.Reload()); err == nil {
+			if previousFingerprint != "" {
+				e.Logger.Info("reloaded certificates and peer addresses", "certificate_expiry", e.Credentials.GetExpiry())
+			}
+			previousFailure = ""
+		} else if failure := digitPattern.ReplaceAllString(err.Error(), ""); failure != previousFailure {
 			e.Logger.Error("cannot reload the configuration; the previous one stays in use", "error", err)
-		} else if previousFingerprint != "" {
-			e.Logger.Info("reloaded certificates and peer addresses", "certificate_expiry", e.Credentials.GetExpiry())
+			previousFailure = failure
 		}
 		e.network.CloseRetiredConnections()
 		previousFingerprint = fingerprint
