@@ -21,7 +21,9 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 			return []any{ledger, s.getCurrency(ledger), "-", "-", "-", "unreachable"}
 		}
 		state := "active"
-		if status.Paused {
+		if status.PaymentsSuspended {
+			state = "restored"
+		} else if status.Paused {
 			state = "paused"
 		}
 		return []any{ledger, s.getCurrency(ledger), status.OpenObligationCount, s.formatAmount(ledger, status.EscrowTotal), status.OverdueLegCount, state}
@@ -54,6 +56,11 @@ func newLedgerListCommand(connection *connectionFlags) *cobra.Command {
 func newLedgerPauseCommand(connection *connectionFlags, name, summary string, paused bool) *cobra.Command {
 	command := &cobra.Command{Use: name + " {LEDGER... | all}", Short: summary, Args: cobra.MinimumNArgs(1)}
 	requestID := addRequestIDFlag(command, "request-id")
+	var resumePayments bool
+	if paused {
+		command.Flags().BoolVar(&resumePayments, "resume-payments", false,
+			"let a restored ledger accept deposits, withdrawals and transfers again, but no cycles")
+	}
 	command.RunE = connection.withSession(func(s *session) error {
 		ledgers, err := parseLedgerArguments(s)
 		if err != nil {
@@ -64,7 +71,8 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 		var calls sync.WaitGroup
 		for index, ledger := range ledgers {
 			calls.Go(func() {
-				_, problems[index] = s.api.PauseLedger(s.ctx, &pb.PauseLedgerRequest{RequestId: id, Ledger: ledger, Paused: paused})
+				request := &pb.PauseLedgerRequest{RequestId: id, Ledger: ledger, Paused: paused, ResumePayments: resumePayments}
+				_, problems[index] = s.api.PauseLedger(s.ctx, request)
 			})
 		}
 		calls.Wait()

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,15 +21,30 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
+const (
+	// maxClockError is how far the clock of a restore may be behind that of its backup.
+	maxClockError = time.Minute
+	// indexInterval is far below the mean interval of log entries, each of which is
+	// a synced batch. It keeps indexes below 2^47 for 44 years from indexEpoch.
+	indexInterval = 10 * time.Microsecond
+)
+
+var indexEpoch = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // Restore writes a new cluster with the backup's data into a directory that is
 // empty or absent: a local one, or one for the deployment's hosts if it has any.
 //
-// A restore loses whatever followed the backup, and three things keep that from
-// going unnoticed. It covers every group, so no cycle is split. The cluster has
-// a new ID, authority and token key, so no old disk, node or client can use it.
-// And every ledger is paused, as it was in the backup, until an operator resumes it.
+// A restore loses whatever followed the backup. It covers every group, so no
+// cycle is split. The cluster has a new ID, authority and token key, so no old
+// disk, node, token or page token is accepted. Its logs skip every index that
+// was used after the backup, so such cursors are refused. Its ledgers move no
+// money until an operator resumes them.
 func (b *Backup) Restore(ctx context.Context, directory string, deployment Deployment) (*config.Cluster, error) {
 	cluster := newCluster(b.Settings)
+	firstIndex, err := b.chooseFirstIndex(time.Now())
+	if err != nil {
+		return nil, err
+	}
 	return cluster, atomicfile.CreateDirectory(directory, func(staging string) error {
 		layout := newLayout(staging)
 		var err error
@@ -44,11 +60,22 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for _, node := range cluster.Nodes {
 			if node.ID.Role.IsReplicated() {
-				group.Go(func() error { return b.restoreMember(ctx, node.ID, layout.getRestoredData(node)) })
+				group.Go(func() error { return b.restoreMember(ctx, node.ID, layout.getRestoredData(node), firstIndex) })
 			}
 		}
 		return group.Wait()
 	})
+}
+
+// chooseFirstIndex returns a log index above those of the original cluster and of
+// every earlier restore, which may be unreachable. It counts the intervals since
+// indexEpoch, which no log can outrun.
+func (b *Backup) chooseFirstIndex(now time.Time) (uint64, error) {
+	if now.Before(b.CapturedAt.Add(-maxClockError)) {
+		return 0, fmt.Errorf("this machine's time=%s precedes the backup's captured_at=%s; correct its clock",
+			now.UTC().Format(time.RFC3339), b.CapturedAt.Format(time.RFC3339))
+	}
+	return uint64(max(now.Sub(indexEpoch), 0) / indexInterval), nil
 }
 
 // getRestoredData returns a node's data directory, or for a separate machine the
@@ -60,7 +87,7 @@ func (l layout) getRestoredData(node config.Node) string {
 	return l.getNodePath(node.ID, dataDirectoryName)
 }
 
-func (b *Backup) restoreMember(ctx context.Context, id config.NodeID, dataDirectory string) (err error) {
+func (b *Backup) restoreMember(ctx context.Context, id config.NodeID, dataDirectory string, firstIndex uint64) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -89,6 +116,10 @@ func (b *Backup) restoreMember(ctx context.Context, id config.NodeID, dataDirect
 	if actual := hex.EncodeToString(digest.Sum(nil)); actual != entry.SHA256 {
 		staged.Discard()
 		return fmt.Errorf("%s has sha256=%s, but %s expects %s", file.Name(), actual, manifestFileName, entry.SHA256)
+	}
+	if err := staged.Rebase(firstIndex); err != nil {
+		staged.Discard()
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	return store.InstallSnapshot(staged)
 }

@@ -36,6 +36,8 @@ type Entry struct {
 	// Entropy is drawn by the leader from a cryptographic source. It is confidential.
 	Entropy  [32]byte
 	Requests []Request
+	// FollowsRestore is true for the first entry after a backup was restored.
+	FollowsRestore bool
 	// NeedsResponses is false if no caller waits at this replica, which lets
 	// Apply skip encoding them. It must not influence state or history.
 	NeedsResponses bool

@@ -20,6 +20,9 @@ const (
 func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
 	switch leaseMS := command.GetLeaseMs(); {
 	case command.LeaseMs == nil:
+		if !command.Paused || command.ResumePayments {
+			l.paymentsSuspended = false
+		}
 		l.setPaused(command.Paused, 0)
 	case !command.Paused || leaseMS < 0 || leaseMS > maxPauseLeaseMS:
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,

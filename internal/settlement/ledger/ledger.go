@@ -37,7 +37,9 @@ type Ledger struct {
 	paused bool
 	// resumeAtMS is the end of a leased pause, or 0.
 	resumeAtMS int64
-	totals     totals
+	// paymentsSuspended is true from a restore until an operator resumes the ledger.
+	paymentsSuspended bool
+	totals            totals
 
 	accounts    accountTable
 	obligations obligationTable
@@ -93,6 +95,9 @@ func newEmpty(config Config) *Ledger {
 // Apply fires the timeouts up to the entry's time, then executes its requests.
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.history, l.cursor = history, entry.Index
+	if entry.FollowsRestore {
+		l.suspendPayments()
+	}
 	l.advanceTime(entry.TimeMS)
 	l.expirePauseLease()
 	l.finishStep()
@@ -151,7 +156,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 			func() *pb.LedgerResult { return l.cancelObligation(kind.CancelObligation) })
 	case *pb.LedgerCommand_Transfer:
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
-			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })
+			func() *pb.LedgerResult { return l.executePayment(kind.Transfer) })
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.applyOnce(kind.ConfigureAccount.Participant, kind.ConfigureAccount.RequestId, command,
 			func() *pb.LedgerResult { return l.configureAccount(kind.ConfigureAccount) })

@@ -81,6 +81,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		TimeMs:                    l.timeMS,
 		Cursor:                    l.cursor,
 		Paused:                    l.paused,
+		PaymentsSuspended:         l.paymentsSuspended,
 		BalanceTotal:              l.totals.balance,
 		EscrowTotal:               l.totals.escrow,
 		ReservedTotal:             l.totals.reserved,

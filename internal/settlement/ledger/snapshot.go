@@ -117,7 +117,7 @@ func (l *Ledger) restoreHeader(value []byte) error {
 	}
 	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
 	l.output.eventCursor, l.output.eventTimeMS = status.EventCursor, header.EventTimeMs
-	l.queueSequence = header.QueueSequence
+	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
 		l.resumeAtMS = header.ResumeAtMs

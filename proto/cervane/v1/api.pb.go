@@ -3396,9 +3396,11 @@ type PauseLedgerRequest struct {
 	Paused    bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Makes a pause temporary: the ledger resumes by itself after this time, at most 24 hours, or at once for 0.
 	// A request with a lease has no effect on a ledger that was paused without one.
-	LeaseMs       *int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseMs *int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	// With paused and no lease: a restored ledger accepts deposits, withdrawals and transfers again, but no cycles.
+	ResumePayments bool `protobuf:"varint,5,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PauseLedgerRequest) Reset() {
@@ -3457,6 +3459,13 @@ func (x *PauseLedgerRequest) GetLeaseMs() int64 {
 		return *x.LeaseMs
 	}
 	return 0
+}
+
+func (x *PauseLedgerRequest) GetResumePayments() bool {
+	if x != nil {
+		return x.ResumePayments
+	}
+	return false
 }
 
 type PauseLedgerResponse struct {
@@ -4086,13 +4095,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"_suspendedB\r\n" +
 	"\v_escrow_cap\"O\n" +
 	"\x1cConfigureParticipantResponse\x12/\n" +
-	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\"\x90\x01\n" +
+	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\"\xb9\x01\n" +
 	"\x12PauseLedgerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1e\n" +
-	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01B\v\n" +
+	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
+	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
 	"\t_lease_ms\"\x15\n" +
 	"\x13PauseLedgerResponse\"y\n" +
 	"\x11IssueTokenRequest\x12)\n" +

@@ -3101,6 +3101,16 @@ func (m *PauseLedgerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumePayments {
+		i--
+		if m.ResumePayments {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LeaseMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeaseMs))
 		i--
@@ -4702,6 +4712,9 @@ func (m *PauseLedgerRequest) SizeVT() (n int) {
 	}
 	if m.LeaseMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LeaseMs))
+	}
+	if m.ResumePayments {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12559,6 +12572,26 @@ func (m *PauseLedgerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaseMs = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumePayments", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumePayments = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

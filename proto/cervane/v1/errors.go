@@ -12,6 +12,7 @@ func NewError(code ErrorCode, format string, arguments ...any) *Error {
 		Message: fmt.Sprintf(format, arguments...),
 		Retryable: code == ErrorCode_ERROR_CODE_UNAVAILABLE ||
 			code == ErrorCode_ERROR_CODE_OVERLOADED ||
+			code == ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED ||
 			code == ErrorCode_ERROR_CODE_RATE_LIMITED,
 	}
 }

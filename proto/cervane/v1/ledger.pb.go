@@ -829,9 +829,10 @@ type SetPausedCommand struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Paused    bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
 	// See PauseLedgerRequest.lease_ms.
-	LeaseMs       *int64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseMs        *int64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	ResumePayments bool   `protobuf:"varint,4,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetPausedCommand) Reset() {
@@ -883,6 +884,13 @@ func (x *SetPausedCommand) GetLeaseMs() int64 {
 		return *x.LeaseMs
 	}
 	return 0
+}
+
+func (x *SetPausedCommand) GetResumePayments() bool {
+	if x != nil {
+		return x.ResumePayments
+	}
+	return false
 }
 
 type RevokedToken struct {
@@ -2381,9 +2389,11 @@ type LedgerStatus struct {
 	WatermarksMs  map[uint32]int64 `protobuf:"bytes,18,rep,name=watermarks_ms,json=watermarksMs,proto3" json:"watermarks_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RevokedTokens []*RevokedToken  `protobuf:"bytes,19,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// The cursor of the last non-empty event batch.
-	EventCursor   uint64 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventCursor uint64 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
+	// True from a restore until an operator resumes the ledger: it refuses deposits, withdrawals and transfers too.
+	PaymentsSuspended bool `protobuf:"varint,30,opt,name=payments_suspended,json=paymentsSuspended,proto3" json:"payments_suspended,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -2554,6 +2564,13 @@ func (x *LedgerStatus) GetEventCursor() uint64 {
 		return x.EventCursor
 	}
 	return 0
+}
+
+func (x *LedgerStatus) GetPaymentsSuspended() bool {
+	if x != nil {
+		return x.PaymentsSuspended
+	}
+	return false
 }
 
 // SubmissionRecord is everything that one ledger knows about a submission.
@@ -2827,12 +2844,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +
-	"\v_escrow_cap\"v\n" +
+	"\v_escrow_cap\"\x9f\x01\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1e\n" +
-	"\blease_ms\x18\x03 \x01(\x03H\x00R\aleaseMs\x88\x01\x01B\v\n" +
+	"\blease_ms\x18\x03 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
+	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePaymentsB\v\n" +
 	"\t_lease_ms\"M\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
@@ -2939,7 +2957,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\v2\x18.cervane.v1.RelayCommandR\x05relay\x12A\n" +
 	"\revent_batches\x18\n" +
 	" \x03(\v2\x1c.cervane.v1.LedgerEventBatchR\feventBatches\x123\n" +
-	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\"\xad\a\n" +
+	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\"\xdc\a\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2961,7 +2979,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x12refunded_leg_count\x18\x11 \x01(\x04R\x10refundedLegCount\x12O\n" +
 	"\rwatermarks_ms\x18\x12 \x03(\v2*.cervane.v1.LedgerStatus.WatermarksMsEntryR\fwatermarksMs\x12?\n" +
 	"\x0erevoked_tokens\x18\x13 \x03(\v2\x18.cervane.v1.RevokedTokenR\rrevokedTokens\x12!\n" +
-	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x1a?\n" +
+	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
+	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x01\n" +

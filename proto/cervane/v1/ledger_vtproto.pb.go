@@ -830,6 +830,16 @@ func (m *SetPausedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumePayments {
+		i--
+		if m.ResumePayments {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LeaseMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeaseMs))
 		i--
@@ -2231,6 +2241,18 @@ func (m *LedgerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PaymentsSuspended {
+		i--
+		if m.PaymentsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EventCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventCursor))
 		i--
@@ -2942,6 +2964,9 @@ func (m *SetPausedCommand) SizeVT() (n int) {
 	if m.LeaseMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LeaseMs))
 	}
+	if m.ResumePayments {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3585,6 +3610,9 @@ func (m *LedgerStatus) SizeVT() (n int) {
 	}
 	if m.EventCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventCursor))
+	}
+	if m.PaymentsSuspended {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5610,6 +5638,26 @@ func (m *SetPausedCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaseMs = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumePayments", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumePayments = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9346,6 +9394,26 @@ func (m *LedgerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaymentsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PaymentsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -463,7 +463,9 @@ type StoredHistory struct {
 	// Oldest first.
 	Tables []*StoredTable `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
 	// One for each machine.Stream.
-	Streams       []*StoredStream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []*StoredStream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Oldest first.
+	Restores      []*StoredRestore `protobuf:"bytes,6,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,75 @@ func (x *StoredHistory) GetStreams() []*StoredStream {
 	return nil
 }
 
+func (x *StoredHistory) GetRestores() []*StoredRestore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// StoredRestore records that the log continued at first_index after a backup at backup_index was restored.
+type StoredRestore struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BackupIndex uint64                 `protobuf:"varint,1,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
+	FirstIndex  uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The time of the first entry after the restore, or 0 until that entry is applied.
+	StartedAtMs   int64 `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRestore) Reset() {
+	*x = StoredRestore{}
+	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRestore) ProtoMessage() {}
+
+func (x *StoredRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRestore.ProtoReflect.Descriptor instead.
+func (*StoredRestore) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredRestore) GetBackupIndex() uint64 {
+	if x != nil {
+		return x.BackupIndex
+	}
+	return 0
+}
+
+func (x *StoredRestore) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *StoredRestore) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
 // StoredTable describes an immutable file of items in key order.
 type StoredTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +620,7 @@ type StoredTable struct {
 
 func (x *StoredTable) Reset() {
 	*x = StoredTable{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	mi := &file_cervane_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +632,7 @@ func (x *StoredTable) String() string {
 func (*StoredTable) ProtoMessage() {}
 
 func (x *StoredTable) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[8]
+	mi := &file_cervane_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +645,7 @@ func (x *StoredTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTable.ProtoReflect.Descriptor instead.
 func (*StoredTable) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredTable) GetFile() *StoredFile {
@@ -626,7 +697,7 @@ type StoredTableIndex struct {
 
 func (x *StoredTableIndex) Reset() {
 	*x = StoredTableIndex{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[9]
+	mi := &file_cervane_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +709,7 @@ func (x *StoredTableIndex) String() string {
 func (*StoredTableIndex) ProtoMessage() {}
 
 func (x *StoredTableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[9]
+	mi := &file_cervane_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +722,7 @@ func (x *StoredTableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTableIndex.ProtoReflect.Descriptor instead.
 func (*StoredTableIndex) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredTableIndex) GetLastKeys() [][]byte {
@@ -687,7 +758,7 @@ type StoredStream struct {
 
 func (x *StoredStream) Reset() {
 	*x = StoredStream{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[10]
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +770,7 @@ func (x *StoredStream) String() string {
 func (*StoredStream) ProtoMessage() {}
 
 func (x *StoredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[10]
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +783,7 @@ func (x *StoredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStream.ProtoReflect.Descriptor instead.
 func (*StoredStream) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredStream) GetDeletedCursor() uint64 {
@@ -743,7 +814,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +826,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +839,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredSegment) GetFile() *StoredFile {
@@ -836,14 +907,20 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rraft_metadata\x18\x02 \x01(\fR\fraftMetadata\x12,\n" +
 	"\x05state\x18\x03 \x01(\v2\x16.cervane.v1.StoredFileR\x05state\x123\n" +
-	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xc2\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xf9\x01\n" +
 	"\rStoredHistory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x03 \x01(\x03R\thorizonMs\x12/\n" +
 	"\x06tables\x18\x04 \x03(\v2\x17.cervane.v1.StoredTableR\x06tables\x122\n" +
-	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\"\xb5\x01\n" +
+	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\x125\n" +
+	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\"w\n" +
+	"\rStoredRestore\x12!\n" +
+	"\fbackup_index\x18\x01 \x01(\x04R\vbackupIndex\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\"\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"\xb5\x01\n" +
 	"\vStoredTable\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.cervane.v1.StoredFileR\x04file\x12!\n" +
 	"\findex_offset\x18\x02 \x01(\x03R\vindexOffset\x12\x14\n" +
@@ -878,7 +955,7 @@ func file_cervane_v1_storage_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_storage_proto_rawDescData
 }
 
-var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredIdentity)(nil),   // 0: cervane.v1.StoredIdentity
 	(*StoredHardState)(nil),  // 1: cervane.v1.StoredHardState
@@ -888,10 +965,11 @@ var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredFile)(nil),       // 5: cervane.v1.StoredFile
 	(*StoredManifest)(nil),   // 6: cervane.v1.StoredManifest
 	(*StoredHistory)(nil),    // 7: cervane.v1.StoredHistory
-	(*StoredTable)(nil),      // 8: cervane.v1.StoredTable
-	(*StoredTableIndex)(nil), // 9: cervane.v1.StoredTableIndex
-	(*StoredStream)(nil),     // 10: cervane.v1.StoredStream
-	(*StoredSegment)(nil),    // 11: cervane.v1.StoredSegment
+	(*StoredRestore)(nil),    // 8: cervane.v1.StoredRestore
+	(*StoredTable)(nil),      // 9: cervane.v1.StoredTable
+	(*StoredTableIndex)(nil), // 10: cervane.v1.StoredTableIndex
+	(*StoredStream)(nil),     // 11: cervane.v1.StoredStream
+	(*StoredSegment)(nil),    // 12: cervane.v1.StoredSegment
 }
 var file_cervane_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.StoredLogHeader.hard_state:type_name -> cervane.v1.StoredHardState
@@ -899,16 +977,17 @@ var file_cervane_v1_storage_proto_depIdxs = []int32{
 	4,  // 2: cervane.v1.StoredLogBatch.entries:type_name -> cervane.v1.StoredLogEntry
 	5,  // 3: cervane.v1.StoredManifest.state:type_name -> cervane.v1.StoredFile
 	7,  // 4: cervane.v1.StoredManifest.history:type_name -> cervane.v1.StoredHistory
-	8,  // 5: cervane.v1.StoredHistory.tables:type_name -> cervane.v1.StoredTable
-	10, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
-	5,  // 7: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
-	11, // 8: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
-	5,  // 9: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 5: cervane.v1.StoredHistory.tables:type_name -> cervane.v1.StoredTable
+	11, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
+	8,  // 7: cervane.v1.StoredHistory.restores:type_name -> cervane.v1.StoredRestore
+	5,  // 8: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
+	12, // 9: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
+	5,  // 10: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_storage_proto_init() }
@@ -922,7 +1001,7 @@ func file_cervane_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_storage_proto_rawDesc), len(file_cervane_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,10 +55,12 @@ const (
 	ErrorCode_ERROR_CODE_OVERLOADED        ErrorCode = 19
 	// No answer arrived. The request may or may not have taken effect.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 20
-	// The cursor or period is older than the retained history.
+	// The cursor or period is older than the retained history, or a restore has undone the cursor.
 	ErrorCode_ERROR_CODE_CURSOR_EXPIRED    ErrorCode = 21
 	ErrorCode_ERROR_CODE_CURRENCY_MISMATCH ErrorCode = 22
 	ErrorCode_ERROR_CODE_INTERNAL          ErrorCode = 23
+	// The ledger was restored from a backup, and moves no money until an operator resumes it.
+	ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED ErrorCode = 24
 )
 
 // Enum value maps for ErrorCode.
@@ -88,6 +90,7 @@ var (
 		21: "ERROR_CODE_CURSOR_EXPIRED",
 		22: "ERROR_CODE_CURRENCY_MISMATCH",
 		23: "ERROR_CODE_INTERNAL",
+		24: "ERROR_CODE_PAYMENTS_SUSPENDED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":        0,
@@ -114,6 +117,7 @@ var (
 		"ERROR_CODE_CURSOR_EXPIRED":     21,
 		"ERROR_CODE_CURRENCY_MISMATCH":  22,
 		"ERROR_CODE_INTERNAL":           23,
+		"ERROR_CODE_PAYMENTS_SUSPENDED": 24,
 	}
 )
 
@@ -414,7 +418,9 @@ type Error struct {
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=cervane.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// True if the same request, with the same ID, may succeed later.
-	Retryable     bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// Set if a restore has undone the request's cursor: the events up to backup_cursor stand, and a stream resumes there.
+	BackupCursor  uint64 `protobuf:"varint,4,opt,name=backup_cursor,json=backupCursor,proto3" json:"backup_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +474,13 @@ func (x *Error) GetRetryable() bool {
 		return x.Retryable
 	}
 	return false
+}
+
+func (x *Error) GetBackupCursor() uint64 {
+	if x != nil {
+		return x.BackupCursor
+	}
+	return 0
 }
 
 // Obligation is a debt, identified by (ledger, debtor, id). Its remainder is amount - pending - settled.
@@ -1328,11 +1341,12 @@ var File_cervane_v1_types_proto protoreflect.FileDescriptor
 const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/types.proto\x12\n" +
-	"cervane.v1\"j\n" +
+	"cervane.v1\"\x8f\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cervane.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
-	"\tretryable\x18\x03 \x01(\bR\tretryable\"\xb5\x03\n" +
+	"\tretryable\x18\x03 \x01(\bR\tretryable\x12#\n" +
+	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\"\xb5\x03\n" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
@@ -1418,7 +1432,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x0fawaited_ledgers\x18\r \x03(\rR\x0eawaitedLedgers\x128\n" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x15.cervane.v1.LegStatusR\vlegStatuses\x12\x1b\n" +
 	"\thop_count\x18\x0f \x01(\rR\bhopCountB\x15\n" +
-	"\x13_blocking_leg_index*\xe3\x05\n" +
+	"\x13_blocking_leg_index*\x86\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1d\n" +
@@ -1444,7 +1458,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x14\x12\x1d\n" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\x15\x12 \n" +
 	"\x1cERROR_CODE_CURRENCY_MISMATCH\x10\x16\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\x17*\x8c\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\x17\x12!\n" +
+	"\x1dERROR_CODE_PAYMENTS_SUSPENDED\x10\x18*\x8c\x01\n" +
 	"\x0fObligationState\x12 \n" +
 	"\x1cOBLIGATION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OBLIGATION_STATE_OPEN\x10\x01\x12\x1c\n" +

@@ -48,6 +48,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupCursor))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Retryable {
 		i--
 		if m.Retryable {
@@ -821,6 +826,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Retryable {
 		n += 2
 	}
+	if m.BackupCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupCursor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1243,6 +1251,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retryable = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupCursor", wireType)
+			}
+			m.BackupCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,7 +76,14 @@ func findCursorAtTime(ctx context.Context, follow followRecords, timeMS int64) (
 	low, high := uint64(0), tip.cursor
 	// The first probe is 0, which settles the common case of a young cluster.
 	for probe := low; low < high; probe = low + (high-low)/2 {
-		next, err := readRecord(ctx, follow, probe, false, func(r record) bool { return !r.isHeartbeat || r.cursor >= tip.cursor })
+		isNext := func(r record) bool { return !r.isHeartbeat || r.cursor >= tip.cursor }
+		afterCursor := probe
+		next, err := readRecord(ctx, follow, afterCursor, false, isNext)
+		if backupCursor := client.GetError(err).GetBackupCursor(); backupCursor != 0 {
+			// A restore skipped the probe, and no record lies between the two cursors.
+			afterCursor = backupCursor
+			next, err = readRecord(ctx, follow, afterCursor, false, isNext)
+		}
 		switch {
 		case client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED:
 			low = probe + 1
@@ -85,10 +92,10 @@ func findCursorAtTime(ctx context.Context, follow followRecords, timeMS int64) (
 		case !next.isHeartbeat && next.timeMS < timeMS:
 			low = next.cursor
 		default:
-			high = probe
+			high = afterCursor
 		}
 	}
-	return low, nil
+	return high, nil
 }
 
 // readRecord returns the first record that isMatch accepts.

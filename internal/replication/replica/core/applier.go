@@ -137,6 +137,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
 	}
 	history.BeginEntry(entry.Index, entry.TimeMS, logEntry.GetHorizonMs())
+	entry.FollowsRestore = history.CompleteRestore()
 	responses := a.config.StateMachine.Apply(entry, history)
 	if err := history.EndEntry(); err != nil {
 		return nil, err

@@ -93,7 +93,9 @@ func ListStoredFiles(stored *pb.StoredHistory) (files []*pb.StoredFile) {
 
 // Describe returns the manifest from which LoadCheckpoint restores c.
 func (c *Checkpoint) Describe() *pb.StoredHistory {
-	stored := &pb.StoredHistory{Index: c.position.index, TimeMs: c.position.timeMS, HorizonMs: c.position.horizonMS}
+	stored := &pb.StoredHistory{
+		Index: c.position.index, TimeMs: c.position.timeMS, HorizonMs: c.position.horizonMS, Restores: c.position.restores,
+	}
 	for _, described := range c.tables {
 		stored.Tables = append(stored.Tables, described.stored)
 	}
@@ -117,7 +119,9 @@ func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, 
 	if len(stored.GetStreams()) != int(machine.StreamCount) {
 		return nil, disk.NewCorruptionError("history has stream_count=%d, expected %d", len(stored.GetStreams()), machine.StreamCount)
 	}
-	checkpoint := &Checkpoint{position: position{index: stored.Index, timeMS: stored.TimeMs, horizonMS: stored.HorizonMs}}
+	checkpoint := &Checkpoint{position: position{
+		index: stored.Index, timeMS: stored.TimeMs, horizonMS: stored.HorizonMs, restores: stored.Restores,
+	}}
 	for _, storedTable := range stored.Tables {
 		loaded, err := loadTable(files[0], storedTable)
 		if err != nil {

@@ -36,6 +36,7 @@ type position struct {
 	index     uint64
 	timeMS    int64
 	horizonMS int64
+	restores  restoreList
 }
 
 // History implements machine.History. One goroutine at a time applies entries,
@@ -80,7 +81,10 @@ func New(files *disk.FileSet, options Options) *History {
 // BeginEntry sets the cursor and the time of the following writes, and expires
 // what was written before horizonMS. The horizon never moves back.
 func (h *History) BeginEntry(index uint64, timeMS, horizonMS int64) {
-	h.entry = position{index: index, timeMS: timeMS, horizonMS: max(h.entry.horizonMS, horizonMS)}
+	h.entry.index, h.entry.timeMS = index, timeMS
+	if h.entry.restores.allowsHorizon(horizonMS) {
+		h.entry.horizonMS = max(h.entry.horizonMS, horizonMS)
+	}
 }
 
 // Get implements machine.History.

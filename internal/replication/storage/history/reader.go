@@ -114,6 +114,9 @@ func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visi
 	if stream >= machine.StreamCount {
 		return fmt.Errorf("read records: stream=%d, expected less than %d", stream, machine.StreamCount)
 	}
+	if err := r.history.checkCursorSurvived(afterCursor); err != nil {
+		return err
+	}
 	for {
 		records, isTail, err := r.history.readNextRecords(stream, afterCursor)
 		if err != nil {

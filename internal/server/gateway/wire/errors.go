@@ -24,6 +24,7 @@ var statusCodes = map[pb.ErrorCode]connect.Code{
 	pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED:  connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:   connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_SUSPENDED:          connect.CodeFailedPrecondition,
+	pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED: connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_EXPIRED:            connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE:  connect.CodeFailedPrecondition,
 	pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED:    connect.CodeUnauthenticated,
@@ -44,7 +45,9 @@ func EncodeError(apiError *pb.Error) *connect.Error {
 	// A message may quote a client's bytes, and the detail must be valid UTF-8.
 	message := strings.ToValidUTF8(apiError.Message, "\uFFFD")
 	encoded := connect.NewError(code, errors.New(message))
-	detail, err := connect.NewErrorDetail(&pb.Error{Code: apiError.Code, Message: message, Retryable: apiError.Retryable})
+	detail, err := connect.NewErrorDetail(&pb.Error{
+		Code: apiError.Code, Message: message, Retryable: apiError.Retryable, BackupCursor: apiError.BackupCursor,
+	})
 	if err == nil {
 		encoded.AddDetail(detail)
 	}

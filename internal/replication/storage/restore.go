@@ -1,0 +1,32 @@
+package storage
+
+import (
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// ReadExportedIndex returns the log index of a stream that ExportSnapshot wrote.
+func ReadExportedIndex(reader io.Reader) (uint64, error) {
+	manifest := new(pb.StoredManifest)
+	if err := exportFormat.ReadMessage(reader, manifest); err != nil {
+		return 0, fmt.Errorf("read snapshot manifest: %w", err)
+	}
+	return manifest.GetHistory().GetIndex(), nil
+}
+
+// Rebase turns a backup into the start of a new log at firstIndex, which must be
+// equal on every member. The history then refuses the cursors in between.
+func (s *StagedSnapshot) Rebase(firstIndex uint64) (err error) {
+	if firstIndex <= s.Metadata.GetIndex() {
+		return fmt.Errorf("rebase snapshot: first_index=%d, expected more than %d", firstIndex, s.Metadata.GetIndex())
+	}
+	s.Metadata.Index = &firstIndex
+	s.checkpoint.Rebase(firstIndex)
+	s.snapshot.manifest.History = s.checkpoint.Describe()
+	s.snapshot.manifest.RaftMetadata, err = proto.Marshal(s.Metadata)
+	return err
+}
