@@ -69,8 +69,12 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 			return
 		}
 		defer endCall()
+		responseWriter := writer
+		if !getCaller(ctx).isOperator() {
+			ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
+		}
 		defer interruptIOWhenDone(ctx, writer)()
-		service.ServeHTTP(writer, request.WithContext(ctx))
+		service.ServeHTTP(responseWriter, request.WithContext(ctx))
 	})
 }
 

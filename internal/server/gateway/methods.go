@@ -1,16 +1,23 @@
 package gateway
 
 import (
+	"net/http"
 	"path"
 
 	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
-// maxSingleRequestBytes bounds a message that is not a batch. The largest is a
-// submission of 8 legs with 64 allocations each.
-const maxSingleRequestBytes = 256 << 10
+const (
+	// maxSingleRequestBytes bounds a message that is not a batch. The largest is a
+	// submission of 8 legs with 64 allocations each.
+	maxSingleRequestBytes = 256 << 10
+	// The calls that need no token carry only the names of services, symbols and files.
+	maxAnonymousMessageBytes = 4 << 10
+	maxAnonymousBodyBytes    = 16 << 10
+)
 
 // participantMethods lists what a participant's token may call. Any other
 // method, a newly added one included, is for operators.
@@ -54,9 +61,26 @@ func classifyMethod(method string) callClass {
 	return classOrdinary
 }
 
-func getSizeLimit(spec connect.Spec) []connect.HandlerOption {
-	if classifyMethod(path.Base(spec.Procedure)) == classBatch {
-		return []connect.HandlerOption{connect.WithReadMaxBytes(wire.MaxRequestBytes)}
+func getMaxRequestBytes(procedure string) int {
+	if classifyMethod(path.Base(procedure)) == classBatch {
+		return wire.MaxRequestBytes
 	}
-	return []connect.HandlerOption{connect.WithReadMaxBytes(maxSingleRequestBytes)}
+	return maxSingleRequestBytes
+}
+
+func getSizeLimit(spec connect.Spec) []connect.HandlerOption {
+	return []connect.HandlerOption{limitMessages(getMaxRequestBytes(spec.Procedure))}
+}
+
+func getBodyLimits(request *http.Request) bodyLimits {
+	service, method := path.Split(request.URL.Path)
+	if service != "/"+cervanev1connect.ClearingServiceName+"/" {
+		return bodyLimits{maxBytes: maxAnonymousBodyBytes, stallTimeout: bodyStallTimeout}
+	}
+	return bodyLimits{
+		maxBytes: int64(getMaxRequestBytes(method)),
+		// Connect refuses these methods over HTTP/1, whose server then discards the body.
+		isStream:     request.ProtoMajor == 2 && (method == "WriteStream" || method == "SubmitCycleStream"),
+		stallTimeout: bodyStallTimeout,
+	}
 }

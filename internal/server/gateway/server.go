@@ -85,15 +85,22 @@ func (g *Gateway) newHandler() http.Handler {
 		connect.WithCodec(binaryCodec{}),
 		connect.WithCodec(jsonCodec{name: "json"}),
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
-		connect.WithConditionalHandlerOptions(getSizeLimit),
 		// Compressing a response costs more CPU time than all its other handling.
 		connect.WithCompressMinBytes(math.MaxInt32),
 	)
 	mux := http.NewServeMux()
-	path, service := cervanev1connect.NewClearingServiceHandler(g, options, connect.WithInterceptors(resultInterceptor{g.metrics}))
+	path, service := cervanev1connect.NewClearingServiceHandler(g, options,
+		connect.WithConditionalHandlerOptions(getSizeLimit), connect.WithInterceptors(resultInterceptor{g.metrics}))
 	errorWriter := connect.NewErrorWriter(options)
 	mux.Handle(path, g.requireToken(service, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure, g.requireToken(coalesceWrites(service), errorWriter))
+	mux.Handle("/", limitAnonymousResponse(g.newAnonymousHandler(options)))
+	return limitBody(mux, getBodyLimits)
+}
+
+func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handler {
+	options = connect.WithHandlerOptions(options, limitMessages(maxAnonymousMessageBytes))
+	mux := http.NewServeMux()
 	reflector := grpcreflect.NewStaticReflector(cervanev1connect.ClearingServiceName, grpchealth.HealthV1ServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
