@@ -55,7 +55,9 @@ func (g *Gateway) PauseLedger(ctx context.Context, request *pb.PauseLedgerReques
 	if err := getFirstError(err, swap.ValidateID("request_id", request.RequestId)); err != nil {
 		return nil, err
 	}
-	command := &pb.SetPausedCommand{RequestId: request.RequestId, Paused: request.Paused, LeaseMs: request.LeaseMs}
+	command := &pb.SetPausedCommand{
+		RequestId: request.RequestId, Paused: request.Paused, LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
+	}
 	if result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}}); result.Error != nil {
 		return nil, result.Error
 	}
