@@ -65,24 +65,3 @@ func (g *Gateway) ListAccounts(ctx context.Context, request *pb.ListAccountsRequ
 		UnreachableLedgers: listed.unreachableGroups,
 	}, nil
 }
-
-// GetStatement implements ClearingService.
-func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequest) (*pb.GetStatementResponse, error) {
-	position, tokenError := g.openPageToken(request)
-	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(tokenError, err, getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
-		return nil, err
-	}
-	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{
-		Participant: request.Participant, FromMs: request.FromMs, UntilMs: request.UntilMs,
-		Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: position.token,
-	}}})
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.GetStatementResponse{Statement: result.Statement}
-	if len(result.NextPageToken) > 0 {
-		response.NextPageToken = g.sealPageToken(request, &pagePosition{token: result.NextPageToken})
-	}
-	return response, nil
-}

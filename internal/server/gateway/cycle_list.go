@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	selectAll      = pb.CycleSelection_CYCLE_SELECTION_UNSPECIFIED
 	selectInFlight = pb.CycleSelection_CYCLE_SELECTION_IN_FLIGHT
 	selectFinished = pb.CycleSelection_CYCLE_SELECTION_FINISHED
 	selectRecent   = pb.CycleSelection_CYCLE_SELECTION_RECENT
@@ -25,50 +26,46 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 	); err != nil {
 		return nil, err
 	}
-	var sources []pageSource[pb.Cycle]
-	for _, selection := range listSelections(request) {
-		for _, shard := range g.shards {
-			sources = append(sources, newCycleSource(shard, selection, request))
-		}
+	var sources []pageSource[*pb.Cycle]
+	for _, shard := range g.shards {
+		sources = append(sources, newCycleSource(shard, resolveSelection(request), request))
 	}
-	var listed page[pb.Cycle]
+	var listed page[*pb.Cycle]
 	if request.Selection == selectRecent {
 		listed, err = readAllSources(ctx, sources, request.AllowPartial)
 		slices.SortStableFunc(listed.items, func(left, right *pb.Cycle) int { return cmp.Compare(right.FinishedAtMs, left.FinishedAtMs) })
-		listed.items = listed.items[:min(len(listed.items), pb.GetPageSize(request.GetLimit()))]
+		listed.items = listed.items[:min(pb.CountFittingItems(listed.items, pb.MaxPageBytes), pb.GetPageSize(request.GetLimit()))]
 	} else {
 		listed, err = readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
 	}
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(listed.unreachableGroups)
 	return &pb.ListCyclesResponse{
 		Cycles:            slices.DeleteFunc(listed.items, func(cycle *pb.Cycle) bool { return !client.redactCycle(cycle) }),
 		NextPageToken:     g.sealPageToken(request, listed.next),
-		UnreachableShards: slices.Compact(listed.unreachableGroups),
+		UnreachableShards: listed.unreachableGroups,
 	}, nil
 }
 
-// listSelections puts cycles in flight first, so that one that finishes between
-// two pages is listed twice instead of not at all.
-func listSelections(request *pb.ListCyclesRequest) []pb.CycleSelection {
+// resolveSelection narrows the request's selection to the one that its status implies.
+func resolveSelection(request *pb.ListCyclesRequest) pb.CycleSelection {
 	switch {
-	case request.Selection != pb.CycleSelection_CYCLE_SELECTION_UNSPECIFIED:
-		return []pb.CycleSelection{request.Selection}
-	case request.Status == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED:
-		return []pb.CycleSelection{selectInFlight, selectFinished}
+	case request.Selection != selectAll || request.Status == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED:
+		return request.Selection
 	case request.Status.IsFinal():
-		return []pb.CycleSelection{selectFinished}
+		return selectFinished
 	}
-	return []pb.CycleSelection{selectInFlight}
+	return selectInFlight
 }
 
-func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest) pageSource[pb.Cycle] {
+func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest) pageSource[*pb.Cycle] {
 	participant, status, limit := request.Participant, request.Status, uint32(pb.GetPageSize(request.GetLimit()))
-	return pageSource[pb.Cycle]{group: shard.number, read: func(ctx context.Context, token []byte) ([]*pb.Cycle, []byte, *pb.Error) {
+	return pageSource[*pb.Cycle]{group: shard.number, read: func(ctx context.Context, token []byte) ([]*pb.Cycle, []byte, *pb.Error) {
 		query := &pb.CoordinatorQuery{}
 		switch selection {
+		case selectAll:
+			query.Kind = &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Participant: participant, Limit: limit, PageToken: token}}
 		case selectInFlight:
 			query.Kind = &pb.CoordinatorQuery_InFlight{
 				InFlight: &pb.InFlightCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},

@@ -9,10 +9,10 @@ import (
 )
 
 // pageSource is one group's part of a list.
-type pageSource[Item any] struct {
+type pageSource[Item pb.Sizer] struct {
 	group uint32
 	// read returns the items from token on, and the token of the rest, if any.
-	read func(ctx context.Context, token []byte) (items []*Item, nextToken []byte, err *pb.Error)
+	read func(ctx context.Context, token []byte) (items []Item, nextToken []byte, err *pb.Error)
 }
 
 // pagePosition is where a page starts: a source's index, and that source's own token.
@@ -21,16 +21,16 @@ type pagePosition struct {
 	token       []byte
 }
 
-type page[Item any] struct {
-	items []*Item
+type page[Item pb.Sizer] struct {
+	items []Item
 	// next is nil on the last page.
 	next              *pagePosition
 	unreachableGroups []uint32
 }
 
 // sourceAnswer is the result of pageSource.read.
-type sourceAnswer[Item any] struct {
-	items     []*Item
+type sourceAnswer[Item pb.Sizer] struct {
+	items     []Item
 	nextToken []byte
 	err       *pb.Error
 }
@@ -43,12 +43,12 @@ func validateEnum(field string, value protoreflect.Enum) *pb.Error {
 }
 
 // newLedgerSources returns one source for each of ledgers.
-func newLedgerSources[Item any](
-	ledgers []*ledgerGroup, newQuery func(token []byte) *pb.LedgerQuery, getItems func(*pb.LedgerQueryResult) []*Item,
+func newLedgerSources[Item pb.Sizer](
+	ledgers []*ledgerGroup, newQuery func(token []byte) *pb.LedgerQuery, getItems func(*pb.LedgerQueryResult) []Item,
 ) []pageSource[Item] {
 	sources := make([]pageSource[Item], len(ledgers))
 	for index, ledger := range ledgers {
-		sources[index] = pageSource[Item]{group: ledger.number, read: func(ctx context.Context, token []byte) ([]*Item, []byte, *pb.Error) {
+		sources[index] = pageSource[Item]{group: ledger.number, read: func(ctx context.Context, token []byte) ([]Item, []byte, *pb.Error) {
 			result, err := ledger.executeQuery(ctx, newQuery(token))
 			return getItems(result), result.NextPageToken, err
 		}}
@@ -57,7 +57,7 @@ func newLedgerSources[Item any](
 }
 
 // startReads reads sources concurrently, until ctx ends. Each result channel gets one answer.
-func startReads[Item any](ctx context.Context, sources []pageSource[Item], token []byte, allowPartial bool) []chan sourceAnswer[Item] {
+func startReads[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], token []byte, allowPartial bool) []chan sourceAnswer[Item] {
 	timeout := queryTimeout
 	if allowPartial {
 		timeout = probeTimeout
@@ -85,13 +85,14 @@ func (p *page[Item]) addAnswer(group uint32, answer sourceAnswer[Item], allowPar
 	return answer.err
 }
 
-// readPage concatenates sources from start on, up to pageSize items. A selective
+// readPage concatenates sources from start on, up to pageSize items and pb.MaxPageBytes. A selective
 // search must visit every source, so they are read at once. The exception is a
 // long list, whose current source is likely to fill the page alone.
-func readPage[Item any](ctx context.Context, sources []pageSource[Item], start pagePosition, pageSize int, allowPartial bool) (result page[Item], err *pb.Error) {
+func readPage[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], start pagePosition, pageSize int, allowPartial bool) (result page[Item], err *pb.Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answers []chan sourceAnswer[Item]
+	pageBytes := 0
 	for index := start.sourceIndex; index < len(sources); index++ {
 		switch {
 		case len(result.items) >= pageSize:
@@ -104,7 +105,8 @@ func readPage[Item any](ctx context.Context, sources []pageSource[Item], start p
 		}
 		answer := <-answers[0]
 		answers = answers[1:]
-		if len(result.items) > 0 && len(result.items)+len(answer.items) > pageSize {
+		pageBytes += pb.GetItemBytes(answer.items...)
+		if len(result.items) > 0 && (len(result.items)+len(answer.items) > pageSize || pageBytes > pb.MaxPageBytes) {
 			result.next = &pagePosition{sourceIndex: index}
 			return result, nil
 		}
@@ -121,7 +123,7 @@ func readPage[Item any](ctx context.Context, sources []pageSource[Item], start p
 
 // readAllSources concatenates the first page of every source. The result's next
 // is not nil if some source has more.
-func readAllSources[Item any](ctx context.Context, sources []pageSource[Item], allowPartial bool) (result page[Item], err *pb.Error) {
+func readAllSources[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], allowPartial bool) (result page[Item], err *pb.Error) {
 	for index, answers := range startReads(ctx, sources, nil, allowPartial) {
 		answer := <-answers
 		if err := result.addAnswer(sources[index].group, answer, allowPartial); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +18,8 @@ const (
 	// maxUnsentResults is the backlog of a stream at which the gateway stops
 	// reading from it, until its client reads (S10).
 	maxUnsentResults = 20_000
-	// maxResponseItems keeps a stream's messages below gRPC clients' default limit of 4 MiB.
-	maxResponseItems = 1000
+	// maxResponseBytes bounds a message of a stream. The largest result is a tenth of it.
+	maxResponseBytes = 1 << 20
 	// responseInterval lets the replies of several ledgers share one message of a busy stream.
 	responseInterval = 5 * time.Millisecond
 )
@@ -112,7 +111,7 @@ func validateBatchSize(field string, count int) *pb.Error {
 // one message, numbered from firstIndex, and returns their count; each later
 // adds one result to queue. The stream ends when its input has ended, or was
 // refused, and every item that began has been answered.
-func serveItemStream[Request, Response, Result any](
+func serveItemStream[Request, Response any, Result pb.Sizer](
 	ctx context.Context,
 	stream *connect.BidiStream[Request, Response],
 	start func(request *Request, firstIndex uint64, queue *resultQueue[Result]) (int, *pb.Error),
@@ -139,11 +138,12 @@ func serveItemStream[Request, Response, Result any](
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		for results := range slices.Chunk(queue.takeAll(), maxResponseItems) {
-			if err := stream.Send(newResponse(results)); err != nil {
+		for results := queue.takeAll(); len(results) > 0; {
+			count := pb.CountFittingItems(results, maxResponseBytes)
+			if err := stream.Send(newResponse(results[:count])); err != nil {
 				return err
 			}
-			sentCount += uint64(len(results))
+			results, sentCount = results[count:], sentCount+uint64(count)
 		}
 		time.Sleep(responseInterval)
 	}

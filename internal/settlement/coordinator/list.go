@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,38 +11,52 @@ import (
 )
 
 const (
-	// maxScannedCycles bounds the work for one page whose filter matches little.
+	// These bound the work for one page whose filter matches little.
 	maxScannedCycles = 50_000
-	pageTokenSize    = 16
+	maxScannedBytes  = 32 << 20
 )
 
-// listQuery is the part that the three list queries share.
+// listQuery is the part that the list queries share.
 type listQuery interface {
 	GetParticipant() string
 	GetStatus() pb.CycleStatus
 	GetLimit() uint32
 }
 
-// pagePosition is the content of a page token. For cycles in flight, after is a
-// sequence. For finished ones it is a cursor, and the page starts skippedCount
-// cycles into the next record.
-type pagePosition struct {
-	after, skippedCount uint64
+type pagedQuery interface {
+	listQuery
+	GetPageToken() []byte
 }
 
-func (p pagePosition) encodeToken() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.after), p.skippedCount)
+// cyclePage fills one page of a list.
+type cyclePage struct {
+	query    listQuery
+	position *pb.CycleListPosition
+	result   *pb.CoordinatorQueryResult
+	budget   pb.PageBudget
+
+	scannedCount, scannedBytes int
 }
 
-func decodePageToken(token []byte) (pagePosition, error) {
-	switch len(token) {
-	case 0:
-		return pagePosition{}, nil
-	case pageTokenSize:
-		return pagePosition{binary.BigEndian.Uint64(token), binary.BigEndian.Uint64(token[8:])}, nil
+func newCyclePage(query pagedQuery, result *pb.CoordinatorQueryResult) (*cyclePage, error) {
+	page := &cyclePage{query: query, position: &pb.CycleListPosition{}, result: result, budget: pb.NewPageBudget(query.GetLimit())}
+	if err := page.position.UnmarshalVT(query.GetPageToken()); err != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode page_token: %v", err)
 	}
-	return pagePosition{}, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-		"page_token has %d bytes, expected %d", len(token), pageTokenSize)
+	return page, nil
+}
+
+// hasRoom reports whether the page goes on. If not, the next page starts at p.position.
+func (p *cyclePage) hasRoom() bool {
+	if p.budget.IsSpent() || p.scannedCount >= maxScannedCycles || p.scannedBytes >= maxScannedBytes {
+		p.result.NextPageToken = pb.Encode(p.position)
+	}
+	return p.result.NextPageToken == nil
+}
+
+func (p *cyclePage) addCycle(cycle *pb.Cycle) {
+	p.result.Cycles = append(p.result.Cycles, cycle)
+	p.budget.ChargeItem(cycle)
 }
 
 func matchesFilter(query listQuery, status pb.CycleStatus, legs []*pb.Leg) bool {
@@ -57,20 +70,20 @@ func matchesFilter(query listQuery, status pb.CycleStatus, legs []*pb.Leg) bool 
 func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep {
 	records, view := m.listRecords(), m.getInFlightView()
 	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		position, err := decodePageToken(query.PageToken)
+		page, err := newCyclePage(query, result)
 		if err != nil {
 			return err
 		}
 		records = sortRecords(slices.DeleteFunc(records, func(record *pb.CycleRecord) bool {
-			return record.Sequence <= position.after || hasOutcome(record) ||
+			return record.Sequence <= page.position.LastSequence || hasOutcome(record) ||
 				!matchesFilter(query, view.getStatus(record), record.Legs)
 		}))
-		if pageSize := pb.GetPageSize(query.GetLimit()); len(records) > pageSize {
-			records = records[:pageSize]
-			result.NextPageToken = pagePosition{after: records[pageSize-1].Sequence}.encodeToken()
-		}
 		for _, record := range records {
-			result.Cycles = append(result.Cycles, view.describeCycle(record))
+			if !page.hasRoom() {
+				break
+			}
+			page.addCycle(view.describeCycle(record))
+			page.position.LastSequence = record.Sequence
 		}
 		return nil
 	}
@@ -79,15 +92,16 @@ func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep 
 func (m *Machine) prepareRecentQuery(query *pb.RecentCyclesQuery) queryStep {
 	recentCycles := m.recentCycles
 	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		page := &cyclePage{result: result, budget: pb.NewPageBudget(query.Limit)}
 		for _, encoded := range slices.Backward(recentCycles) {
 			cycle, err := decodeCycle(encoded)
 			if err != nil {
 				return err
 			}
 			if matchesFilter(query, cycle.Status, cycle.Legs) {
-				result.Cycles = append(result.Cycles, cycle)
+				page.addCycle(cycle)
 			}
-			if len(result.Cycles) == pb.GetPageSize(query.GetLimit()) {
+			if page.budget.IsSpent() {
 				break
 			}
 		}
@@ -97,18 +111,11 @@ func (m *Machine) prepareRecentQuery(query *pb.RecentCyclesQuery) queryStep {
 
 func prepareFinishedQuery(query *pb.FinishedCyclesQuery) queryStep {
 	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		position, err := decodePageToken(query.PageToken)
+		page, err := newCyclePage(query, result)
 		if err != nil {
 			return err
 		}
-		page := &finishedPage{query: query, position: position, result: result}
-		for {
-			err := history.ReadRecords(machine.StreamEvents, page.position.after, page.addRecord)
-			if !errors.Is(err, machine.ErrCursorExpired) || page.position.after >= result.Cursor {
-				return errors.Join(err, page.err)
-			}
-			page.position = pagePosition{after: skipExpiredRecords(history, page.position.after, result.Cursor)}
-		}
+		return page.addOutcomes(history, result.Cursor, func(*pb.Cycle) bool { return true })
 	}
 }
 
@@ -120,32 +127,44 @@ func skipExpiredRecords(history machine.HistoryReader, expired, last uint64) uin
 	}))
 }
 
-// finishedPage fills one page from the event stream.
-type finishedPage struct {
-	query        *pb.FinishedCyclesQuery
-	position     pagePosition
-	result       *pb.CoordinatorQueryResult
-	scannedCount int
-	err          error
+// addOutcomes adds the selected outcomes from the page's position through lastCursor, as far as there is room.
+func (p *cyclePage) addOutcomes(history machine.HistoryReader, lastCursor uint64, isSelected func(*pb.Cycle) bool) error {
+	position := p.position
+	for position.AfterCursor < lastCursor && p.result.NextPageToken == nil {
+		var decodeErr error
+		err := history.ReadRecords(machine.StreamEvents, position.AfterCursor, func(cursor uint64, record []byte) bool {
+			if cursor <= lastCursor {
+				decodeErr = p.addRecord(cursor, record, isSelected)
+			}
+			return cursor < lastCursor && decodeErr == nil && p.result.NextPageToken == nil
+		})
+		switch {
+		case errors.Is(err, machine.ErrCursorExpired):
+			position.AfterCursor, position.SkippedCount = skipExpiredRecords(history, position.AfterCursor, lastCursor), 0
+		case err != nil || decodeErr != nil || p.result.NextPageToken != nil:
+			return errors.Join(err, decodeErr)
+		default:
+			position.AfterCursor = lastCursor
+		}
+	}
+	return nil
 }
 
-// addRecord reports whether the page has room for more.
-func (p *finishedPage) addRecord(cursor uint64, record []byte) bool {
+func (p *cyclePage) addRecord(cursor uint64, record []byte, isSelected func(*pb.Cycle) bool) error {
 	batch := &pb.CycleBatch{}
 	if err := batch.UnmarshalVT(record); err != nil {
-		p.err = fmt.Errorf("decode CycleBatch at cursor=%d: %w", cursor, err)
-		return false
+		return fmt.Errorf("decode CycleBatch at cursor=%d: %w", cursor, err)
 	}
-	for index := p.position.skippedCount; index < uint64(len(batch.Cycles)); index++ {
-		if len(p.result.Cycles) == pb.GetPageSize(p.query.GetLimit()) || p.scannedCount == maxScannedCycles {
-			p.result.NextPageToken = pagePosition{after: cursor - 1, skippedCount: index}.encodeToken()
-			return false
+	position := p.position
+	for position.AfterCursor = cursor - 1; int(position.SkippedCount) < len(batch.Cycles); position.SkippedCount++ {
+		if !p.hasRoom() {
+			return nil
 		}
 		p.scannedCount++
-		if cycle := batch.Cycles[index]; matchesFilter(p.query, cycle.Status, cycle.Legs) {
-			p.result.Cycles = append(p.result.Cycles, cycle)
+		if cycle := batch.Cycles[position.SkippedCount]; matchesFilter(p.query, cycle.Status, cycle.Legs) && isSelected(cycle) {
+			p.addCycle(cycle)
 		}
 	}
-	p.position = pagePosition{after: cursor}
-	return true
+	position.AfterCursor, position.SkippedCount, p.scannedBytes = cursor, 0, p.scannedBytes+len(record)
+	return nil
 }

@@ -46,6 +46,8 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 		return m.prepareInFlightQuery(kind.InFlight), nil
 	case *pb.CoordinatorQuery_Finished:
 		return prepareFinishedQuery(kind.Finished), nil
+	case *pb.CoordinatorQuery_All:
+		return m.prepareAllQuery(kind.All), nil
 	case *pb.CoordinatorQuery_Recent:
 		return m.prepareRecentQuery(kind.Recent), nil
 	}

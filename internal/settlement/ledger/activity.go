@@ -12,6 +12,17 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+const (
+	// maxReadCost bounds the work of one page to some tens of milliseconds. Reading
+	// a record costs its size, and at least that of the block that is decompressed
+	// for it. Decoding an event costs decodeCostFactor times its size.
+	maxReadCost      = 32 << 20
+	minRecordCost    = 64 << 10
+	decodeCostFactor = 8
+	// maxEventPageBytes ends a page of events, which a gateway holds until its client has read it.
+	maxEventPageBytes = 512 << 10
+)
+
 // decodeActivity yields the cursors in a sequence of uvarint differences.
 func decodeActivity(activity []byte) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
@@ -34,6 +45,8 @@ type activityReader struct {
 	recentActivity []byte
 	lastCursor     uint64
 	lastTimeMS     int64
+	// cost is the work so far, in the unit of maxReadCost.
+	cost int
 }
 
 func (l *Ledger) newActivityReader(participant string) *activityReader {
@@ -69,8 +82,11 @@ func (r *activityReader) findCursor(history machine.HistoryReader, fromMS, until
 }
 
 // visitBatches calls visit with the participant's part of each batch after
-// afterCursor, until visit returns false.
-func (r *activityReader) visitBatches(history machine.HistoryReader, afterCursor uint64, visit func(*pb.LedgerEventBatch) bool) error {
+// afterCursor, until visit returns false. It calls hasRoom before it reads a
+// batch, and stops if that returns false.
+func (r *activityReader) visitBatches(
+	history machine.HistoryReader, afterCursor uint64, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool,
+) error {
 	// An expired index chunk leaves no trace, so expiry is checked on the stream.
 	if err := history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false }); err != nil {
 		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
@@ -82,7 +98,7 @@ func (r *activityReader) visitBatches(history machine.HistoryReader, afterCursor
 			if cursor <= afterCursor {
 				continue
 			}
-			if isDone = cursor > r.lastCursor; isDone {
+			if isDone = cursor > r.lastCursor || !hasRoom(cursor); isDone {
 				break
 			}
 			afterCursor = cursor
@@ -110,10 +126,12 @@ func (r *activityReader) readBatch(history machine.HistoryReader, cursor uint64)
 	name := protowire.AppendString(nil, r.participant)
 	var decodeErr error
 	err := history.ReadRecords(machine.StreamEvents, cursor-1, func(_ uint64, record []byte) bool {
+		r.cost += max(len(record), minRecordCost)
 		decodeErr = pb.VisitFields(record, func(field protowire.Number, value []byte) error {
 			if field != fieldEvents || !bytes.Contains(value, name) {
 				return nil
 			}
+			r.cost += decodeCostFactor * len(value)
 			event := &pb.LedgerEvent{}
 			if err := event.UnmarshalVT(value); err != nil {
 				return err
@@ -134,20 +152,26 @@ func (r *activityReader) readBatch(history machine.HistoryReader, cursor uint64)
 func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result *pb.LedgerQueryResult) historyStep {
 	reader, ledger := l.newActivityReader(query.Participant), l.config.ID
 	return func(history machine.HistoryReader) (err error) {
-		afterCursor := query.AfterCursor
-		if afterCursor == 0 {
-			if afterCursor, err = reader.findCursor(history, 0, 0); err != nil {
+		position := pb.DecodeCursor(query.AfterCursor)
+		if query.AfterCursor == 0 {
+			if position.AfterCursor, err = reader.findCursor(history, 0, 0); err != nil {
 				return err
 			}
 		}
-		return reader.visitBatches(history, afterCursor, func(batch *pb.LedgerEventBatch) bool {
-			if len(result.EventBatches) == pb.GetPageSize(query.Limit) {
-				result.NextPageToken = binary.AppendUvarint(nil, batch.Cursor)
-				return false
+		pageBytes := 0
+		hasRoom := func(cursor uint64) bool {
+			if len(result.EventBatches) == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes || reader.cost >= maxReadCost {
+				result.NextPageToken = encodePageToken(&cursor)
 			}
+			return result.NextPageToken == nil
+		}
+		return reader.visitBatches(history, position.AfterCursor, hasRoom, func(batch *pb.LedgerEventBatch) bool {
 			batch.Ledger = ledger
-			result.EventBatches = append(result.EventBatches, batch)
-			return true
+			if batch.Events, batch.Cursor = pb.CutBatch(position, batch.Cursor, batch.Events); pb.IsPartialCursor(batch.Cursor) {
+				result.NextPageToken = encodePageToken(&batch.Cursor)
+			}
+			result.EventBatches, pageBytes = append(result.EventBatches, batch), pageBytes+batch.SizeVT()
+			return result.NextPageToken == nil
 		})
 	}
 }

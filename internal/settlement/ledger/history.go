@@ -14,6 +14,8 @@ import (
 const (
 	// keyObligation, ID, debtor: a closed pb.Obligation.
 	keyObligation = 'o'
+	// keyClosing, sequence: a closed obligation's number in closing order, as a uvarint, and then its key.
+	keyClosing = 'q'
 	// keyRequest, owner, request ID: a pb.RequestRecord.
 	keyRequest = 'r'
 	// keyRejectedPost, debtor, ID: the pb.RequestRecord of a post that was rejected for good.

@@ -250,4 +250,5 @@ func (l *Ledger) updateObligation(target *obligation) {
 	}
 	l.obligations.closeObligation(target, l.timeMS)
 	l.storeMessage(l.buildKey(keyObligation, target.id, target.debtor.name), target.fillMessage(&l.output.obligation, l.config.ID))
+	l.indexClosing(&l.output.obligation)
 }

@@ -115,6 +115,7 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		if status := steady.ledger.GetStatus(); status.QueuedLegCount+status.ReservedLegCount+status.LockedLegCount+status.OverdueLegCount != 0 {
 			t.Fatalf("status={%v}, expected no open leg after every timeout", status)
 		}
+		restarting.advanceTo(steady.timeMS + 1)
 		for _, participant := range participants {
 			_, closing := sumStatement(restarting, &pb.StatementQuery{Participant: participant, Limit: 5})
 			steady.expectFunds(participant, closing, 0, 0)

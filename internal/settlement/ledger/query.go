@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -107,15 +106,6 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 	return status
 }
 
-// decodePosition returns the number in pageToken, or 0 for an empty token.
-func decodePosition(pageToken []byte) (uint64, *pb.Error) {
-	position, size := binary.Uvarint(pageToken)
-	if size != len(pageToken) {
-		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token=%.32x is malformed", pageToken)
-	}
-	return position, nil
-}
-
 func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryResult) *pb.Error {
 	if query.Participant != "" {
 		if found := l.accounts.findByName(query.Participant); found != nil {
@@ -123,14 +113,13 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 		}
 		return nil
 	}
-	start, err := decodePosition(query.PageToken)
-	if err != nil {
+	var start uint64
+	if _, err := decodePageToken(query.PageToken, &start); err != nil {
 		return err
 	}
 	page := l.accounts.ordered[min(start, uint64(len(l.accounts.ordered))):]
 	if pageSize := pb.GetPageSize(query.Limit); len(page) > pageSize {
-		page = page[:pageSize]
-		result.NextPageToken = binary.AppendUvarint(nil, start+uint64(pageSize))
+		page, result.NextPageToken = page[:pageSize], encodePageToken(new(start+uint64(pageSize)))
 	}
 	for _, source := range page {
 		result.Accounts = append(result.Accounts, source.fillMessage(&pb.Account{}, l.config.ID))
@@ -179,8 +168,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 	}
 }
 
-// listOpenSwaps returns the matching submissions in ID order. The page token
-// only tells that there are more than the limit.
+// listOpenSwaps returns the matching submissions in ID order. The page token is the next ID.
 func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryResult) {
 	isMatch := func(candidate *leg) bool {
 		return swap.IsOpen(candidate.state) &&
@@ -193,16 +181,19 @@ func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryR
 	}
 	var ids []string
 	for state := range candidates {
-		if slices.ContainsFunc(state.legs, isMatch) {
+		if slices.ContainsFunc(state.legs, isMatch) && state.terms.SubmissionId >= string(query.PageToken) {
 			ids = append(ids, state.terms.SubmissionId)
 		}
 	}
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	if pageSize := pb.GetPageSize(query.Limit); len(ids) > pageSize {
-		ids, result.NextPageToken = ids[:pageSize], []byte(ids[pageSize])
-	}
-	for _, id := range ids {
-		result.Submissions = append(result.Submissions, l.submissions[id].buildRecord())
+	budget := pb.NewPageBudget(query.Limit)
+	for _, id := range slices.Compact(ids) {
+		if budget.IsSpent() {
+			result.NextPageToken = []byte(id)
+			return
+		}
+		record := l.submissions[id].buildRecord()
+		result.Submissions = append(result.Submissions, record)
+		budget.ChargeItem(record)
 	}
 }

@@ -52,6 +52,7 @@ func TestStatementCoversItsPeriod(t *testing.T) {
 		f.depositFunds("alice", 1)
 		f.depositFunds("bob", 7)
 	}
+	f.advanceTo(startMS + 500_000)
 	testCases := []struct {
 		name                             string
 		fromMS, untilMS                  int64
@@ -95,6 +96,7 @@ func TestExpiredPeriodIsRefused(t *testing.T) {
 	f.depositFunds("alice", 1)
 	f.timeMS += 10_000
 	f.depositFunds("alice", 2)
+	f.advanceTo(f.timeMS + 1)
 	f.history.BeginEntry(f.index+1, f.timeMS, startMS+5_000)
 	if code := f.getStatement(&pb.StatementQuery{Participant: "alice", FromMs: startMS}).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
 		t.Errorf("statement of an expired period has code=%s, expected CURSOR_EXPIRED", code)

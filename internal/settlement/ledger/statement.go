@@ -1,62 +1,99 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// statementPage fills one page of a statement.
+type statementPage struct {
+	query  *pb.StatementQuery
+	result *pb.LedgerQueryResult
+	reader *activityReader
+	// The page starts skippedCount events into the first batch after afterCursor.
+	afterCursor, skippedCount uint64
+	byteCount                 int
+}
+
 func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
-	afterCursor, tokenErr := decodePosition(query.PageToken)
-	if tokenErr != nil {
-		return nil, tokenErr
+	page := &statementPage{query: query, result: result, reader: l.newActivityReader(query.Participant)}
+	if _, err := decodePageToken(query.PageToken, &page.afterCursor, &page.skippedCount); err != nil {
+		return nil, err
 	}
-	if query.FromMs < 0 || query.UntilMs != 0 && query.UntilMs < query.FromMs {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", query.FromMs, query.UntilMs)
+	if err := l.resolvePeriod(query); err != nil {
+		return nil, err
 	}
 	// The current balance stands unless an entry follows the start of the page.
-	statement := &pb.Statement{Ledger: l.config.ID, Participant: query.Participant}
+	result.Statement = &pb.Statement{Ledger: l.config.ID, Participant: query.Participant}
 	if source := l.accounts.findByName(query.Participant); source != nil {
-		statement.OpeningBalance, statement.ClosingBalance = source.balance, source.balance
+		result.Statement.OpeningBalance, result.Statement.ClosingBalance = source.balance, source.balance
 	}
-	result.Statement = statement
-	reader := l.newActivityReader(query.Participant)
 	return func(history machine.HistoryReader) (err error) {
-		if afterCursor == 0 {
-			if afterCursor, err = reader.findCursor(history, query.FromMs, query.UntilMs); err != nil {
+		if len(query.PageToken) == 0 {
+			if page.afterCursor, err = page.reader.findCursor(history, query.FromMs, query.UntilMs); err != nil {
 				return err
 			}
 		}
-		return reader.visitBatches(history, afterCursor, func(batch *pb.LedgerEventBatch) bool {
-			if len(statement.Entries) >= pb.GetPageSize(query.Limit) {
-				result.NextPageToken = binary.AppendUvarint(nil, batch.Cursor-1)
-				return false
-			}
-			return addEntries(statement, query, batch)
-		})
+		return page.reader.visitBatches(history, page.afterCursor, page.hasRoom, page.addEntries)
 	}, nil
 }
 
+// resolvePeriod replaces an UntilMs of 0 with the present, and refuses a period
+// that has not ended. The next entry can have the time of the last, so a period
+// has ended only if it excludes that time.
+func (l *Ledger) resolvePeriod(query *pb.StatementQuery) *pb.Error {
+	if query.FromMs < 0 || query.UntilMs != 0 && query.UntilMs < query.FromMs {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", query.FromMs, query.UntilMs)
+	}
+	if query.UntilMs == 0 {
+		query.UntilMs = max(query.FromMs, l.timeMS, l.output.eventTimeMS+1)
+	}
+	if query.UntilMs > l.timeMS {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"until_ms=%d is after time_ms=%d of ledger=%d", query.UntilMs, l.timeMS, l.config.ID)
+	}
+	return nil
+}
+
+func (p *statementPage) endBefore(cursor uint64, eventIndex int) {
+	p.result.NextPageToken = encodePageToken(new(cursor-1), new(uint64(eventIndex)))
+}
+
+func (p *statementPage) hasRoom(cursor uint64) bool {
+	if len(p.result.Statement.Entries) >= pb.GetPageSize(p.query.Limit) || p.reader.cost >= maxReadCost {
+		p.endBefore(cursor, 0)
+	}
+	return p.result.NextPageToken == nil
+}
+
 // addEntries adds the entries of batch that lie in the period, and reports
-// whether later batches may have more.
-func addEntries(statement *pb.Statement, query *pb.StatementQuery, batch *pb.LedgerEventBatch) bool {
-	for _, event := range batch.Events {
-		if event.TimeMs < query.FromMs {
+// whether the page needs later batches.
+func (p *statementPage) addEntries(batch *pb.LedgerEventBatch) bool {
+	statement := p.result.Statement
+	for index, event := range batch.Events {
+		isAfterPeriod := event.TimeMs >= p.query.UntilMs
+		switch {
+		case event.TimeMs < p.query.FromMs || batch.Cursor == p.afterCursor+1 && uint64(index) < p.skippedCount:
 			continue
+		case isAfterPeriod && len(statement.Entries) > 0:
+			return false
+		case p.byteCount >= pb.MaxPageBytes:
+			p.endBefore(batch.Cursor, index)
+			return false
 		}
-		for _, entry := range buildEntries(query.Participant, event) {
+		for _, entry := range buildEntries(p.query.Participant, event) {
 			if len(statement.Entries) == 0 {
 				statement.OpeningBalance = entry.Balance - entry.BalanceChange
 				statement.ClosingBalance = statement.OpeningBalance
 			}
-			if query.UntilMs != 0 && event.TimeMs >= query.UntilMs {
+			if isAfterPeriod {
 				return false
 			}
 			entry.TimeMs = event.TimeMs
 			statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
+			p.byteCount += pb.GetItemBytes(entry)
 		}
 	}
 	return true

@@ -27,7 +27,7 @@ const (
 type CycleSelection int32
 
 const (
-	// Cycles in flight, then finished ones.
+	// For each shard: cycles in flight, then finished ones.
 	CycleSelection_CYCLE_SELECTION_UNSPECIFIED CycleSelection = 0
 	// PENDING and IN_DOUBT cycles, in submission order.
 	CycleSelection_CYCLE_SELECTION_IN_FLIGHT CycleSelection = 1
@@ -1732,10 +1732,11 @@ type GetStatementRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Ledger      uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	// The period is from_ms <= time < until_ms in ledger time; until_ms = 0 means now.
+	// The period is from_ms <= time < until_ms in ledger time; until_ms = 0 means now. A statement is final: the call
+	// waits for a period that ends within 5 s, and refuses one that ends later.
 	FromMs  int64 `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	UntilMs int64 `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	// A page ends at the first commit boundary at or after this number of entries.
+	// A page ends at the first commit boundary at or after this number of entries, or earlier if it is large.
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1818,6 +1819,8 @@ type GetStatementResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Statement     *Statement             `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The end of the period. A statement with this from_ms continues this one.
+	UntilMs       int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,6 +1869,13 @@ func (x *GetStatementResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *GetStatementResponse) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type ListOpenLegsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects every ledger.
@@ -1876,6 +1886,7 @@ type ListOpenLegsRequest struct {
 	// The maximum number of cycles for each ledger.
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	AllowPartial  bool   `protobuf:"varint,5,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,6 +1954,13 @@ func (x *ListOpenLegsRequest) GetAllowPartial() bool {
 		return x.AllowPartial
 	}
 	return false
+}
+
+func (x *ListOpenLegsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
 }
 
 type OpenLeg struct {
@@ -2025,8 +2043,10 @@ type ListOpenLegsResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Legs               []*OpenLeg             `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
 	UnreachableLedgers []uint32               `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	// True if a ledger reached the limit.
-	Truncated     bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// True if a ledger reached the limit, or the response its maximum size.
+	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Set with truncated if the request selects one ledger.
+	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2100,13 @@ func (x *ListOpenLegsResponse) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *ListOpenLegsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type LockLegRequest struct {
@@ -3971,27 +3998,31 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"s\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"\x8e\x01\n" +
 	"\x14GetStatementResponse\x123\n" +
 	"\tstatement\x18\x01 \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xad\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xcc\x01\n" +
 	"\x13ListOpenLegsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x03 \x01(\bR\voverdueOnly\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12#\n" +
-	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\"\xc2\x01\n" +
+	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\"\xc2\x01\n" +
 	"\aOpenLeg\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12!\n" +
 	"\x03leg\x18\x02 \x01(\v2\x0f.cervane.v1.LegR\x03leg\x12-\n" +
 	"\x06status\x18\x03 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\x12\x19\n" +
 	"\bcycle_id\x18\x04 \x01(\tR\acycleId\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x05 \x01(\x03R\ttimeoutMs\"\x8e\x01\n" +
+	"timeout_ms\x18\x05 \x01(\x03R\ttimeoutMs\"\xb6\x01\n" +
 	"\x14ListOpenLegsResponse\x12'\n" +
 	"\x04legs\x18\x01 \x03(\v2\x13.cervane.v1.OpenLegR\x04legs\x12/\n" +
 	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x9b\x01\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\x9b\x01\n" +
 	"\x0eLockLegRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1b\n" +

@@ -1038,6 +1038,7 @@ type CoordinatorQuery struct {
 	//	*CoordinatorQuery_InFlight
 	//	*CoordinatorQuery_Finished
 	//	*CoordinatorQuery_Recent
+	//	*CoordinatorQuery_All
 	Kind          isCoordinatorQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1125,6 +1126,15 @@ func (x *CoordinatorQuery) GetRecent() *RecentCyclesQuery {
 	return nil
 }
 
+func (x *CoordinatorQuery) GetAll() *AllCyclesQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*CoordinatorQuery_All); ok {
+			return x.All
+		}
+	}
+	return nil
+}
+
 type isCoordinatorQuery_Kind interface {
 	isCoordinatorQuery_Kind()
 }
@@ -1149,6 +1159,10 @@ type CoordinatorQuery_Recent struct {
 	Recent *RecentCyclesQuery `protobuf:"bytes,5,opt,name=recent,proto3,oneof"`
 }
 
+type CoordinatorQuery_All struct {
+	All *AllCyclesQuery `protobuf:"bytes,10,opt,name=all,proto3,oneof"`
+}
+
 func (*CoordinatorQuery_Status) isCoordinatorQuery_Kind() {}
 
 func (*CoordinatorQuery_Cycles) isCoordinatorQuery_Kind() {}
@@ -1158,6 +1172,8 @@ func (*CoordinatorQuery_InFlight) isCoordinatorQuery_Kind() {}
 func (*CoordinatorQuery_Finished) isCoordinatorQuery_Kind() {}
 
 func (*CoordinatorQuery_Recent) isCoordinatorQuery_Kind() {}
+
+func (*CoordinatorQuery_All) isCoordinatorQuery_Kind() {}
 
 type CoordinatorStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1391,6 +1407,179 @@ func (x *FinishedCyclesQuery) GetPageToken() []byte {
 	return nil
 }
 
+// AllCyclesQuery lists the cycles that were in flight at the first page, then the outcomes retained by then, each once.
+type AllCyclesQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Status        CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     []byte                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllCyclesQuery) Reset() {
+	*x = AllCyclesQuery{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllCyclesQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllCyclesQuery) ProtoMessage() {}
+
+func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllCyclesQuery.ProtoReflect.Descriptor instead.
+func (*AllCyclesQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AllCyclesQuery) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *AllCyclesQuery) GetStatus() CycleStatus {
+	if x != nil {
+		return x.Status
+	}
+	return CycleStatus_CYCLE_STATUS_UNSPECIFIED
+}
+
+func (x *AllCyclesQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *AllCyclesQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+// CycleListPosition is the content of a page token.
+type CycleListPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For InFlightCyclesQuery: the sequence of the last listed cycle.
+	LastSequence uint64 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// Outcomes continue skipped_count cycles into the first record after after_cursor.
+	AfterCursor  uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	SkippedCount uint32 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	// For AllCyclesQuery: the state that the first page read, and the last listed cycle in flight.
+	StartCursor       uint64 `protobuf:"varint,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	StartTimeMs       int64  `protobuf:"varint,5,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	LastSubmittedAtMs int64  `protobuf:"varint,6,opt,name=last_submitted_at_ms,json=lastSubmittedAtMs,proto3" json:"last_submitted_at_ms,omitempty"`
+	LastSubmissionId  string `protobuf:"bytes,7,opt,name=last_submission_id,json=lastSubmissionId,proto3" json:"last_submission_id,omitempty"`
+	HasListedInFlight bool   `protobuf:"varint,8,opt,name=has_listed_in_flight,json=hasListedInFlight,proto3" json:"has_listed_in_flight,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CycleListPosition) Reset() {
+	*x = CycleListPosition{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CycleListPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CycleListPosition) ProtoMessage() {}
+
+func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CycleListPosition.ProtoReflect.Descriptor instead.
+func (*CycleListPosition) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CycleListPosition) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetAfterCursor() uint64 {
+	if x != nil {
+		return x.AfterCursor
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetStartCursor() uint64 {
+	if x != nil {
+		return x.StartCursor
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetLastSubmittedAtMs() int64 {
+	if x != nil {
+		return x.LastSubmittedAtMs
+	}
+	return 0
+}
+
+func (x *CycleListPosition) GetLastSubmissionId() string {
+	if x != nil {
+		return x.LastSubmissionId
+	}
+	return ""
+}
+
+func (x *CycleListPosition) GetHasListedInFlight() bool {
+	if x != nil {
+		return x.HasListedInFlight
+	}
+	return false
+}
+
 // RecentCyclesQuery lists the latest outcomes, newest first, from among the last 1,000.
 type RecentCyclesQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1403,7 +1592,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1604,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1617,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -1468,7 +1657,7 @@ type CoordinatorQueryResult struct {
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1669,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1682,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -1562,7 +1751,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1763,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1776,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -1678,7 +1867,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1879,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1892,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -1754,7 +1943,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1955,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1968,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -1895,7 +2084,7 @@ type FinishedCycle struct {
 
 func (x *FinishedCycle) Reset() {
 	*x = FinishedCycle{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2096,7 @@ func (x *FinishedCycle) String() string {
 func (*FinishedCycle) ProtoMessage() {}
 
 func (x *FinishedCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2109,7 @@ func (x *FinishedCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCycle.ProtoReflect.Descriptor instead.
 func (*FinishedCycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinishedCycle) GetSummary() *Cycle {
@@ -2003,7 +2192,7 @@ type CoordinatorSnapshot struct {
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2204,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2217,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2195,13 +2384,15 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x0fLedgerCondition\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12&\n" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12$\n" +
-	"\x0ewatcher_lag_ms\x18\x03 \x03(\x03R\fwatcherLagMs\"\xc3\x02\n" +
+	"\x0ewatcher_lag_ms\x18\x03 \x03(\x03R\fwatcherLagMs\"\xf3\x02\n" +
 	"\x10CoordinatorQuery\x12<\n" +
 	"\x06status\x18\x01 \x01(\v2\".cervane.v1.CoordinatorStatusQueryH\x00R\x06status\x121\n" +
 	"\x06cycles\x18\x02 \x01(\v2\x17.cervane.v1.CyclesQueryH\x00R\x06cycles\x12>\n" +
 	"\tin_flight\x18\x03 \x01(\v2\x1f.cervane.v1.InFlightCyclesQueryH\x00R\binFlight\x12=\n" +
 	"\bfinished\x18\x04 \x01(\v2\x1f.cervane.v1.FinishedCyclesQueryH\x00R\bfinished\x127\n" +
-	"\x06recent\x18\x05 \x01(\v2\x1d.cervane.v1.RecentCyclesQueryH\x00R\x06recentB\x06\n" +
+	"\x06recent\x18\x05 \x01(\v2\x1d.cervane.v1.RecentCyclesQueryH\x00R\x06recent\x12.\n" +
+	"\x03all\x18\n" +
+	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03allB\x06\n" +
 	"\x04kind\"\x18\n" +
 	"\x16CoordinatorStatusQuery\"O\n" +
 	"\vCyclesQuery\x12%\n" +
@@ -2218,7 +2409,22 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"|\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x98\x01\n" +
+	"\x0eAllCyclesQuery\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xd7\x02\n" +
+	"\x11CycleListPosition\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12!\n" +
+	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12#\n" +
+	"\rskipped_count\x18\x03 \x01(\rR\fskippedCount\x12!\n" +
+	"\fstart_cursor\x18\x04 \x01(\x04R\vstartCursor\x12\"\n" +
+	"\rstart_time_ms\x18\x05 \x01(\x03R\vstartTimeMs\x12/\n" +
+	"\x14last_submitted_at_ms\x18\x06 \x01(\x03R\x11lastSubmittedAtMs\x12,\n" +
+	"\x12last_submission_id\x18\a \x01(\tR\x10lastSubmissionId\x12/\n" +
+	"\x14has_listed_in_flight\x18\b \x01(\bR\x11hasListedInFlight\"|\n" +
 	"\x11RecentCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2320,7 +2526,7 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
@@ -2342,73 +2548,77 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*CyclesQuery)(nil),            // 17: cervane.v1.CyclesQuery
 	(*InFlightCyclesQuery)(nil),    // 18: cervane.v1.InFlightCyclesQuery
 	(*FinishedCyclesQuery)(nil),    // 19: cervane.v1.FinishedCyclesQuery
-	(*RecentCyclesQuery)(nil),      // 20: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 21: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 22: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 23: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 24: cervane.v1.CycleRecord
-	(*FinishedCycle)(nil),          // 25: cervane.v1.FinishedCycle
-	(*CoordinatorSnapshot)(nil),    // 26: cervane.v1.CoordinatorSnapshot
-	(*CycleSubmission)(nil),        // 27: cervane.v1.CycleSubmission
-	(*Error)(nil),                  // 28: cervane.v1.Error
-	(*Cycle)(nil),                  // 29: cervane.v1.Cycle
-	(RefusalReason)(0),             // 30: cervane.v1.RefusalReason
-	(CycleStatus)(0),               // 31: cervane.v1.CycleStatus
-	(*SwapTerms)(nil),              // 32: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 33: cervane.v1.Leg
+	(*AllCyclesQuery)(nil),         // 20: cervane.v1.AllCyclesQuery
+	(*CycleListPosition)(nil),      // 21: cervane.v1.CycleListPosition
+	(*RecentCyclesQuery)(nil),      // 22: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 23: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 24: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 25: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 26: cervane.v1.CycleRecord
+	(*FinishedCycle)(nil),          // 27: cervane.v1.FinishedCycle
+	(*CoordinatorSnapshot)(nil),    // 28: cervane.v1.CoordinatorSnapshot
+	(*CycleSubmission)(nil),        // 29: cervane.v1.CycleSubmission
+	(*Error)(nil),                  // 30: cervane.v1.Error
+	(*Cycle)(nil),                  // 31: cervane.v1.Cycle
+	(RefusalReason)(0),             // 32: cervane.v1.RefusalReason
+	(CycleStatus)(0),               // 33: cervane.v1.CycleStatus
+	(*SwapTerms)(nil),              // 34: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 35: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
-	27, // 0: cervane.v1.CoordinatorRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	29, // 0: cervane.v1.CoordinatorRequest.submissions:type_name -> cervane.v1.CycleSubmission
 	5,  // 1: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
 	8,  // 2: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
 	4,  // 3: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
 	6,  // 4: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	28, // 5: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	28, // 6: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	29, // 7: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	29, // 8: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	30, // 5: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	30, // 6: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	31, // 7: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	31, // 8: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
 	13, // 9: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
 	9,  // 10: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
 	10, // 11: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
 	11, // 12: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
 	12, // 13: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	30, // 14: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	31, // 15: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	30, // 16: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	32, // 14: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	33, // 15: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	32, // 16: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
 	0,  // 17: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
 	14, // 18: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
 	16, // 19: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
 	17, // 20: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
 	18, // 21: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
 	19, // 22: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	20, // 23: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	31, // 24: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	31, // 25: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	31, // 26: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	28, // 27: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	22, // 28: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	29, // 29: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	23, // 30: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	13, // 31: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	6,  // 32: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	31, // 33: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	30, // 34: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 35: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	32, // 36: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	33, // 37: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 38: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	30, // 39: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	29, // 40: cervane.v1.FinishedCycle.summary:type_name -> cervane.v1.Cycle
-	23, // 41: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	12, // 42: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	13, // 43: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	6,  // 44: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	24, // 45: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	22, // 23: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	20, // 24: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	33, // 25: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 26: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 27: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 28: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	30, // 29: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	24, // 30: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	31, // 31: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	25, // 32: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	13, // 33: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	6,  // 34: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	33, // 35: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	32, // 36: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 37: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	34, // 38: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	35, // 39: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 40: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	32, // 41: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	31, // 42: cervane.v1.FinishedCycle.summary:type_name -> cervane.v1.Cycle
+	25, // 43: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	12, // 44: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	13, // 45: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	6,  // 46: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	26, // 47: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2424,15 +2634,16 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_InFlight)(nil),
 		(*CoordinatorQuery_Finished)(nil),
 		(*CoordinatorQuery_Recent)(nil),
+		(*CoordinatorQuery_All)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1835,8 +1835,8 @@ func (x *AccountsQuery) GetPageToken() []byte {
 	return nil
 }
 
-// ObligationsQuery returns the obligations that match every field that is set: open ones in posting order, then
-// closed ones by ID. A page may be short, or empty, and still have a next_page_token.
+// ObligationsQuery returns the obligations that match every field that is set: those that were open at the first
+// page, in posting order, then those that were closed, by ID. A page may be short, or empty, and still have a next_page_token.
 type ObligationsQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1981,6 +1981,7 @@ type OpenSwapsQuery struct {
 	Participant   string `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	OverdueOnly   bool   `protobuf:"varint,2,opt,name=overdue_only,json=overdueOnly,proto3" json:"overdue_only,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2035,13 @@ func (x *OpenSwapsQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *OpenSwapsQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
 }
 
 type RevealsQuery struct {
@@ -2102,7 +2110,8 @@ type ParticipantEventsQuery struct {
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// 0 starts at the oldest retained event.
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
-	// The maximum number of batches. If more follow, next_page_token is not empty: continue after the last batch.
+	// The maximum number of batches. If more may follow, next_page_token is not empty: continue after the last batch.
+	// after_cursor, and the cursor of the last batch, may be partial.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2163,10 +2172,11 @@ type StatementQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// The period is from_ms <= time < until_ms in ledger time; from_ms = 0 starts at the oldest retained event, and
-	// until_ms = 0 means now.
+	// until_ms = 0 means now. While an entry can still fall into the period, the error is UNAVAILABLE. A page without
+	// entries that has a next_page_token has no valid balances.
 	FromMs  int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	UntilMs int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	// A page ends at the first batch boundary at or after this number of entries.
+	// A page ends at the first batch boundary at or after this number of entries, or earlier if it is large.
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken     []byte `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2924,11 +2934,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\fR\tpageToken\"U\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
-	"\bhashlock\x18\x02 \x01(\fR\bhashlock\"k\n" +
+	"\bhashlock\x18\x02 \x01(\fR\bhashlock\"\x8a\x01\n" +
 	"\x0eOpenSwapsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"t\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"t\n" +
 	"\fRevealsQuery\x12-\n" +
 	"\x12destination_ledger\x18\x01 \x01(\rR\x11destinationLedger\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x1c\n" +

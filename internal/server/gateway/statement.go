@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxPeriodWait is how far ahead of the ledger's clock a period may end. It
+	// covers the skew between that clock and the client's.
+	maxPeriodWait = 5 * time.Second
+	// clockPollInterval separates the reads of a ledger whose next entry will end the period.
+	clockPollInterval = 20 * time.Millisecond
+	// statementTimeout bounds the wait for the period's end plus the search for a page's first entry.
+	statementTimeout = 30 * time.Second
+)
+
+// GetStatement implements ClearingService.
+func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequest) (*pb.GetStatementResponse, error) {
+	position, tokenError := g.openPageToken(request)
+	ledger, err := g.getLedger(request.Ledger)
+	if err := getFirstError(tokenError, err, getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
+		return nil, err
+	}
+	query := &pb.StatementQuery{
+		Participant: request.Participant, FromMs: request.FromMs, UntilMs: request.UntilMs,
+		Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: position.token,
+	}
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	for {
+		result, err := ledger.readEndedPeriod(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		// A page's balances are known only once an entry, or the end of the history, has been found.
+		if query.PageToken = result.NextPageToken; len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
+			continue
+		}
+		response := &pb.GetStatementResponse{Statement: result.Statement, UntilMs: query.UntilMs}
+		if request.UntilMs = query.UntilMs; len(query.PageToken) > 0 {
+			response.NextPageToken = g.sealPageToken(request, &pagePosition{token: query.PageToken})
+		}
+		return response, nil
+	}
+}
+
+// readEndedPeriod executes query once the ledger's clock has passed its period.
+// It replaces an UntilMs of 0 with the time that it stands for.
+func (l *ledgerGroup) readEndedPeriod(ctx context.Context, query *pb.StatementQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	for {
+		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
+		// A result without a time is not the ledger's own answer.
+		if hasNotEnded := err.GetCode() == codeUnavailable && result.TimeMs != 0; !hasNotEnded {
+			if query.UntilMs == 0 {
+				query.UntilMs = result.TimeMs
+			}
+			return result, err
+		}
+		if query.UntilMs == 0 {
+			query.UntilMs = max(query.FromMs, result.TimeMs+1)
+		}
+		remainingMS := query.UntilMs - result.TimeMs
+		if remainingMS > maxPeriodWait.Milliseconds() {
+			return nil, pb.NewError(codeInvalidArgument,
+				"the period has not ended: it reaches %s, and the clock of %s reads %s; omit its end for a statement up to now",
+				formatTime(query.UntilMs), l.name, formatTime(result.TimeMs))
+		}
+		if !wait.SleepUnlessDone(ctx, max(time.Duration(remainingMS)*time.Millisecond, clockPollInterval)) {
+			return nil, err
+		}
+	}
+}
+
+func formatTime(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339Nano) }

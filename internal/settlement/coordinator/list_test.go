@@ -1,0 +1,35 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestListHasEachCycleOnce(t *testing.T) {
+	for _, pageInterval := range []time.Duration{0, 10 * time.Millisecond, 50 * time.Millisecond, 2 * time.Second} {
+		bed := testbed.New(t)
+		var expected []string
+		for index := range 30 {
+			if index == 8 {
+				bed.RunFor(2 * time.Second)
+			}
+			id := fmt.Sprint(index * 7 % 30)
+			bed.StartCycle(id, 100, testbed.Hop{Payer: "a" + id, Ledger: 1}, testbed.Hop{Payer: "b" + id, Ledger: 2})
+			expected = append(expected, id)
+		}
+		actual := listPages(t, bed, func(pageToken []byte) *pb.CoordinatorQuery {
+			if len(pageToken) > 0 {
+				bed.RunFor(pageInterval)
+			}
+			return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Limit: 2, PageToken: pageToken}}}
+		})
+		if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+			t.Errorf("with %s between pages the list is %v, expected each of %v once", pageInterval, actual, expected)
+		}
+	}
+}
