@@ -33,10 +33,13 @@ type accountTable struct {
 	records    compact.Table[accountRecord]
 	caps       map[graph.Account]*escrowCap
 	dustFloors map[graph.Account]int64
+	exposures  map[graph.Account]int64
 }
 
 func newAccountTable() accountTable {
-	return accountTable{caps: map[graph.Account]*escrowCap{}, dustFloors: map[graph.Account]int64{}}
+	return accountTable{
+		caps: map[graph.Account]*escrowCap{}, dustFloors: map[graph.Account]int64{}, exposures: map[graph.Account]int64{},
+	}
 }
 
 func (f *Finder) getAccountIndex(account graph.Account) int32 {
@@ -66,7 +69,7 @@ func (f *Finder) getCashLimits(account graph.Account) (byFunds, byCap int64) {
 // updateCash publishes a change of account to the network, and retries the
 // cycles that waited for its cash.
 func (f *Finder) updateCash(account graph.Account) {
-	cash := min(f.getCashLimits(account))
+	cash := f.limitByExposure(account, min(f.getCashLimits(account)))
 	if f.getAccountRecord(account).dustCount >= maxDustCount && cash < f.accounts.dustFloors[account] {
 		cash = 0
 	}

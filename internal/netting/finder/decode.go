@@ -37,17 +37,24 @@ func DecodeEvents(ledgerID uint32, cursor uint64, record []byte) (*Input, error)
 // ledger's events follow. It may be called from any goroutine.
 func DecodeOpenState(ledgerID uint32, encoded []byte, visit func(*Input)) (cursor uint64, err error) {
 	input, isPaused := newInput(ledgerID, 0), false
+	var timeMS int64
+	// The ledger's time follows its accounts.
+	var lockRecords []encodedLockRecord
 	for fields := (fieldReader{rest: encoded, err: &err}); fields.readField(); {
 		switch fields.number {
 		case 1: // error
 			rejection := &pb.Error{}
 			err = errors.Join(rejection, rejection.UnmarshalVT(fields.bytes))
+		case 2: // time_ms
+			timeMS = fields.integer
 		case 3: // cursor
 			cursor = uint64(fields.integer)
 		case 5: // status
 			isPaused = fields.findField(4).integer != 0 // paused
 		case 6: // accounts
-			input.decodeAccount(fields.getMessage())
+			if record := input.decodeAccount(fields.getMessage()); record.isPresent {
+				lockRecords = append(lockRecords, record)
+			}
 		case 7: // obligations
 			input.decodeObligation(kindBacklog, fields.getMessage())
 		}
@@ -55,6 +62,9 @@ func DecodeOpenState(ledgerID uint32, encoded []byte, visit func(*Input)) (curso
 			visit(input)
 			input = newInput(ledgerID, 0)
 		}
+	}
+	for _, record := range lockRecords {
+		input.decodeLockRecord(record, timeMS, true)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("decode the open state of ledger %d: %w", ledgerID, err)
@@ -67,8 +77,12 @@ func DecodeOpenState(ledgerID uint32, encoded []byte, visit func(*Input)) (curso
 }
 
 func (in *Input) decodeEvent(fields fieldReader) {
+	var timeMS int64
+	var lockRecord encodedLockRecord
 	for fields.readField() {
 		switch fields.number {
+		case 1: // time_ms
+			timeMS = fields.integer
 		case 2: // obligation
 			obligation := fields.findField(2)
 			in.decodeObligation(kindObligation, obligation.getMessage())
@@ -77,10 +91,13 @@ func (in *Input) decodeEvent(fields fieldReader) {
 		case 4: // leg
 			in.decodeLeg(fields.getMessage())
 		case 5: // account
-			in.decodeAccount(fields.getMessage())
+			lockRecord = in.decodeAccount(fields.getMessage())
 		case 6: // paused
 			in.addEvent(event{kind: kindPause, isPaused: fields.integer != 0})
 		}
+	}
+	if lockRecord.isPresent {
+		in.decodeLockRecord(lockRecord, timeMS, false)
 	}
 }
 
@@ -125,7 +142,29 @@ func (in *Input) decodeTransfer(fields fieldReader) {
 	in.addEvent(payee)
 }
 
-func (in *Input) decodeAccount(fields fieldReader) {
+// encodedLockRecord is an account's lock_record, whose meaning depends on the ledger's time.
+type encodedLockRecord struct {
+	isPresent   bool
+	participant string
+	fields      fieldReader
+}
+
+func (in *Input) decodeLockRecord(record encodedLockRecord, timeMS int64, isLoaded bool) {
+	report := &lockReport{isLoaded: isLoaded}
+	for fields := record.fields; fields.readField(); {
+		switch fields.number {
+		case 1: // miss_count
+			report.missCount = uint32(fields.integer)
+		case 2: // missed_at_ms
+			report.missAgeMS = timeMS - fields.integer
+		case 3: // unresponsive
+			report.isUnresponsive = fields.integer != 0
+		}
+	}
+	in.addEvent(event{kind: kindLockRecord, payer: key{text: record.participant}, lockReport: report})
+}
+
+func (in *Input) decodeAccount(fields fieldReader) (lockRecord encodedLockRecord) {
 	decoded := event{kind: kindAccount}
 	for fields.readField() {
 		switch fields.number {
@@ -137,13 +176,19 @@ func (in *Input) decodeAccount(fields fieldReader) {
 			decoded.reserved = fields.integer
 		case 5: // escrowed
 			decoded.escrowed = fields.integer
+		case 6: // self_locking
+			decoded.isSelfLocking = fields.integer != 0
 		case 7: // suspended
 			decoded.isSuspended = fields.integer != 0
 		case 8: // escrow_cap
 			decoded.escrowCap = fields.integer
+		case 12: // lock_record
+			lockRecord = encodedLockRecord{isPresent: true, fields: fields.getMessage()}
 		}
 	}
 	in.addEvent(decoded)
+	lockRecord.participant = decoded.payer.text
+	return lockRecord
 }
 
 func (in *Input) decodeLeg(fields fieldReader) {

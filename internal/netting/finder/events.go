@@ -41,7 +41,10 @@ func (f *Finder) applyEvent(e *event) {
 		f.getAccountRecord(account).reserved = e.reserved
 		f.setEscrowCap(account, e.escrowCap, e.escrowed)
 		f.setSuspended(account, e.isSuspended)
+		f.setSelfLocking(account, e.isSelfLocking)
 		f.setBalance(account, e.balance)
+	case kindLockRecord:
+		f.queueLockReport(f.internParticipant(e.payer), *e.lockReport)
 	case kindLeg:
 		f.applyLeg(e)
 	case kindPause:
@@ -97,7 +100,7 @@ func (f *Finder) applyLeg(e *event) {
 		f.setBalance(graph.Account{Participant: f.internParticipant(e.payee), Ledger: e.ledger}, e.payeeBalance)
 	}
 	if e.state == pb.LegState_LEG_STATE_LOCKED {
-		f.clearBackOff(payer.Participant)
+		f.observeLock(payer)
 	}
 	if own != nil && e.state == pb.LegState_LEG_STATE_CLAIMED {
 		// Releasing now, and not with the last leg, finds the leg's obligations in the cache.

@@ -99,7 +99,8 @@ func (f *Finder) findBlocker(edge graph.Edge, needsCash bool) *blocker {
 	if f.network.GetBlocked(edge.Debtor).Contains(edge.Ledger) {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, payer, payer + " did not lock its leg in time"}
 	}
-	if !needsCash || f.network.GetCash(edge.GetPayerAccount()) > 0 {
+	// The funds that an exposure withholds follow when its cycles end.
+	if payer := edge.GetPayerAccount(); !needsCash || f.network.GetCash(payer) > 0 || f.accounts.exposures[payer] > 0 {
 		return nil
 	}
 	switch byFunds, byCap := f.getCashLimits(edge.GetPayerAccount()); {

@@ -67,6 +67,7 @@ type Finder struct {
 	network      *graph.Network
 	pool         *graph.Pool
 	participants participantTable
+	backOffs     backOffTable
 	accounts     accountTable
 	debts        debtTable
 	flights      flightTable
@@ -88,6 +89,7 @@ func New(config Config) *Finder {
 		network:      network,
 		pool:         graph.NewPool(network, config.WorkerCount),
 		participants: newParticipantTable(),
+		backOffs:     backOffTable{records: map[int32]*backOff{}},
 		accounts:     newAccountTable(),
 		flights:      flightTable{idPrefix: swap.FinderPrefix + config.Incarnation + "/"},
 		schedule:     newSchedule(len(config.Ledgers)),

@@ -275,31 +275,6 @@ func TestLargeAmountsGoFirstAndSmallOnesDoNotStarve(t *testing.T) {
 	}
 }
 
-func TestSilentParticipantIsProbedWithGrowingBackOff(t *testing.T) {
-	f := newFixture(t, newConfig())
-	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "silent", SelfLocking: proto.Bool(true)})
-	for index := range 10 {
-		f.postFunded(1, "silent", fmt.Sprint("p", index), 10)
-		f.postFunded(2, fmt.Sprint("p", index), "silent", 10)
-	}
-	f.expectCleared(0)
-	if actual := f.finder.GetStatus().BackedOffParticipants; !slices.Equal(actual, []string{"silent"}) {
-		t.Fatalf("backed_off_participants=%v, expected [silent]", actual)
-	}
-	runFor := func(durationMS int64) {
-		for endMS := f.nowMS + durationMS; f.nowMS < endMS; f.settleQueued() {
-			f.runStep()
-		}
-	}
-	// Back-offs of 2, 4, 8 and 16 s end within 40 s, each with one cycle.
-	if runFor(40_000); f.refusedCount != 14 {
-		t.Fatalf("%d cycles were refused, expected the first 10 and 4 probes", f.refusedCount)
-	}
-	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "silent", SelfLocking: proto.Bool(false)})
-	runFor(32_000)
-	f.expectCleared(200)
-}
-
 func TestCycleWithoutOutcomeIsPlannedAgainAfterFlightTimeout(t *testing.T) {
 	f := newFixture(t, newConfig())
 	f.postObligation(1, "a", "b", 10)

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// ledgerTimeMS stands still, so that nothing on a ledger times out.
-	ledgerTimeMS = 1_000_000
-	stepMS       = 50
+	// ledgerOffsetMS is the ledgers' time less the finder's.
+	ledgerOffsetMS = 1_000_000
+	stepMS         = 50
 )
 
 type testLedger struct {
@@ -40,6 +40,10 @@ type fixture struct {
 	queued       []*pb.CycleSubmission
 	settled      []*pb.CycleSubmission
 	refusedCount int
+	// approveLock, if set, is the agent of every payer without a mandate.
+	approveLock func(*pb.CycleSubmission) bool
+	// abandoned holds the submissions that such a payer did not lock.
+	abandoned []*pb.CycleSubmission
 }
 
 // newConfig describes three ledgers of one currency, with set-off and no window.
@@ -104,7 +108,7 @@ func (f *fixture) executeCommand(ledgerID uint32, caller machine.Role, command *
 	target := f.ledgers[ledgerID-1]
 	target.index++
 	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
-	entry := &machine.Entry{Index: target.index, TimeMS: ledgerTimeMS, Requests: []machine.Request{request}, NeedsResponses: true}
+	entry := &machine.Entry{Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS, Requests: []machine.Request{request}, NeedsResponses: true}
 	var response pb.LedgerResponse
 	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)
 	return response.Results[0]
@@ -211,7 +215,7 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 	hashlock := sha256.Sum256(secret[:])
 	started := &attempt{submission: submission, secret: secret, terms: &pb.SwapTerms{
 		Hashlock: hashlock[:], SubmissionId: submission.SubmissionId, Attempt: number, Amount: submission.Amount,
-		FirstTimeoutMs: ledgerTimeMS + 30_000, StaggerMs: 30_000, LeaseUntilMs: ledgerTimeMS + 20_000,
+		FirstTimeoutMs: ledgerOffsetMS + f.nowMS + 30_000, StaggerMs: 30_000, LeaseUntilMs: ledgerOffsetMS + f.nowMS + 20_000,
 	}}
 	for _, leg := range swap.ArrangeLegs(submission.Legs, func(uint32) int64 { return 0 }, f.config.SetOff) {
 		started.terms.Ledgers = append(started.terms.Ledgers, leg.Ledger)
@@ -223,11 +227,16 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 		if result.Error != nil {
 			f.t.Fatalf("reserve leg %v: %v", leg, result.Error)
 		}
+		if result.Legs[0].AwaitsPayer && f.approveLock != nil && f.approveLock(submission) {
+			result = f.executeCommand(leg.Ledger, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{
+				Lock: &pb.LockCommand{Hashlock: hashlock[:], LegIndex: legIndex, Payer: leg.Payer}}})
+		}
 		if status := result.Legs[0]; status.State != pb.LegState_LEG_STATE_LOCKED {
 			if status.AwaitsPayer {
 				status.Reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
+				f.abandoned = append(f.abandoned, submission)
 			}
-			f.cancelLegs(started, false)
+			f.cancelWithReason(started, status.Reason, false)
 			f.refusedCount++
 			f.finder.ApplyOutcome(&pb.Cycle{
 				SubmissionId: submission.SubmissionId, Status: pb.CycleStatus_CYCLE_STATUS_REFUSED,
@@ -240,9 +249,13 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 }
 
 func (f *fixture) cancelLegs(cancelled *attempt, isSuperseded bool) {
+	f.cancelWithReason(cancelled, pb.RefusalReason_REFUSAL_REASON_CONTENTION, isSuperseded)
+}
+
+func (f *fixture) cancelWithReason(cancelled *attempt, reason pb.RefusalReason, isSuperseded bool) {
 	for _, ledgerID := range cancelled.terms.Ledgers {
 		f.executeCommand(ledgerID, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
-			Terms: cancelled.terms, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Superseded: isSuperseded}}})
+			Terms: cancelled.terms, Reason: reason, Superseded: isSuperseded}}})
 	}
 }
 

@@ -40,6 +40,8 @@ type flightLeg struct {
 	allocations []allocation
 	// isHeld is true while the ledger's figures do not include the leg.
 	isHeld bool
+	// isExposed is true while cash counts toward the payer's exposure.
+	isExposed bool
 }
 
 type allocation struct {
@@ -107,7 +109,8 @@ func (t *flightTable) findBySubmissionID(submissionID string) *flight {
 // startFlight plans a fundable cycle for as much of maxAmount as it can carry, and returns that amount.
 func (f *Finder) startFlight(cycle *graph.Cycle, maxAmount int64) int64 {
 	debtLimit, cashLimit := f.network.GetLimits(cycle)
-	debtLimit = min(debtLimit, maxAmount)
+	risk := f.assessRisk(cycle)
+	debtLimit, cashLimit = min(debtLimit, maxAmount, risk.maxAmount), min(cashLimit, risk.cashLimit)
 	amount, edges := min(debtLimit, cashLimit), cycle.GetEdges()
 	if amount == 0 {
 		return 0
@@ -123,14 +126,18 @@ func (f *Finder) startFlight(cycle *graph.Cycle, maxAmount int64) int64 {
 		allocations = f.allocateObligations(allocations, index, amount)
 		*leg = flightLeg{payer: edge.GetPayerAccount(), payee: edge.Creditor, edge: index, allocations: allocations[firstAllocation:]}
 		if f.network.NeedsCash(cycle, hopIndex) {
-			leg.cash = amount
-			if amount < debtLimit/dustRatio && amount == f.network.GetCash(leg.payer) {
+			cash := f.network.GetCash(leg.payer)
+			if leg.cash, leg.isExposed = amount, risk.exposedHops&(1<<hopIndex) != 0; leg.isExposed {
+				cash = f.getExposedCash(leg.payer)
+				f.addExposure(leg.payer, amount)
+			}
+			if amount < debtLimit/dustRatio && amount == cash {
 				f.countDust(leg.payer, debtLimit/dustRatio)
 			}
 		}
 		f.setLegHeld(leg, true)
 		f.publishLeg(leg)
-		f.replaceProbe(edge.Debtor, nil, started)
+		f.startProbe(leg.payer, started)
 	}
 	f.flights.window.Push(started)
 	f.flights.count++
@@ -177,13 +184,17 @@ func (f *Finder) finishFlight(finished *flight) {
 	f.flights.count--
 	for index := range finished.legs {
 		f.releaseLeg(&finished.legs[index])
-		f.replaceProbe(finished.legs[index].payer.Participant, finished, nil)
+		f.finishProbe(finished.legs[index].payer.Participant, finished)
 	}
 }
 
 // releaseLeg drops a leg's hold and its references to obligations. It is idempotent.
 func (f *Finder) releaseLeg(leg *flightLeg) {
-	if leg.isHeld {
+	if leg.isExposed {
+		f.addExposure(leg.payer, -leg.cash)
+	}
+	if leg.isHeld || leg.isExposed {
+		leg.isExposed = false
 		f.setLegHeld(leg, false)
 		f.publishLeg(leg)
 	}
@@ -250,7 +261,8 @@ func (f *Finder) ApplyOutcome(cycle *pb.Cycle) {
 		f.flights.staleCount++
 	case pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT:
 		if blocking != nil {
-			f.startBackOff(f.internParticipant(newKey(blocking.Payer)))
+			// The lock record from a slow ledger can arrive after the refusal's hold has ended.
+			f.queueLockReport(f.internParticipant(newKey(blocking.Payer)), lockReport{isUnresponsive: true})
 		}
 	case pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
 		if blocking != nil {

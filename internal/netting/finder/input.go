@@ -30,6 +30,7 @@ const (
 	kindWithdrawal
 	kindDeposit
 	kindAccount
+	kindLockRecord
 	kindLeg
 	kindPause
 	// kindLoaded ends the open state.
@@ -42,10 +43,12 @@ type event struct {
 	kind                              eventKind
 	ledger                            graph.Ledger
 	isPaused, isSuspended, isCredited bool
+	isSelfLocking                     bool
 	state                             pb.LegState
 	payer, payee                      key
 	obligations                       []obligationState
 	sequence                          uint64
+	lockReport                        *lockReport
 	submissionID                      string
 	balance, reserved, payeeBalance   int64
 	// escrowed is the account's total for kindAccount, and the change of that total for kindLeg.

@@ -101,7 +101,7 @@ func (f *Finder) canContinue() bool {
 func (f *Finder) planFlights(nowMS int64) []*flight {
 	f.nowMS, f.schedule.work, f.flights.started = nowMS, 0, f.flights.started[:0]
 	f.expireFlights()
-	f.expireBackOffs()
+	f.advanceBackOffs()
 	if f.schedule.refusedTurnCount >= matureTurnInterval && f.canStartFlight() {
 		f.netMatureBatch()
 	}

@@ -16,6 +16,9 @@ func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequ
 	if err := getFirstError(err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
+	if !getCaller(ctx).isOperator() {
+		reportPresenceInBackground(ctx, ledgers, request.Participant)
+	}
 	query := &pb.OpenSwapsQuery{Participant: request.Participant, OverdueOnly: request.OverdueOnly, Limit: uint32(pb.GetPageSize(request.GetLimit()))}
 	sources := newLedgerSources(ledgers,
 		func([]byte) *pb.LedgerQuery {

@@ -37,11 +37,13 @@ func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.Strea
 	followers, ctx := errgroup.WithContext(ctx)
 	for _, ledger := range ledgers {
 		cursor, hasCursor := request.AfterCursors[ledger.number]
+		observeMisses := startPresenceReports(ctx, ledger, request.Participant)
 		follower := &participantFollower{
 			feed: g.feeds[ledger.number-1], participant: request.Participant,
 			cursor: cursor, startsAtTip: request.FromTip && !hasCursor,
 			handle: func(batch *pb.LedgerEventBatch) error {
 				batch.Ledger = ledger.number
+				observeMisses(batch)
 				for index, event := range batch.Events {
 					batch.Events[index] = redactEvent(event, request.Participant)
 				}

@@ -20,6 +20,8 @@ type account struct {
 	selfLocking, suspended      bool
 	// openedAccountCount counts the creditors' accounts that this participant's debts opened.
 	openDebtCount, openedAccountCount uint32
+	// lockRecord is nil until the first missed lock. It is replaced, never modified.
+	lockRecord *pb.LockRecord
 	// queue is nil unless a leg of this payer waits.
 	queue *waitQueue
 	// activity holds the cursors of the latest event batches that concern the
@@ -79,6 +81,7 @@ func (a *account) fillMessage(message *pb.Account, ledger uint32) *pb.Account {
 		SelfLocking: a.selfLocking,
 		Suspended:   a.suspended,
 		EscrowCap:   a.escrowCap,
+		LockRecord:  a.lockRecord,
 	}
 	return message
 }
@@ -159,6 +162,7 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 	if command.EscrowCap != nil {
 		target.escrowCap = *command.EscrowCap
 	}
+	target.markResponsive()
 	l.scheduleRecheck(target)
 	message := target.fillMessage(&pb.Account{}, l.config.ID)
 	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: message}}, target)

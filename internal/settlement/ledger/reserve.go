@@ -158,6 +158,7 @@ func (l *Ledger) lockLeg(target *leg) {
 	l.addToBalance(target.payer, -cash)
 	l.addToEscrow(target.payer, cash)
 	target.lockedAtMS = l.timeMS
+	target.payer.markResponsive()
 	l.setLegState(target, stateLocked)
 	l.emitLeg(target, legTransition{previousState: previousState})
 }
@@ -215,7 +216,11 @@ func (l *Ledger) cancelSwap(command *pb.CancelSwapCommand) *pb.LedgerResult {
 	state.cancelled = true
 	state.submission.changed = state.submission.changed || !wasCancelled
 	for _, target := range state.legs {
+		isMissed := target.awaitsPayer && command.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 		l.releaseLeg(target, command.Reason, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
+		if isMissed {
+			l.recordMissedLock(target)
+		}
 	}
 	// From the first timeout on, a gateway may have derived REFUNDED, which a marker would contradict.
 	if !command.Superseded && l.timeMS < state.terms.FirstTimeoutMs {

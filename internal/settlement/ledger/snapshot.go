@@ -149,6 +149,7 @@ func (l *Ledger) restoreAccount(value []byte) error {
 	l.addToReserved(target, source.GetReserved())
 	l.addToEscrow(target, source.GetEscrowed())
 	target.selfLocking, target.suspended, target.escrowCap = source.GetSelfLocking(), source.GetSuspended(), source.GetEscrowCap()
+	target.lockRecord = source.GetLockRecord()
 	target.activity, target.openedAccountCount = message.Activity, message.OpenedAccountCount
 	for cursor := range decodeActivity(message.Activity) {
 		target.activityCursor = cursor

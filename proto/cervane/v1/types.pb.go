@@ -651,7 +651,9 @@ type Account struct {
 	SelfLocking bool `protobuf:"varint,6,opt,name=self_locking,json=selfLocking,proto3" json:"self_locking,omitempty"`
 	Suspended   bool `protobuf:"varint,7,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The upper limit of reserved + escrowed; 0 means no limit.
-	EscrowCap     int64 `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
+	EscrowCap int64 `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
+	// Absent until the participant first fails to lock a leg of a found cycle on this ledger.
+	LockRecord    *LockRecord `protobuf:"bytes,12,opt,name=lock_record,json=lockRecord,proto3" json:"lock_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,77 @@ func (x *Account) GetEscrowCap() int64 {
 	return 0
 }
 
+func (x *Account) GetLockRecord() *LockRecord {
+	if x != nil {
+		return x.LockRecord
+	}
+	return nil
+}
+
+// LockRecord decides how long the finder leaves out a participant that let lock_timeout pass.
+type LockRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of recent misses at missed_at_ms, at most 5. It falls by one for each hour without a miss.
+	// Misses within 5 s count once, and a missed probe does not count.
+	MissCount  uint32 `protobuf:"varint,1,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
+	MissedAtMs int64  `protobuf:"varint,2,opt,name=missed_at_ms,json=missedAtMs,proto3" json:"missed_at_ms,omitempty"`
+	// True from any miss until the participant locks a leg, connects an agent or is configured.
+	Unresponsive  bool `protobuf:"varint,3,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRecord) Reset() {
+	*x = LockRecord{}
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRecord) ProtoMessage() {}
+
+func (x *LockRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
+func (*LockRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LockRecord) GetMissCount() uint32 {
+	if x != nil {
+		return x.MissCount
+	}
+	return 0
+}
+
+func (x *LockRecord) GetMissedAtMs() int64 {
+	if x != nil {
+		return x.MissedAtMs
+	}
+	return 0
+}
+
+func (x *LockRecord) GetUnresponsive() bool {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return false
+}
+
 // Allocation is the part of a leg that pays one obligation of the leg's payer.
 type Allocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +826,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +838,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +851,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Allocation) GetObligationId() string {
@@ -811,7 +884,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +896,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +909,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -898,7 +971,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +983,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +996,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1008,7 +1081,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1093,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1106,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1104,7 +1177,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1189,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1202,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -1203,7 +1276,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1288,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1301,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -1365,7 +1438,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fclosed_at_ms\x18\f \x01(\x03R\n" +
 	"closedAtMs\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tcancelled\x18\x0e \x01(\x03R\tcancelled\"\xf5\x01\n" +
+	"\tcancelled\x18\x0e \x01(\x03R\tcancelled\"\xae\x02\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -1375,7 +1448,16 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fself_locking\x18\x06 \x01(\bR\vselfLocking\x12\x1c\n" +
 	"\tsuspended\x18\a \x01(\bR\tsuspended\x12\x1d\n" +
 	"\n" +
-	"escrow_cap\x18\b \x01(\x03R\tescrowCap\"I\n" +
+	"escrow_cap\x18\b \x01(\x03R\tescrowCap\x127\n" +
+	"\vlock_record\x18\f \x01(\v2\x16.cervane.v1.LockRecordR\n" +
+	"lockRecord\"q\n" +
+	"\n" +
+	"LockRecord\x12\x1d\n" +
+	"\n" +
+	"miss_count\x18\x01 \x01(\rR\tmissCount\x12 \n" +
+	"\fmissed_at_ms\x18\x02 \x01(\x03R\n" +
+	"missedAtMs\x12\"\n" +
+	"\funresponsive\x18\x03 \x01(\bR\funresponsive\"I\n" +
 	"\n" +
 	"Allocation\x12#\n" +
 	"\robligation_id\x18\x01 \x01(\tR\fobligationId\x12\x16\n" +
@@ -1515,7 +1597,7 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),          // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),    // 1: cervane.v1.ObligationState
@@ -1525,29 +1607,31 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(*Error)(nil),           // 5: cervane.v1.Error
 	(*Obligation)(nil),      // 6: cervane.v1.Obligation
 	(*Account)(nil),         // 7: cervane.v1.Account
-	(*Allocation)(nil),      // 8: cervane.v1.Allocation
-	(*Leg)(nil),             // 9: cervane.v1.Leg
-	(*SwapTerms)(nil),       // 10: cervane.v1.SwapTerms
-	(*LegStatus)(nil),       // 11: cervane.v1.LegStatus
-	(*CycleSubmission)(nil), // 12: cervane.v1.CycleSubmission
-	(*Cycle)(nil),           // 13: cervane.v1.Cycle
+	(*LockRecord)(nil),      // 8: cervane.v1.LockRecord
+	(*Allocation)(nil),      // 9: cervane.v1.Allocation
+	(*Leg)(nil),             // 10: cervane.v1.Leg
+	(*SwapTerms)(nil),       // 11: cervane.v1.SwapTerms
+	(*LegStatus)(nil),       // 12: cervane.v1.LegStatus
+	(*CycleSubmission)(nil), // 13: cervane.v1.CycleSubmission
+	(*Cycle)(nil),           // 14: cervane.v1.Cycle
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	8,  // 2: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	2,  // 3: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	3,  // 4: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	9,  // 5: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	4,  // 6: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	3,  // 7: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	9,  // 8: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	11, // 9: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 2: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	9,  // 3: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	2,  // 4: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	3,  // 5: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	10, // 6: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	4,  // 7: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	3,  // 8: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	10, // 9: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	12, // 10: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -1555,14 +1639,14 @@ func file_cervane_v1_types_proto_init() {
 	if File_cervane_v1_types_proto != nil {
 		return
 	}
-	file_cervane_v1_types_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

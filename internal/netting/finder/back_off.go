@@ -1,0 +1,170 @@
+package finder
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// An unresponsive participant is probed after minProbeDelayMS, and then at
+	// doubling intervals for probePeriodMS. Later probes need a change of its
+	// account, which a gateway makes when the participant connects.
+	minProbeDelayMS = 2_000
+	probePeriodMS   = 60_000
+	neverMS         = math.MaxInt64
+
+	maxListedBackOffCount = 1000
+)
+
+// backOff describes a participant that has missed a lock. It follows from the
+// ledgers' lock records, so a standby and a restarted finder have it too.
+type backOff struct {
+	// misses is on the finder's clock. It excludes the participant from every
+	// ledger, with or without a mandate, whatever else it locks.
+	misses swap.MissHistory
+	// An unresponsive participant has not locked since its last miss. Where it
+	// has no mandate, it takes part only in probes, one at a time, from probeAtMS on.
+	isUnresponsive                 bool
+	unresponsiveSinceMS, probeAtMS int64
+	probe                          *flight
+}
+
+// lockReport is the pb.LockRecord of an account that has changed or was loaded.
+type lockReport struct {
+	missCount uint32
+	// missAgeMS is the ledger time from the last counted miss to the report.
+	missAgeMS                int64
+	isUnresponsive, isLoaded bool
+}
+
+type participantReport struct {
+	participant int32
+	lockReport
+}
+
+type backOffTable struct {
+	records map[int32]*backOff
+	// reports wait for the next call of Plan, which supplies the time.
+	reports []participantReport
+	// nextChangeMS is at most the next end of an exclusion or start of a probe.
+	nextChangeMS int64
+}
+
+// getBackOffLedgers returns the ledgers on which participant is left out for missed locks.
+func (f *Finder) getBackOffLedgers(participant int32) graph.LedgerSet {
+	switch record := f.backOffs.records[participant]; {
+	case record == nil:
+	case record.misses.IsExcluded(f.nowMS):
+		return graph.AllLedgers
+	case record.isUnresponsive && (record.probe != nil || f.nowMS < record.probeAtMS):
+		return f.participants.selfLocking[participant]
+	}
+	return 0
+}
+
+func (f *Finder) queueLockReport(participant int32, report lockReport) {
+	f.backOffs.reports = append(f.backOffs.reports, participantReport{participant, report})
+}
+
+func (f *Finder) applyLockReport(report participantReport) {
+	record := f.backOffs.records[report.participant]
+	if record == nil {
+		record = &backOff{}
+		f.backOffs.records[report.participant] = record
+		// It has been without a mandate, even if this finder has not seen that.
+		f.participants.selfLocking[report.participant] |= 0
+	}
+	if report.missCount > 0 {
+		// Counting across ledgers denies the participant a fresh start on each.
+		if report.missAgeMS == 0 {
+			record.misses = record.misses.AddMiss(f.nowMS)
+		}
+		record.misses = record.misses.MergeWith(swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS})
+	}
+	if report.isUnresponsive && !record.isUnresponsive {
+		record.isUnresponsive, record.unresponsiveSinceMS = true, f.nowMS
+		if report.isLoaded {
+			record.unresponsiveSinceMS -= report.missAgeMS
+		}
+	}
+	switch durationMS := f.nowMS - record.unresponsiveSinceMS; {
+	case !report.isUnresponsive || report.isLoaded:
+		// After a restart, the participant may have locked on another ledger since.
+		record.probeAtMS = min(record.probeAtMS, f.nowMS+minProbeDelayMS)
+	case durationMS < probePeriodMS:
+		record.probeAtMS = f.nowMS + max(durationMS, minProbeDelayMS)
+	default:
+		record.probeAtMS = neverMS
+	}
+	f.refreshBackOff(report.participant, record)
+}
+
+func (f *Finder) refreshBackOff(participant int32, record *backOff) {
+	if record.misses.IsExcluded(f.nowMS) {
+		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.misses.GetExclusionEndMS())
+	} else if record.isUnresponsive && f.nowMS < record.probeAtMS {
+		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.probeAtMS)
+	}
+	f.updateBlocked(participant)
+}
+
+func (f *Finder) advanceBackOffs() {
+	for _, report := range f.backOffs.reports {
+		f.applyLockReport(report)
+	}
+	if f.backOffs.reports = f.backOffs.reports[:0]; f.nowMS < f.backOffs.nextChangeMS {
+		return
+	}
+	f.backOffs.nextChangeMS = neverMS
+	for _, participant := range slices.Sorted(maps.Keys(f.backOffs.records)) {
+		f.refreshBackOff(participant, f.backOffs.records[participant])
+	}
+}
+
+// findProbed returns the back-off of payer if a leg from that account can only be a probe.
+func (f *Finder) findProbed(payer graph.Account) *backOff {
+	record := f.backOffs.records[payer.Participant]
+	if record == nil || !record.isUnresponsive || !f.participants.selfLocking[payer.Participant].Contains(payer.Ledger) {
+		return nil
+	}
+	return record
+}
+
+// observeLock ends the probing of a participant that has locked a leg itself.
+func (f *Finder) observeLock(payer graph.Account) {
+	if record := f.findProbed(payer); record != nil {
+		record.isUnresponsive, record.probe = false, nil
+		f.updateBlocked(payer.Participant)
+	}
+}
+
+func (f *Finder) startProbe(payer graph.Account, started *flight) {
+	if record := f.findProbed(payer); record != nil {
+		record.probe = started
+		f.updateBlocked(payer.Participant)
+	}
+}
+
+func (f *Finder) finishProbe(participant int32, finished *flight) {
+	if record := f.backOffs.records[participant]; record != nil && record.probe == finished {
+		record.probe = nil
+		f.updateBlocked(participant)
+	}
+}
+
+func (f *Finder) describeBackOffs(status *pb.FinderStatus) {
+	var names []string
+	for participant := range f.backOffs.records {
+		if f.getBackOffLedgers(participant) != 0 {
+			names = append(names, f.participants.names[participant])
+		}
+	}
+	slices.Sort(names)
+	status.BackedOffParticipantCount = uint64(len(names))
+	status.BackedOffParticipants = names[:min(len(names), maxListedBackOffCount)]
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The finder soon stops probing a participant that does not lock. An agent has
+// to stream its events or list its open legs, so those calls ask for another probe.
+const (
+	presenceRetryDelay = time.Second
+	presenceTimeout    = 5 * time.Second
+	// A participant that misses a probe while its stream is open gets the next one
+	// after 1/presenceAgeDivisor of the time since its last counted miss, within these limits.
+	minPresenceDelay   = 15 * time.Second
+	maxPresenceDelay   = time.Hour
+	presenceAgeDivisor = 4
+)
+
+// reportPresence clears the unresponsive flag of an account, if it is set.
+func reportPresence(ctx context.Context, ledger *ledgerGroup, participant string) *pb.Error {
+	result, err := ledger.executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: participant}))
+	if err != nil || len(result.Accounts) == 0 || !result.Accounts[0].GetLockRecord().GetUnresponsive() {
+		return err
+	}
+	command := &pb.ConfigureAccountCommand{RequestId: fmt.Sprint("presence/", result.Cursor), Participant: participant}
+	return ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}}).Error
+}
+
+// reportPresenceInBackground serves an agent that polls. Its next call repeats a report that failed.
+func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, participant string) {
+	for _, ledger := range ledgers {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), presenceTimeout)
+			defer cancel()
+			_ = reportPresence(ctx, ledger, participant)
+		}()
+	}
+}
+
+// startPresenceReports reports a participant's presence on one ledger now, and
+// again after each miss among the batches that observe is given, until ctx ends.
+func startPresenceReports(ctx context.Context, ledger *ledgerGroup, participant string) (observe func(*pb.LedgerEventBatch)) {
+	delays := make(chan time.Duration, 1)
+	go func() {
+		for delay := time.Duration(0); wait.SleepUnlessDone(ctx, delay); {
+			if delay = presenceRetryDelay; reportPresence(ctx, ledger, participant).GetRetryable() {
+				continue
+			}
+			select {
+			case delay = <-delays:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func(batch *pb.LedgerEventBatch) {
+		for _, event := range batch.Events {
+			record := event.GetAccount().GetLockRecord()
+			if !record.GetUnresponsive() {
+				continue
+			}
+			age := time.Duration(event.TimeMs-record.MissedAtMs) * time.Millisecond
+			select {
+			case delays <- min(max(age/presenceAgeDivisor, minPresenceDelay), maxPresenceDelay):
+			default:
+			}
+		}
+	}
+}

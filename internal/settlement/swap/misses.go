@@ -1,0 +1,56 @@
+package swap
+
+const (
+	// ProbeAmount is the amount of a cycle that tests whether a participant locks again.
+	ProbeAmount int64 = 1
+
+	// missEpisodeMS merges the misses of cycles that were in flight together.
+	missEpisodeMS = 5_000
+	// The first miss excludes a participant until its episode ends, so that a later
+	// cycle counts again. Each further one excludes it for 4 times as long. A miss
+	// holds other payers' funds for about 3.5 s, which is 0.6% of maxExclusionMS.
+	minExclusionMS = missEpisodeMS
+	maxExclusionMS = 600_000
+	maxMissCount   = 5
+	// missDecayMS without a miss lowers the count by one. Nothing else does: a
+	// participant can always arrange cycles that cost it nothing to lock.
+	missDecayMS = 3_600_000
+)
+
+// MissHistory summarizes the found cycles that a participant did not lock.
+type MissHistory struct {
+	// Count is the number of recent misses at LastAtMS, the time of the last one.
+	Count    uint32
+	LastAtMS int64
+}
+
+// AddMiss returns the history after a miss at nowMS.
+func (h MissHistory) AddMiss(nowMS int64) MissHistory {
+	if h.Count > 0 && nowMS < h.LastAtMS+missEpisodeMS {
+		return h
+	}
+	return MissHistory{Count: min(h.getCountAt(nowMS)+1, maxMissCount), LastAtMS: nowMS}
+}
+
+// MergeWith returns the more severe of two histories of one participant, on one clock.
+func (h MissHistory) MergeWith(other MissHistory) MissHistory {
+	count, otherCount := h.getCountAt(other.LastAtMS), other.getCountAt(h.LastAtMS)
+	if h.Count == 0 || otherCount > count || otherCount == count && other.LastAtMS >= h.LastAtMS+missEpisodeMS {
+		return other
+	}
+	return h
+}
+
+// IsExcluded reports whether the participant is left out of found cycles at nowMS.
+func (h MissHistory) IsExcluded(nowMS int64) bool {
+	return h.Count > 0 && nowMS < h.GetExclusionEndMS()
+}
+
+// GetExclusionEndMS returns the end of the exclusion that follows the last miss. Count must be positive.
+func (h MissHistory) GetExclusionEndMS() int64 {
+	return h.LastAtMS + min(int64(minExclusionMS)<<(2*(h.Count-1)), maxExclusionMS)
+}
+
+func (h MissHistory) getCountAt(timeMS int64) uint32 {
+	return uint32(max(int64(h.Count)-max(timeMS-h.LastAtMS, 0)/missDecayMS, 0))
+}
