@@ -48,7 +48,7 @@ func parseFlags() options {
 	flag.BoolVar(&parsed.hasBound, "bound", true, "compute the upper bound that respects the balances")
 	flag.DurationVar(&parsed.settings.NettingWindow, "window", parsed.settings.NettingWindow, "netting_window")
 	flag.BoolVar(&parsed.settings.SetOff, "set-off", parsed.settings.SetOff, "set_off")
-	flag.IntVar(&parsed.workerCount, "workers", finder.NewConfig(parsed.settings, "").WorkerCount, "goroutines that search")
+	flag.IntVar(&parsed.workerCount, "workers", parsed.settings.BuildFinderConfig("").WorkerCount, "goroutines that search")
 	flag.StringVar(&parsed.profileFile, "cpu-profile", "", "write a CPU profile of the finder to `file`")
 	flag.Parse()
 	return parsed
@@ -63,7 +63,7 @@ func run(parsed options) error {
 	if err != nil {
 		return err
 	}
-	finderConfig := finder.NewConfig(parsed.settings, "")
+	finderConfig := parsed.settings.BuildFinderConfig("")
 	finderConfig.WorkerCount = parsed.workerCount
 	result, err := measureFinder(parsed, finderConfig, loaded)
 	if err != nil {

@@ -156,7 +156,7 @@ func startFinder(p *process) {
 	p.isUp = true
 	r := &finderRole{
 		caller:  caller{p, machine.RoleFinder},
-		finder:  finder.New(finder.NewConfig(w.settings, fmt.Sprintf("%d-%d", p.index, incarnation))),
+		finder:  finder.New(w.settings.BuildFinderConfig(fmt.Sprintf("%d-%d", p.index, incarnation))),
 		heardAt: map[uint32]time.Duration{},
 	}
 	isCurrent := func() bool { return p.incarnation == incarnation && !w.isDraining }

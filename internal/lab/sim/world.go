@@ -99,8 +99,7 @@ func (w *world) drawConfiguration() {
 	var err error
 	w.settings, err = config.NewSettings(overrides...)
 	w.requireNoError(err)
-	w.coordinatorConfig, err = coordinator.NewConfig(w.settings)
-	w.requireNoError(err)
+	w.coordinatorConfig = w.settings.BuildCoordinatorConfig()
 
 	w.snapshotBytes = drawElement(w, []int64{8 << 10, 32 << 10, 128 << 10})
 	w.maxWriteLatency = drawElement(w, []time.Duration{time.Millisecond, 20 * time.Millisecond})

@@ -54,7 +54,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	for _, ledger := range options.Settings.GetLedgers() {
 		r.format.DecimalPlaces = append(r.format.DecimalPlaces, ledger.Decimals)
 	}
-	r.offline = finder.NewOffline(finder.NewConfig(options.Settings, ""), r.copyCycle)
+	r.offline = finder.NewOffline(options.Settings.BuildFinderConfig(""), r.copyCycle)
 	if err := r.loadFiles(); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,10 @@ func newClusterRestartCommand() *cobra.Command {
 		Short: "Restart every node, one at a time, under load",
 		Long: `Restart every node, to load a new binary or new settings.
 
+Settings in which the cluster file differs from the running cluster are first
+logged in every group, and take effect at that moment. Every node must already
+have the new file.
+
 Each node is asked to exit only while its whole group is ready. systemd, or
 "cluster up", starts it again. The command stops at a node that does not return.`,
 		Args: cobra.NoArgs,

@@ -80,6 +80,9 @@ func Start(ctx context.Context, options Options) (*Local, error) {
 	ctx, local.failStart = context.WithCancelCause(ctx)
 	err := local.launchNodes()
 	if err == nil {
+		err = local.StoreSettings(ctx)
+	}
+	if err == nil {
 		err = local.WaitUntilReady(ctx)
 	}
 	if err != nil {

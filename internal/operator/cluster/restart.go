@@ -12,10 +12,17 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// RestartNodes restarts every node, one at a time, and stops at the first that
-// is not ready again within nodeTimeout. It asks each node to exit, and relies
+// RestartNodes calls StoreSettings, restarts every node, one at a time, and stops at
+// the first that is not ready again within nodeTimeout.
+//
+// It asks each node to exit, and relies
 // on systemd or the local supervisor to start it. observe follows each restart.
 func (a *Access) RestartNodes(ctx context.Context, nodeTimeout time.Duration, observe func(config.NodeID)) error {
+	storeContext, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	if err := a.StoreSettings(storeContext); err != nil {
+		return err
+	}
 	for _, id := range a.orderLeadersLast(ctx) {
 		nodeContext, cancel := context.WithTimeout(ctx, nodeTimeout)
 		err := a.restartNode(nodeContext, id)

@@ -3,7 +3,7 @@ package cluster
 import "github.com/cervane/cervane/internal/server/config"
 
 // ChangeSettings applies "KEY=VALUE" overrides to every copy of the cluster
-// file. A node uses them from its next start.
+// file. They take effect with StoreSettings, or for a local key with a restart.
 func (a *Access) ChangeSettings(overrides []string) error {
 	cluster, err := changeSettings(*a.Config, overrides)
 	if err != nil {

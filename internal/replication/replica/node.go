@@ -117,28 +117,33 @@ func (n *Node) openStorage() (err error) {
 		SnapshotBytes: config.SnapshotBytes + config.SnapshotBytes/8*int64(config.MemberID-1),
 	}, n.store)
 	if err == nil {
-		n.core, err = core.New(core.Config{
-			MemberID:    config.MemberID,
-			MemberCount: len(config.Members),
-			// Machines that host the same member of every group then share the leaders.
-			CampaignOffset:  uint64(crc32.ChecksumIEEE([]byte(config.Group))),
-			CommitDelay:     config.CommitDelay,
-			BatchWindow:     config.BatchWindow,
-			ElectionTimeout: config.ElectionTimeout,
-			Retention:       config.Retention,
-			MinRetention:    config.MinRetention,
-			SettingValues:   config.SettingValues,
-			ClockSkew:       config.ClockSkew,
-			ClockDriftPPM:   config.ClockDriftPPM,
-			HasServedBefore: n.hasMarker(),
-			Entropy:         rand.Reader,
-			Logger:          config.Logger,
-		}, n.store, n.applier.GetPosition(), n.readClocks())
+		coreConfig := config.buildCoreConfig()
+		coreConfig.HasServedBefore = n.hasMarker()
+		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}
 	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	return nil
+}
+
+func (c *Config) buildCoreConfig() core.Config {
+	return core.Config{
+		MemberID:    c.MemberID,
+		MemberCount: len(c.Members),
+		// Machines that host the same member of every group then share the leaders.
+		CampaignOffset:  uint64(crc32.ChecksumIEEE([]byte(c.Group))),
+		CommitDelay:     c.CommitDelay,
+		BatchWindow:     c.BatchWindow,
+		ElectionTimeout: c.ElectionTimeout,
+		Retention:       c.Retention,
+		MinRetention:    c.MinRetention,
+		SettingValues:   c.SettingValues,
+		ClockSkew:       c.ClockSkew,
+		ClockDriftPPM:   c.ClockDriftPPM,
+		Entropy:         rand.Reader,
+		Logger:          c.Logger,
+	}
 }
 
 // quarantineIfCorrupt sets a corrupt, closed data directory aside, and reports
@@ -253,14 +258,6 @@ func (n *Node) submitCommands(commands ...core.Command) []error {
 		n.metrics.countCommand(refusals[index])
 	}
 	return refusals
-}
-
-// ProposeSettings asks this member, if it leads, to log settings, and takes
-// ownership of them. They apply if their revision is then the greatest.
-func (n *Node) ProposeSettings(settings *pb.GroupSettings) error {
-	err := core.ErrNotLeader
-	n.driveCore(func(core.Instant) { err = n.core.ProposeSettings(settings) })
-	return err
 }
 
 // GetStatus returns the member's view of itself.

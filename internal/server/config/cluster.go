@@ -84,7 +84,7 @@ func (c *Cluster) Validate() error {
 	if c.ID == "" {
 		return errors.New("cluster_id is missing")
 	}
-	if err := c.Settings.Validate(); err != nil {
+	if err := c.Settings.validateKeys(); err != nil {
 		return err
 	}
 	missingIDs := c.Settings.ListNodeIDs()

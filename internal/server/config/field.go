@@ -17,6 +17,10 @@ type field struct {
 	value reflect.Value
 }
 
+func (f field) isFixed() bool { return f.tag.Get("fixed") != "" }
+
+func (f field) isStored() bool { return f.tag.Get("local") == "" }
+
 func listFields(structPointer any) []field {
 	var fields []field
 	structValue := reflect.ValueOf(structPointer).Elem()

@@ -31,7 +31,7 @@ func LoadCluster(path string) (*Cluster, error) {
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
 	}
-	settings, err := NewSettings(flattenTable("", file.Settings)...)
+	settings, err := NewStandardSettings().applyOverrides(flattenTable("", file.Settings))
 	if err != nil {
 		return nil, fmt.Errorf("%s: [settings]: %w", path, err)
 	}

@@ -11,6 +11,8 @@ import (
 
 const ledgerKeyPrefix = "ledger."
 
+func formatLedgerKeyPrefix(id uint32) string { return fmt.Sprintf("%s%d.", ledgerKeyPrefix, id) }
+
 // Ledger holds one ledger's properties. The key "ledger.3.currency" overrides
 // the field tagged "currency" for ledger 3.
 type Ledger struct {
@@ -104,7 +106,7 @@ func (s Settings) validateLedgers() error {
 	}
 	firstByCurrency := map[string]Ledger{}
 	for _, ledger := range s.GetLedgers() {
-		// The stagger is sized from max_clock_skew.
+		// The stagger's margin covers max_clock_skew.
 		if ledger.ClockSkew.Abs() > s.MaxClockSkew {
 			problems = append(problems, fmt.Errorf("ledger.%d.clock_skew=%s exceeds max_clock_skew=%s",
 				ledger.ID, ledger.ClockSkew, s.MaxClockSkew))

@@ -11,6 +11,17 @@ import (
 // WithOverrides returns validated settings changed by "KEY=VALUE" overrides.
 // A later override of the same key wins. A stagger above max_stagger raises it.
 func (s Settings) WithOverrides(overrides ...string) (Settings, error) {
+	s, err := s.applyOverrides(overrides)
+	if err == nil {
+		err = s.Validate()
+	}
+	if err != nil {
+		return Settings{}, err
+	}
+	return s, nil
+}
+
+func (s Settings) applyOverrides(overrides []string) (Settings, error) {
 	for _, override := range overrides {
 		key, value, found := strings.Cut(override, "=")
 		if !found {
@@ -21,25 +32,7 @@ func (s Settings) WithOverrides(overrides ...string) (Settings, error) {
 		}
 	}
 	s.MaxStagger = max(s.MaxStagger, s.Stagger)
-	if err := s.Validate(); err != nil {
-		return Settings{}, err
-	}
-	return s, nil
-}
-
-// ValidateChange reports an error if next differs from s in a key that
-// determines the layout or the meaning of stored data.
-func (s Settings) ValidateChange(next Settings) error {
-	if err := compareFixedFields("", &s, &next); err != nil {
-		return err
-	}
-	for _, ledger := range s.GetLedgers() {
-		nextLedger := next.GetLedger(ledger.ID)
-		if err := compareFixedFields(fmt.Sprintf("ledger.%d.", ledger.ID), &ledger, &nextLedger); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s, s.validateKeys()
 }
 
 // ListKeys returns every cluster-wide key, in declaration order.
@@ -49,17 +42,6 @@ func ListKeys() []string {
 		keys = append(keys, field.key)
 	}
 	return keys
-}
-
-func compareFixedFields(keyPrefix string, current, next any) error {
-	nextFields := listFields(next)
-	for index, field := range listFields(current) {
-		if field.tag.Get("fixed") != "" && field.formatValue() != nextFields[index].formatValue() {
-			return fmt.Errorf("%s%s cannot change from %s to %s in a cluster that has data",
-				keyPrefix, field.key, field.formatValue(), nextFields[index].formatValue())
-		}
-	}
-	return nil
 }
 
 func (s *Settings) setKey(key, value string) error {

@@ -8,11 +8,13 @@ import (
 	"time"
 )
 
-// Settings holds the keys that are equal on every node of a cluster.
+// Settings holds the cluster-wide keys. Every group stores all but the local
+// ones in its replicated state, and nodes act on those stored values.
 //
 // The tags drive parsing: key is the name in files and in `--set`; default is
 // the value in the standard profile; min, max, oneof and pattern restrict the
-// value; fixed marks a key that cannot change once the cluster has data.
+// value; fixed marks a key that cannot change once the cluster has data; local
+// marks one that decides no result, which each node takes from its own file.
 type Settings struct {
 	LedgerCount  int `key:"ledger_count" default:"14" min:"1" max:"64" fixed:"true"`
 	ReplicaCount int `key:"replica_count" default:"3" oneof:"1,3,5" fixed:"true"`
@@ -29,7 +31,8 @@ type Settings struct {
 	MaxClockSkew     time.Duration `key:"max_clock_skew" default:"2s" min:"0s" max:"30s"`
 	MaxClockDriftPPM int           `key:"max_clock_drift_ppm" default:"0" min:"0" max:"10000"`
 
-	// Swap protocol.
+	// Swap protocol. Read ClockSkewMargin through GetClockSkewMargin.
+	ClockSkewMargin    time.Duration `key:"clock_skew_margin" default:"0s" min:"0s" max:"30s"`
 	FirstTimeout       time.Duration `key:"first_timeout" default:"30s" min:"100ms" max:"1h"`
 	Stagger            time.Duration `key:"stagger" default:"30s" min:"1ms" max:"1h"`
 	MaxStagger         time.Duration `key:"max_stagger" default:"120s" min:"1ms" max:"1h"`
@@ -45,15 +48,15 @@ type Settings struct {
 	NettingWindow time.Duration `key:"netting_window" default:"350ms" min:"0s" max:"24h"`
 
 	// Replica.
-	BatchWindow      time.Duration `key:"batch_window" default:"0s" min:"0s" max:"200ms"`
-	SnapshotBytes    int           `key:"snapshot_bytes" default:"33554432" min:"4096"`
+	BatchWindow      time.Duration `key:"batch_window" default:"0s" min:"0s" max:"200ms" local:"true"`
+	SnapshotBytes    int           `key:"snapshot_bytes" default:"33554432" min:"4096" local:"true"`
 	HistoryRetention time.Duration `key:"history_retention" default:"168h" min:"1s"`
 
 	// Gateway. A rate limit of 0 disables the limit.
-	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0"`
+	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`
 
 	// Process.
-	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error"`
+	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error" local:"true"`
 
 	ledgerOverrides []ledgerOverride
 }
@@ -74,8 +77,12 @@ func NewSettings(overrides ...string) (Settings, error) {
 	return NewStandardSettings().WithOverrides(overrides...)
 }
 
-// Validate checks each key's range and the relations between keys.
-func (s Settings) Validate() error {
+// Validate checks settings that are to take effect.
+func (s Settings) Validate() error { return errors.Join(s.validateKeys(), s.validateRetention()) }
+
+// validateKeys checks each key's range and the relations between keys. A cluster
+// file needs no more to be loaded, so that `cluster set` can correct its retention.
+func (s Settings) validateKeys() error {
 	var problems []error
 	for _, field := range listFields(&s) {
 		problems = append(problems, field.validateValue())

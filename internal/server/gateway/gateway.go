@@ -23,7 +23,12 @@ import (
 
 // Config connects a gateway to its cluster.
 type Config struct {
+	// Cluster lists the nodes.
 	Cluster *config.Cluster
+	// GetSettings returns the cluster's stored settings, which may change.
+	GetSettings func() *config.Settings
+	// CheckSettings reports a cluster file that differs from the stored settings.
+	CheckSettings func() error
 	// Ledgers, Shards and Finders are indexed by number - 1.
 	Ledgers       []*replica.Client
 	Shards        []*replica.Client
@@ -62,10 +67,10 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config:      config,
-		settings:    config.Cluster.Settings,
-		currencies:  config.Cluster.Settings.GetCurrencies(),
+		settings:    *config.GetSettings(),
+		currencies:  config.GetSettings().GetCurrencies(),
 		tokens:      newTokenRegistry(config.TokenVerifier),
-		quotas:      newQuotaTable(config.Cluster.Settings.ParticipantRateLimit),
+		quotas:      newQuotaTable(config.GetSettings().ParticipantRateLimit),
 		tokenCipher: tokenCipher,
 		metrics:     newMetrics(config.Registerer),
 	}

@@ -11,12 +11,13 @@ import (
 
 // GetNetwork implements ClearingService.
 func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Network, error) {
+	settings := g.config.GetSettings()
 	network := &pb.Network{
 		ShardCount:     uint32(len(g.shards)),
-		FirstTimeoutMs: g.settings.FirstTimeout.Milliseconds(),
-		MinStaggerMs:   g.settings.Stagger.Milliseconds(),
-		RefundGuard:    g.settings.RefundGuard,
-		RetentionMs:    g.settings.HistoryRetention.Milliseconds(),
+		FirstTimeoutMs: settings.FirstTimeout.Milliseconds(),
+		MinStaggerMs:   settings.Stagger.Milliseconds(),
+		RefundGuard:    settings.RefundGuard,
+		RetentionMs:    settings.HistoryRetention.Milliseconds(),
 		FaultInjection: g.config.FaultInjector != nil,
 	}
 	for _, ledger := range g.ledgers {
@@ -26,7 +27,7 @@ func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Networ
 }
 
 func (g *Gateway) describeLedger(ledger *ledgerGroup) *pb.LedgerDescription {
-	settings := g.settings.GetLedger(ledger.number)
+	settings := g.config.GetSettings().GetLedger(ledger.number)
 	return &pb.LedgerDescription{
 		Ledger:        ledger.number,
 		Currency:      settings.Currency,

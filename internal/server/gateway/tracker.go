@@ -51,9 +51,8 @@ type outcomeWaiter struct {
 // from the shard's stream, with no work per cycle beyond a map entry; a periodic
 // check (tracker_check.go) covers every other case.
 type outcomeTracker struct {
-	gateway     *Gateway
-	shard       *shardGroup
-	waiterLimit int
+	gateway *Gateway
+	shard   *shardGroup
 
 	mutex       sync.Mutex
 	waiters     map[string]*outcomeWaiter
@@ -64,10 +63,9 @@ type outcomeTracker struct {
 
 func newOutcomeTracker(gateway *Gateway, shard *shardGroup) *outcomeTracker {
 	return &outcomeTracker{
-		gateway:     gateway,
-		shard:       shard,
-		waiterLimit: max(gateway.settings.MaxInFlightCycles*waiterLimitPercent/100, 1),
-		waiters:     map[string]*outcomeWaiter{},
+		gateway: gateway,
+		shard:   shard,
+		waiters: map[string]*outcomeWaiter{},
 	}
 }
 
@@ -79,7 +77,8 @@ func (t *outcomeTracker) trackSubmissions(waiters []*outcomeWaiter) {
 	if admittedCount == len(waiters) {
 		return
 	}
-	err := pb.NewError(codeOverloaded, "%s has its maximum of %d unanswered submissions on this gateway", t.shard.name, t.waiterLimit)
+	err := pb.NewError(codeOverloaded, "%s has its maximum of %d unanswered submissions on this gateway",
+		t.shard.name, t.getWaiterLimit())
 	for _, waiter := range waiters[admittedCount:] {
 		waiter.queue.addResults(&pb.SubmitResult{Index: waiter.index, Error: err})
 	}
@@ -90,7 +89,7 @@ func (t *outcomeTracker) registerWaiters(waiters []*outcomeWaiter) int {
 	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	waiters = waiters[:min(len(waiters), t.waiterLimit-t.waiterCount)]
+	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiterCount, 0))]
 	for _, waiter := range waiters {
 		id := waiter.submission.SubmissionId
 		waiter.startedAt, waiter.next = now, t.waiters[id]
@@ -236,4 +235,8 @@ func (t *outcomeTracker) answerLocked(waiter *outcomeWaiter, cycle *pb.Cycle, er
 	t.gateway.metrics.awaitedSubmissions.Dec()
 	t.gateway.metrics.outcomeDurations.Observe(now.Sub(waiter.startedAt).Seconds())
 	waiter.queue.addResults(&pb.SubmitResult{Index: waiter.index, Error: err, Cycle: cycle})
+}
+
+func (t *outcomeTracker) getWaiterLimit() int {
+	return max(t.gateway.config.GetSettings().MaxInFlightCycles*waiterLimitPercent/100, 1)
 }

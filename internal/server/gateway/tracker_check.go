@@ -42,13 +42,13 @@ func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
 }
 
 func (t *outcomeTracker) listDueWaiters() (due []*outcomeWaiter) {
-	now := time.Now()
+	now, firstTimeout := time.Now(), t.gateway.config.GetSettings().FirstTimeout
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isShardSilent := now.Sub(t.lastProgressAt) > shardTimeout
 	for _, waiter := range t.waiters {
 		for ; waiter != nil; waiter = waiter.next {
-			if waiter.needsCheck || isShardSilent || now.Sub(waiter.startedAt) > t.gateway.settings.FirstTimeout {
+			if waiter.needsCheck || isShardSilent || now.Sub(waiter.startedAt) > firstTimeout {
 				due = append(due, waiter)
 			}
 		}
@@ -158,7 +158,7 @@ func (t *outcomeTracker) updateWaiter(waiter *outcomeWaiter, cycle *pb.Cycle) bo
 // getAnswerBound returns the time from a submission to its cycle's final timeout
 // plus the release bound, with an allowance for a late admission.
 func (t *outcomeTracker) getAnswerBound(submission *pb.CycleSubmission, cycle *pb.Cycle) time.Duration {
-	settings := t.gateway.settings
+	settings := t.gateway.config.GetSettings()
 	stagger := max(time.Duration(cycle.StaggerMs)*time.Millisecond, settings.Stagger)
 	finalTimeout := settings.FirstTimeout + time.Duration(len(submission.Legs)-1)*stagger
 	return 2*shardTimeout + finalTimeout + time.Duration(swap.ReleaseBoundMS)*time.Millisecond

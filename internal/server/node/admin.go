@@ -48,6 +48,9 @@ func (e *Environment) getReadiness() error {
 			return err
 		}
 	}
+	if err := e.settings.getMismatch(); err != nil {
+		return err
+	}
 	if e.checkReadiness != nil {
 		return e.checkReadiness()
 	}
@@ -72,6 +75,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		StartedAtMs:            e.startTime.UnixMilli(),
 		ResidentBytes:          getResidentBytes(),
 		CredentialsFingerprint: e.Credentials.GetFingerprint(),
+		FileSettings:           e.settings.listFileValues(),
 	}
 	if err := e.getReadiness(); err != nil {
 		status.NotReadyReason = err.Error()

@@ -17,7 +17,6 @@ const driverBatchWindow = 2 * time.Millisecond
 // coordinatorRole runs one replica of a shard and, while it leads, the shard's driver.
 type coordinatorRole struct {
 	environment *Environment
-	config      coordinator.Config
 	state       *coordinator.Machine
 	member      *replica.Node
 	startTime   time.Time
@@ -28,18 +27,14 @@ type coordinatorRole struct {
 }
 
 func startCoordinator(environment *Environment) error {
-	config, err := coordinator.NewConfig(environment.Settings)
-	if err != nil {
-		return err
-	}
 	role := &coordinatorRole{
 		environment: environment,
-		config:      config,
-		state:       coordinator.NewMachine(int(environment.ID.Group), environment.Settings.ShardCount),
+		state:       coordinator.NewMachine(int(environment.ID.Group), environment.GetSettings().ShardCount),
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
 	hooks := replica.Hooks{OnApplied: func(*machine.Entry) { role.wakeDriver() }, OnLeadership: role.setLeadership}
+	var err error
 	if role.member, err = environment.StartReplica(role.state, hooks); err != nil {
 		return err
 	}
@@ -63,11 +58,12 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 		r.state.EndChanges()
 		return
 	}
-	term := &driverTerm{role: r}
+	term := &driverTerm{role: r, settings: r.environment.GetSettings()}
 	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
-	term.driver = coordinator.NewDriver(r.config, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
+	driverConfig := term.settings.BuildCoordinatorConfig()
+	term.driver = coordinator.NewDriver(driverConfig, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
 	r.term = term
-	for ledger := range uint32(len(r.config.Ledgers)) {
+	for ledger := range uint32(len(driverConfig.Ledgers)) {
 		go term.followNotices(ledger + 1)
 		go term.probeQuorum(ledger + 1)
 	}

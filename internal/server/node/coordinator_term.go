@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -24,14 +25,20 @@ type driverTerm struct {
 	role   *coordinatorRole
 	ctx    context.Context
 	cancel context.CancelFunc
-	// mutex guards driver. It is never held together with the state lock.
+	// mutex guards driver and settings. It is never held together with the state lock.
 	mutex  sync.Mutex
 	driver *coordinator.Driver
+	// settings is the revision with which driver is configured.
+	settings *config.Settings
 }
 
 func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	t.mutex.Lock()
 	nowMS := t.role.getNowMS()
+	if settings := t.role.environment.GetSettings(); settings != t.settings {
+		t.settings = settings
+		t.driver.SetConfig(settings.BuildCoordinatorConfig())
+	}
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)
 	t.mutex.Unlock()

@@ -26,8 +26,10 @@ import (
 // Environment is what a role receives from its process.
 type Environment struct {
 	ID config.NodeID
-	// Cluster is the cluster file as it was when the process started.
-	Cluster  *config.Cluster
+	// Cluster is the cluster file as it was when the process started. Roles read
+	// settings through GetSettings, never from here.
+	Cluster *config.Cluster
+	// Settings equals Cluster.Settings.
 	Settings config.Settings
 	Logger   *slog.Logger
 	Metrics  *prometheus.Registry
@@ -40,6 +42,7 @@ type Environment struct {
 
 	options   Options
 	file      *config.NodeFile
+	settings  *settingsTracker
 	node      config.Node
 	network   *transport.Network
 	startTime time.Time
@@ -73,7 +76,7 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 		return nil, err
 	}
 	var level slog.Level
-	if err := level.UnmarshalText([]byte(e.Settings.LogLevel)); err != nil {
+	if err := level.UnmarshalText([]byte(e.GetSettings().LogLevel)); err != nil {
 		return nil, err
 	}
 	e.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", e.ID.String())
@@ -91,7 +94,12 @@ func (e *Environment) loadFiles() (err error) {
 	if e.Cluster, err = config.LoadCluster(e.file.ClusterFile); err != nil {
 		return err
 	}
-	e.ID, e.Settings, e.CredentialsDirectory = e.file.ID, e.Cluster.Settings, e.file.CredentialsDirectory
+	if err := e.Cluster.Settings.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", e.file.ClusterFile, err)
+	}
+	e.ID, e.CredentialsDirectory = e.file.ID, e.file.CredentialsDirectory
+	e.Settings = e.Cluster.Settings
+	e.settings = newSettingsTracker(e.Cluster.Settings)
 	if e.node, err = e.Cluster.GetNode(e.ID); err != nil {
 		return err
 	}

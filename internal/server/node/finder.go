@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -35,7 +35,7 @@ type finderRole struct {
 }
 
 func startFinder(environment *Environment) error {
-	finder.TuneCollector()
+	heap.LimitGrowth()
 	role := &finderRole{environment: environment, explainSlot: make(chan struct{}, 1)}
 	role.view.Store(newFinderView(role))
 	pb.RegisterFinderServiceServer(environment.Server, role)

@@ -2,16 +2,20 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -30,6 +34,7 @@ const (
 // owns the Finder; others decode its inputs and encode its submissions.
 type finderView struct {
 	role        *finderRole
+	settings    *config.Settings
 	core        *finder.Finder
 	inputs      chan func()
 	submissions chan []*pb.CycleSubmission
@@ -52,9 +57,11 @@ type finderSource struct {
 }
 
 func newFinderView(role *finderRole) *finderView {
+	settings := role.environment.GetSettings()
 	view := &finderView{
+		settings:    settings,
 		role:        role,
-		core:        finder.New(finder.NewConfig(role.environment.Settings, newIncarnation())),
+		core:        finder.New(settings.BuildFinderConfig(newIncarnation())),
 		inputs:      make(chan func(), finderInputCapacity),
 		submissions: make(chan []*pb.CycleSubmission, finderInputCapacity),
 		stopped:     make(chan struct{}),
@@ -81,7 +88,20 @@ func (v *finderView) runUntilFailure(ctx context.Context) error {
 	}
 	group.Go(v.sendSubmissions)
 	group.Go(v.planCycles)
+	group.Go(func() error { return v.waitForConfigChange(ctx) })
 	return group.Wait()
+}
+
+// waitForConfigChange fails when the stored settings call for a Finder with another configuration.
+func (v *finderView) waitForConfigChange(ctx context.Context) error {
+	for checked := v.settings; wait.SleepUnlessDone(ctx, settingsPollInterval); {
+		current := v.role.environment.GetSettings()
+		if current != checked && !reflect.DeepEqual(current.BuildFinderConfig(""), checked.BuildFinderConfig("")) {
+			return errors.New("the stored settings have changed")
+		}
+		checked = current
+	}
+	return nil
 }
 
 // postInput queues input for the planning goroutine. It waits while the queue is full.

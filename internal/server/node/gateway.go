@@ -12,6 +12,8 @@ import (
 func startGateway(e *Environment) error {
 	gatewayConfig := gateway.Config{
 		Cluster:       e.Cluster,
+		GetSettings:   e.GetSettings,
+		CheckSettings: e.settings.getMismatch,
 		Ledgers:       e.GetLedgerClients(),
 		Shards:        e.GetShardClients(),
 		FaultInjector: e.GetFaultInjector(),

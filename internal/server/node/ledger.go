@@ -32,7 +32,7 @@ type ledgerRole struct {
 }
 
 func startLedger(environment *Environment) error {
-	id, ledgerCount := environment.ID.Group, environment.Settings.LedgerCount
+	id, ledgerCount := environment.ID.Group, environment.GetSettings().LedgerCount
 	role := &ledgerRole{
 		environment: environment,
 		state:       ledger.New(ledger.Config{ID: id, LedgerCount: ledgerCount, ClusterID: environment.Cluster.ID}),
@@ -52,9 +52,9 @@ func startLedger(environment *Environment) error {
 func (r *ledgerRole) runWatcher(ctx context.Context) error {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	isPolling := make([]atomic.Bool, r.environment.Settings.LedgerCount+1)
-	interval := min(watcher.PollInterval, max(r.environment.Settings.Stagger/pollsPerStagger, minPollInterval))
+	isPolling := make([]atomic.Bool, r.environment.GetSettings().LedgerCount+1)
 	for {
+		interval := min(watcher.PollInterval, max(r.environment.GetSettings().Stagger/pollsPerStagger, minPollInterval))
 		if !wait.SleepUnlessDone(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
 			return nil
 		}

@@ -50,7 +50,7 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	for state, count := range map[string]uint64{"queued": status.QueuedLegCount, "reserved": status.ReservedLegCount, "locked": status.LockedLegCount} {
 		send(prometheus.GaugeValue, "open_legs", "Legs in flight, by state.", float64(count), prometheus.Labels{"state": state})
 	}
-	settings := c.role.environment.Settings
+	settings := c.role.environment.GetSettings()
 	for source, watermarkMS := range status.WatermarksMs {
 		if watermarkMS == 0 {
 			continue

@@ -104,12 +104,18 @@ func (e *Environment) startNode() error {
 	if !found {
 		return fmt.Errorf("role %s cannot run as a node", e.ID.Role)
 	}
+	if !e.ID.Role.IsReplicated() {
+		if err := e.followSettings(); err != nil {
+			return err
+		}
+	}
 	if err := startRole(e); err != nil {
 		return fmt.Errorf("start %s: %w", e.ID, err)
 	}
 	e.registerAdminServices()
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
+	e.Go("compare the cluster file", e.observeClusterFile)
 	e.Go("reload configuration", e.reloadPeriodically)
 	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
 	return nil

@@ -30,6 +30,7 @@ func (e *Environment) StartReplica(stateMachine machine.StateMachine, hooks repl
 	if err := e.claimDataDirectory(); err != nil {
 		return nil, err
 	}
+	hooks.OnSettings = e.settings.observeStored
 	member, err := replica.Start(e.buildReplicaConfig(stateMachine, hooks))
 	if err != nil {
 		return nil, err
@@ -50,22 +51,22 @@ func (e *Environment) StartReplica(stateMachine machine.StateMachine, hooks repl
 
 // GetLedgerClient returns the shared client of a ledger, numbered from 1.
 func (e *Environment) GetLedgerClient(ledger uint32) *replica.Client {
-	return e.getClient(config.NodeID{Role: config.RoleLedger, Group: ledger}, e.Settings.GetLedger(ledger).CommitDelay)
+	return e.getClient(config.NodeID{Role: config.RoleLedger, Group: ledger})
 }
 
 // GetShardClient returns the shared client of a coordinator shard, numbered from 1.
 func (e *Environment) GetShardClient(shard uint32) *replica.Client {
-	return e.getClient(config.NodeID{Role: config.RoleCoordinator, Group: shard}, 0)
+	return e.getClient(config.NodeID{Role: config.RoleCoordinator, Group: shard})
 }
 
 // GetLedgerClients returns the client of each ledger; ledger N has index N-1.
 func (e *Environment) GetLedgerClients() []*replica.Client {
-	return listClients(e.Settings.LedgerCount, e.GetLedgerClient)
+	return listClients(e.GetSettings().LedgerCount, e.GetLedgerClient)
 }
 
 // GetShardClients returns the client of each shard; shard N has index N-1.
 func (e *Environment) GetShardClients() []*replica.Client {
-	return listClients(e.Settings.ShardCount, e.GetShardClient)
+	return listClients(e.GetSettings().ShardCount, e.GetShardClient)
 }
 
 func listClients(groupCount int, getClient func(uint32) *replica.Client) []*replica.Client {
@@ -76,10 +77,16 @@ func listClients(groupCount int, getClient func(uint32) *replica.Client) []*repl
 	return clients
 }
 
-func (e *Environment) getClient(group config.NodeID, commitDelay time.Duration) *replica.Client {
+func (e *Environment) getClient(group config.NodeID) *replica.Client {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.clients[group] == nil {
+		var commitDelay time.Duration
+		if group.Role == config.RoleLedger {
+			// The file may hold a change that is about to be stored.
+			commitDelay = max(e.GetSettings().GetLedger(group.Group).CommitDelay,
+				e.Cluster.Settings.GetLedger(group.Group).CommitDelay)
+		}
 		e.clients[group] = replica.NewClient(replica.ClientConfig{
 			Group:         group.GetGroupName(),
 			Members:       e.network.GetGroupConnections(group.Role, group.Group),
@@ -110,19 +117,13 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		StateMachine:  stateMachine,
 		Hooks:         hooks,
 		Identify:      identifyCaller,
-		BatchWindow:   e.Settings.BatchWindow,
-		SnapshotBytes: int64(e.Settings.SnapshotBytes),
-		Retention:     e.Settings.HistoryRetention,
+		BatchWindow:   e.GetSettings().BatchWindow,
+		SnapshotBytes: int64(e.GetSettings().SnapshotBytes),
 		Faults:        e.getReplicaFaults(),
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,
 	}
-	if e.ID.Role == config.RoleLedger {
-		ledger := e.Settings.GetLedger(e.ID.Group)
-		replicaConfig.CommitDelay = ledger.CommitDelay
-		replicaConfig.ClockSkew = ledger.ClockSkew
-		replicaConfig.ClockDriftPPM = int64(ledger.ClockDriftPPM)
-	}
+	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
 	if e.options.EnableFaults {
 		replicaConfig.FS = e.Faults.WrapFileSystem(vfs.Default)
 	}
@@ -149,10 +150,11 @@ func identifyCaller(ctx context.Context) (replica.Caller, error) {
 // was written under settings that give it another meaning. Raft alone would
 // accept such a log, and could elect it.
 func (e *Environment) claimDataDirectory() error {
+	settings := e.GetSettings()
 	expected := fmt.Sprintf("version=1 cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d",
-		e.Cluster.ID, e.ID.GetGroupName(), e.Settings.LedgerCount, e.Settings.ShardCount, e.Settings.ReplicaCount)
+		e.Cluster.ID, e.ID.GetGroupName(), settings.LedgerCount, settings.ShardCount, settings.ReplicaCount)
 	if e.ID.Role == config.RoleLedger {
-		ledger := e.Settings.GetLedger(e.ID.Group)
+		ledger := settings.GetLedger(e.ID.Group)
 		expected += fmt.Sprintf(" currency=%s decimals=%d", ledger.Currency, ledger.Decimals)
 	}
 	path := filepath.Join(e.file.DataDirectory, ownerFileName)

@@ -16,6 +16,8 @@ const (
 	// maxSlowdown bounds the factor by which lag divides a ledger's admission
 	// limit: a watcher that is stalled for good must not stop all settlement.
 	maxSlowdown = 100
+	// clockMeasurementErrorMS covers stale readings of two clocks, as during an election.
+	clockMeasurementErrorMS = 3_000
 )
 
 // load counts the records by the status that a query reports for them.
@@ -31,6 +33,8 @@ type timing struct {
 	// ahead. Timeouts start from it, so skew never shortens them.
 	latestClockMS     int64
 	requiredStaggerMS int64
+	// clockSpreadMS is the measured distance between the earliest and the latest clock.
+	clockSpreadMS int64
 }
 
 func (m *Machine) getCommitDelayMS(ledger uint32) int64 {
@@ -73,6 +77,7 @@ func (m *Machine) measureTiming(ledgers []uint32) timing {
 	return timing{
 		latestClockMS:     m.timeMS + maxOffsetMS,
 		requiredStaggerMS: 2*lagMS + commitDelayMS + clockDistanceMS,
+		clockSpreadMS:     maxOffsetMS - minOffsetMS,
 	}
 }
 
@@ -89,15 +94,46 @@ func (m *Machine) checkAdmission(record *pb.CycleRecord) pb.RefusalReason {
 			return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
 		}
 	}
+	timing := m.measureTiming(terms.Ledgers)
 	switch {
+	case timing.clockSpreadMS > m.getMaxClockSpreadMS():
+		record.BlockingLegIndex = new(m.findClockOutlier(terms.Ledgers))
+		return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
 	case terms.LeaseUntilMs <= terms.FirstTimeoutMs-m.policy.FirstTimeoutMs:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case !terms.RefundGuard && m.measureTiming(terms.Ledgers).requiredStaggerMS > terms.StaggerMs:
+	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMs:
 		return pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG
 	case m.load.pendingCount >= int(m.policy.MaxInFlight) || m.exceedsLagLimit(terms.Ledgers):
 		return pb.RefusalReason_REFUSAL_REASON_OVERLOAD
 	}
 	return reasonNone
+}
+
+// getMaxClockSpreadMS bounds the distance between the clocks of a cycle's
+// ledgers. Timeouts start from the latest clock, so the distance lengthens them
+// on every other ledger. Beyond the greatest stagger, no schedule covers it.
+func (m *Machine) getMaxClockSpreadMS() int64 {
+	return max(m.policy.MaxStaggerMs, 2*m.policy.MaxClockSkewMs+clockMeasurementErrorMS)
+}
+
+// findClockOutlier returns the index of the first leg on the ledger whose clock
+// is furthest from the median of all ledgers' clocks and the shard's own.
+func (m *Machine) findClockOutlier(ledgers []uint32) uint32 {
+	offsetsMS := []int64{0}
+	for _, condition := range m.admission.GetLedgers() {
+		offsetsMS = append(offsetsMS, condition.ClockOffsetMs)
+	}
+	slices.Sort(offsetsMS)
+	medianMS := offsetsMS[len(offsetsMS)/2]
+	var outlierIndex int
+	var maxDistanceMS int64
+	for index, ledger := range ledgers {
+		errorMS := getCondition(m.admission, ledger).GetClockOffsetMs() - medianMS
+		if distanceMS := max(errorMS, -errorMS); distanceMS > maxDistanceMS {
+			outlierIndex, maxDistanceMS = index, distanceMS
+		}
+	}
+	return uint32(outlierIndex)
 }
 
 // exceedsLagLimit slows admission to a ledger whose watcher lags. Its limit of

@@ -65,10 +65,7 @@ func BenchmarkLeader(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	driverConfig, err := coordinator.NewConfig(settings)
-	if err != nil {
-		b.Fatal(err)
-	}
+	driverConfig := settings.BuildCoordinatorConfig()
 	shard, entry := coordinator.NewMachine(1, 1), &machine.Entry{TimeMS: 1, NeedsResponses: true}
 	driver := coordinator.NewDriver(driverConfig, shard.BeginChanges(nil), 0)
 	legIndexes := map[uint32]map[string]uint32{}

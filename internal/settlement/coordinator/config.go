@@ -1,11 +1,8 @@
 package coordinator
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
-	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,9 +14,9 @@ type Config struct {
 	FirstTimeout time.Duration
 	// MinStagger and MaxStagger clamp the interval between consecutive timeouts.
 	MinStagger, MaxStagger time.Duration
-	// MaxClockSkew is the assumed distance of a ledger's clock from true time.
+	// ClockSkewMargin is the assumed distance of a ledger's clock from true time.
 	// A greater measured distance replaces it.
-	MaxClockSkew time.Duration
+	ClockSkewMargin time.Duration
 	// RevealMargin is the time that must remain before the first timeout for a
 	// REVEAL. At most half of FirstTimeout is used.
 	RevealMargin time.Duration
@@ -43,29 +40,13 @@ type LedgerConfig struct {
 	CommitDelay time.Duration
 }
 
-// NewConfig returns the Config that a cluster's settings describe.
-func NewConfig(settings config.Settings) (Config, error) {
-	strategy := pb.ReservationStrategy_value["RESERVATION_STRATEGY_"+strings.ToUpper(settings.Reservation)]
-	if strategy == 0 {
-		return Config{}, fmt.Errorf("reservation=%q is not a known strategy", settings.Reservation)
+// SetConfig replaces the settings of a running Driver, which must keep its
+// ledgers. Cycles in flight keep their terms.
+func (d *Driver) SetConfig(config Config) {
+	d.config, d.policy, d.settingsRetryMS = config, config.buildPolicy(), d.nowMS
+	for index, target := range d.links {
+		target.commitDelayMS = config.Ledgers[index].CommitDelay.Milliseconds()
 	}
-	result := Config{
-		FirstTimeout:       settings.FirstTimeout,
-		MinStagger:         settings.Stagger,
-		MaxStagger:         settings.MaxStagger,
-		MaxClockSkew:       settings.MaxClockSkew,
-		RevealMargin:       settings.RevealMargin,
-		LockTimeout:        settings.LockTimeout,
-		ReservationTimeout: settings.ReservationTimeout,
-		RefundGuard:        settings.RefundGuard,
-		SetOff:             settings.SetOff,
-		MaxInFlight:        settings.MaxInFlightCycles,
-		Reservation:        pb.ReservationStrategy(strategy),
-	}
-	for _, ledger := range settings.GetLedgers() {
-		result.Ledgers = append(result.Ledgers, LedgerConfig{Currency: ledger.Currency, CommitDelay: ledger.CommitDelay})
-	}
-	return result, nil
 }
 
 func (c *Config) buildPolicy() *pb.CoordinatorPolicy {
@@ -73,7 +54,7 @@ func (c *Config) buildPolicy() *pb.CoordinatorPolicy {
 		FirstTimeoutMs: c.FirstTimeout.Milliseconds(),
 		MinStaggerMs:   c.MinStagger.Milliseconds(),
 		MaxStaggerMs:   c.MaxStagger.Milliseconds(),
-		MaxClockSkewMs: c.MaxClockSkew.Milliseconds(),
+		MaxClockSkewMs: c.ClockSkewMargin.Milliseconds(),
 		RefundGuard:    c.RefundGuard,
 		SetOff:         c.SetOff,
 		MaxInFlight:    uint64(c.MaxInFlight),

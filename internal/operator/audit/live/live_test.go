@@ -84,7 +84,8 @@ func waitForLedgerTime(t *testing.T, api *client.Client) (timeMS int64) {
 }
 
 func TestFollowerSkipsExpiredHistory(t *testing.T) {
-	api := clustertest.Start(t, "finder_count=0", "history_retention=2s").NewOperatorClient()
+	api := clustertest.Start(t, "finder_count=0", "history_retention=8s",
+		"first_timeout=3s", "stagger=200ms", "max_stagger=200ms", "max_clock_skew=200ms").NewOperatorClient()
 	settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "expired", 1, 2, 3)
 	clustertest.WaitUntil(t, func() error {
 		auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true})

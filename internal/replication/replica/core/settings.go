@@ -29,16 +29,21 @@ type settingsState struct {
 	proposed *pb.GroupSettings
 }
 
-func newSettingsState(config Config) settingsState {
-	state := settingsState{initial: &pb.GroupSettings{
-		Revision:       1,
+// BuildSettings returns the fields of config that a group stores.
+func BuildSettings(revision uint64, config Config) *pb.GroupSettings {
+	return &pb.GroupSettings{
+		Revision:       revision,
 		Values:         config.SettingValues,
 		CommitDelayNs:  int64(config.CommitDelay),
 		ClockSkewNs:    int64(config.ClockSkew),
 		ClockDriftPpm:  config.ClockDriftPPM,
 		RetentionMs:    config.Retention.Milliseconds(),
 		MinRetentionMs: config.MinRetention.Milliseconds(),
-	}}
+	}
+}
+
+func newSettingsState(config Config) settingsState {
+	state := settingsState{initial: BuildSettings(1, config)}
 	if config.MemberCount == 1 {
 		state.agreed = state.initial
 	}

@@ -20,9 +20,7 @@ type Shard struct {
 }
 
 func newShard(bed *Bed) *Shard {
-	config, err := coordinator.NewConfig(bed.Settings)
-	bed.requireNoError(err)
-	s := &Shard{config: config, state: coordinator.NewMachine(1, 1)}
+	s := &Shard{config: bed.Settings.BuildCoordinatorConfig(), state: coordinator.NewMachine(1, 1)}
 	s.group = group{bed: bed, stateMachine: s.state, history: memory.NewHistory(), receiveRecord: s.publishRecord}
 	s.Restart()
 	return s

@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// fileReloadTimeout is several times the interval at which a node reloads its cluster file.
+const fileReloadTimeout = 5 * time.Second
+
+// StoreSettings logs the settings of the operator's cluster file in every group
+// that has other ones. They take effect at once. It changes nothing if a key is
+// fixed, or if a running node's cluster file lacks the new values, which would
+// leave that node unready. Repeating the call completes an interrupted one.
+func (a *Access) StoreSettings(ctx context.Context) error {
+	groups := listGroups(a.Config.Settings)
+	storedByGroup, err := a.getGroupSettings(ctx, groups)
+	if err != nil {
+		return err
+	}
+	var revision uint64
+	isChanged := false
+	for _, group := range storedByGroup {
+		stored, err := a.Config.Settings.WithStoredValues(group.Values)
+		if err != nil {
+			return err
+		}
+		if err := stored.ValidateChange(a.Config.Settings); err != nil {
+			return fmt.Errorf("%s: %w", a.ClusterFile, err)
+		}
+		revision = max(revision, group.Revision)
+		isChanged = isChanged || a.Config.Settings.CompareWithStored(stored) != nil
+	}
+	if !isChanged {
+		return nil
+	}
+	if err := a.Config.Settings.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", a.ClusterFile, err)
+	}
+	if err := a.waitForClusterFiles(ctx); err != nil {
+		return err
+	}
+	request := &pb.ProposeSettingsRequest{Revision: revision + 1, Values: a.Config.Settings.ListStoredValues()}
+	var changes errgroup.Group
+	for _, id := range groups {
+		changes.Go(func() error { return a.storeGroupSettings(ctx, id, request) })
+	}
+	return changes.Wait()
+}
+
+// GetStoredSettings returns the settings in force, with the local keys of the operator's file.
+func (a *Access) GetStoredSettings(ctx context.Context) (config.Settings, error) {
+	stored, err := a.waitForGroupSettings(ctx, config.NodeID{Role: config.RoleLedger, Group: 1})
+	if err != nil {
+		return config.Settings{}, err
+	}
+	return a.Config.Settings.WithStoredValues(stored.Values)
+}
+
+func (a *Access) getGroupSettings(ctx context.Context, groups []config.NodeID) ([]*pb.GroupSettings, error) {
+	storedByGroup := make([]*pb.GroupSettings, len(groups))
+	var reads errgroup.Group
+	for index, id := range groups {
+		reads.Go(func() (err error) {
+			storedByGroup[index], err = a.waitForGroupSettings(ctx, id)
+			return err
+		})
+	}
+	return storedByGroup, reads.Wait()
+}
+
+// waitForGroupSettings reads from the leader, because a member that replays its
+// log reports an earlier revision.
+func (a *Access) waitForGroupSettings(ctx context.Context, id config.NodeID) (*pb.GroupSettings, error) {
+	group := a.NewGroupClient(id.Role, id.Group)
+	defer group.Close()
+	for {
+		for _, member := range group.GetStatus(ctx) {
+			if member.Role == pb.MemberRole_MEMBER_ROLE_LEADER && !member.Fenced && member.Settings != nil {
+				return member.Settings, nil
+			}
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return nil, fmt.Errorf("read the stored settings: %s has no leader: %w", id.GetGroupName(), context.Cause(ctx))
+		}
+	}
+}
+
+// waitForClusterFiles returns when each node that answers has loaded the operator's settings.
+func (a *Access) waitForClusterFiles(ctx context.Context) error {
+	for deadline := time.Now().Add(fileReloadTimeout); ; {
+		err := a.compareClusterFiles(ctx)
+		if err == nil || time.Now().After(deadline) || !wait.SleepUnlessDone(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+func (a *Access) compareClusterFiles(ctx context.Context) error {
+	ids := a.Config.Settings.ListNodeIDs()
+	statuses := a.GetNodeStatuses(ctx, ids)
+	for _, id := range ids {
+		if statuses[id] == nil {
+			continue
+		}
+		file, err := a.Config.Settings.WithStoredValues(statuses[id].FileSettings)
+		if err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+		if key, differs := file.FindDifferingKey(a.Config.Settings); differs {
+			return fmt.Errorf("the cluster file of %s differs from %s in %s; distribute the file first", id, a.ClusterFile, key)
+		}
+	}
+	return nil
+}
+
+// storeGroupSettings offers request to each member, of which only the leader accepts it.
+func (a *Access) storeGroupSettings(ctx context.Context, id config.NodeID, request *pb.ProposeSettingsRequest) error {
+	for {
+		var problems []error
+		for _, member := range a.Config.ListNodes(id.Role, id.Group) {
+			callContext, cancel := context.WithTimeout(ctx, adminTimeout)
+			_, err := pb.NewAdminServiceClient(a.network.GetConnection(member.ID)).ProposeSettings(callContext, request)
+			cancel()
+			problems = append(problems, err)
+		}
+		stored, err := a.waitForGroupSettings(ctx, id)
+		if err == nil && stored.Revision >= request.Revision {
+			return a.checkStoredValues(id, stored)
+		}
+		if err != nil || !wait.SleepUnlessDone(ctx, 4*pollInterval) {
+			return fmt.Errorf("store revision %d of the settings in %s: %w",
+				request.Revision, id.GetGroupName(), errors.Join(append(problems, cmp.Or(err, context.Cause(ctx)))...))
+		}
+	}
+}
+
+// checkStoredValues detects a concurrent change that took the revision first.
+func (a *Access) checkStoredValues(id config.NodeID, group *pb.GroupSettings) error {
+	stored, err := a.Config.Settings.WithStoredValues(group.Values)
+	if err == nil {
+		err = a.Config.Settings.CompareWithStored(stored)
+	}
+	if err != nil {
+		return fmt.Errorf("%s received another change at the same time; repeat the command: %w", id.GetGroupName(), err)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package config
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/settlement/coordinator"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxSubmitDelay covers the path from a finder's plan to the log of a shard that fails over.
+	maxSubmitDelay = 5 * time.Second
+	// maxFinderWorkerCount is where the serial part of a search batch starts to dominate.
+	maxFinderWorkerCount = 8
+)
+
+var reservationStrategies = map[string]pb.ReservationStrategy{
+	"ordered":    pb.ReservationStrategy_RESERVATION_STRATEGY_ORDERED,
+	"optimistic": pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
+}
+
+// BuildCoordinatorConfig returns the parameters of a shard's driver.
+func (s Settings) BuildCoordinatorConfig() coordinator.Config {
+	result := coordinator.Config{
+		FirstTimeout:       s.FirstTimeout,
+		MinStagger:         s.Stagger,
+		MaxStagger:         s.MaxStagger,
+		ClockSkewMargin:    s.GetClockSkewMargin(),
+		RevealMargin:       s.RevealMargin,
+		LockTimeout:        s.LockTimeout,
+		ReservationTimeout: s.ReservationTimeout,
+		RefundGuard:        s.RefundGuard,
+		SetOff:             s.SetOff,
+		MaxInFlight:        s.MaxInFlightCycles,
+		Reservation:        reservationStrategies[s.Reservation],
+	}
+	for _, ledger := range s.GetLedgers() {
+		result.Ledgers = append(result.Ledgers,
+			coordinator.LedgerConfig{Currency: ledger.Currency, CommitDelay: ledger.CommitDelay})
+	}
+	return result
+}
+
+// BuildFinderConfig returns the parameters of a finder.
+func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
+	result := finder.Config{
+		Incarnation:   incarnation,
+		WorkerCount:   min(runtime.GOMAXPROCS(0), maxFinderWorkerCount),
+		SetOff:        s.SetOff,
+		NettingWindow: s.NettingWindow,
+		// The rest of the coordinators' limit stays free for cycles that operators submit.
+		MaxInFlight: max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
+		// No lease outlasts the first timeout, on a clock that may be skewed against the coordinator's.
+		FlightTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
+	}
+	for _, ledger := range s.GetLedgers() {
+		result.Ledgers = append(result.Ledgers,
+			finder.LedgerConfig{Currency: ledger.Currency, CommitDelay: ledger.CommitDelay})
+	}
+	return result
+}
