@@ -83,6 +83,32 @@ func (s *agentSet) stopAgent(participant string) {
 	}
 }
 
+// endExclusions clears the missed locks of the backed-off participants whose
+// agents run. Injected faults and absences can earn them minutes of exclusion.
+// The caller repeats it, so a failed call needs no handling.
+func (s *agentSet) endExclusions(ctx context.Context, status *pb.ClusterStatus) {
+	for _, finder := range status.GetFinders() {
+		for _, participant := range finder.Status.GetBackedOffParticipants() {
+			if s.running[participant] != nil && finder.Status.Active {
+				s.clearMissedLocks(ctx, participant)
+			}
+		}
+	}
+}
+
+func (s *agentSet) clearMissedLocks(ctx context.Context, participant string) {
+	r := s.run
+	accounts, _ := r.client.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: participant, AllowPartial: true})
+	for _, account := range accounts.GetAccounts() {
+		if account.LockRecord != nil && !account.Suspended {
+			_, _ = r.client.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
+				RequestId: r.writer.createRequestID(), Participant: participant,
+				Ledgers: []uint32{account.Ledger}, Suspended: new(false),
+			})
+		}
+	}
+}
+
 func (s *agentSet) stopAll() {
 	for participant := range s.running {
 		s.stopAgent(participant)

@@ -20,6 +20,8 @@ const (
 	// violationTimeout replaces the other timeouts once a promise is broken: the
 	// verdict is known, and the cluster may never become quiescent.
 	violationTimeout = 10 * time.Second
+	// exclusionTimeout is how long a run waits for the finder to retry a participant that has returned.
+	exclusionTimeout = 10 * time.Second
 )
 
 var (
@@ -33,6 +35,7 @@ var (
 func (r *run) waitForQuiescence(ctx context.Context) error {
 	var previous *pb.ClusterStatus
 	progressAt, answeredAt, claimedLegCount := time.Now(), time.Now(), int64(0)
+	exclusionDeadline := time.Now().Add(exclusionTimeout)
 	for {
 		auditedCursors := r.getAuditedCursors()
 		status, waitReason := r.client.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
@@ -45,6 +48,10 @@ func (r *run) waitForQuiescence(ctx context.Context) error {
 			return nil
 		} else {
 			previous = status
+		}
+		if time.Now().After(exclusionDeadline) {
+			r.agents.endExclusions(ctx, status)
+			exclusionDeadline = time.Now().Add(exclusionTimeout)
 		}
 		if !errors.Is(waitReason, errFirstReading) {
 			r.options.Observer.ObserveWait(waitReason.Error())

@@ -42,6 +42,11 @@ type lockReport struct {
 	isUnresponsive, isLoaded bool
 }
 
+// isCleared reports that an operator has just cleared the record.
+func (r lockReport) isCleared() bool {
+	return r.missCount == 0 && r.missAgeMS == 0 && !r.isUnresponsive && !r.isLoaded
+}
+
 type participantReport struct {
 	participant int32
 	lockReport
@@ -79,7 +84,9 @@ func (f *Finder) applyLockReport(report participantReport) {
 		// It has been without a mandate, even if this finder has not seen that.
 		f.participants.selfLocking[report.participant] |= 0
 	}
-	if report.missCount > 0 {
+	if report.isCleared() {
+		record.misses = swap.MissHistory{}
+	} else if report.missCount > 0 {
 		// Counting across ledgers denies the participant a fresh start on each.
 		if report.missAgeMS == 0 {
 			record.misses = record.misses.AddMiss(f.nowMS)

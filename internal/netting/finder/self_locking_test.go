@@ -165,3 +165,18 @@ func TestMemberThatLocksClearsAllFundableValue(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOperatorEndsAnExclusion(t *testing.T) {
+	f := newVictimFixture(t, largeDebt)
+	f.postFunded(2, "member", "victim", largeDebt)
+	f.approveLock = func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 }
+	f.runFor(2 * time.Minute)
+	f.approveLock = func(*pb.CycleSubmission) bool { return true }
+	settledCount := len(f.settled)
+	f.setSelfLocking("member", false)
+	if f.runFor(time.Minute); len(f.settled) != settledCount {
+		t.Fatalf("%d cycles settled during the exclusion, expected 0", len(f.settled)-settledCount)
+	}
+	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "member", Suspended: new(false)})
+	f.expectCleared(2 * largeDebt)
+}

@@ -163,6 +163,9 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 		target.escrowCap = *command.EscrowCap
 	}
 	target.markResponsive()
+	if command.Suspended != nil && !*command.Suspended {
+		l.clearMissedLocks(target)
+	}
 	l.scheduleRecheck(target)
 	message := target.fillMessage(&pb.Account{}, l.config.ID)
 	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: message}}, target)

@@ -28,3 +28,11 @@ func (a *account) markResponsive() {
 		a.lockRecord = &pb.LockRecord{MissCount: record.MissCount, MissedAtMs: record.MissedAtMs}
 	}
 }
+
+// clearMissedLocks lets an operator end an exclusion, as after an outage that
+// was not the participant's fault. The time tells the finders of the reset.
+func (l *Ledger) clearMissedLocks(target *account) {
+	if target.lockRecord != nil {
+		target.lockRecord = &pb.LockRecord{MissedAtMs: l.timeMS}
+	}
+}

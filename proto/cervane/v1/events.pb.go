@@ -411,7 +411,7 @@ type LedgerEvent_Leg struct {
 }
 
 type LedgerEvent_Account struct {
-	// The account's settings changed.
+	// The account's settings changed, or its participant missed a lock.
 	Account *Account `protobuf:"bytes,5,opt,name=account,proto3,oneof"`
 }
 

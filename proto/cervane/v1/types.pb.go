@@ -755,9 +755,10 @@ func (x *Account) GetLockRecord() *LockRecord {
 type LockRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of recent misses at missed_at_ms, at most 5. It falls by one for each hour without a miss.
-	// Misses within 5 s count once, and a missed probe does not count.
-	MissCount  uint32 `protobuf:"varint,1,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
-	MissedAtMs int64  `protobuf:"varint,2,opt,name=missed_at_ms,json=missedAtMs,proto3" json:"missed_at_ms,omitempty"`
+	// Misses within 5 s count once, and a missed probe does not count. An operator's suspended=false sets it to 0.
+	MissCount uint32 `protobuf:"varint,1,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
+	// The time of the last counted miss or of that reset, or 0.
+	MissedAtMs int64 `protobuf:"varint,2,opt,name=missed_at_ms,json=missedAtMs,proto3" json:"missed_at_ms,omitempty"`
 	// True from any miss until the participant locks a leg, connects an agent or is configured.
 	Unresponsive  bool `protobuf:"varint,3,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	unknownFields protoimpl.UnknownFields
