@@ -1,0 +1,140 @@
+package compact
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// A smaller chunk makes the first write to it after a capture cheaper, and the
+// capture dearer. See journal/bounded-reads.md.
+const (
+	sharedChunkBits = 7
+	sharedChunkSize = 1 << sharedChunkBits
+)
+
+// SharedArray is a growable array whose state can be captured in time
+// proportional to its number of chunks. A View shares the chunks, and the array
+// copies one before it first modifies it while a View is open. One goroutine at
+// a time uses the array, and any other may read its views. The zero value is empty.
+//
+// Elements are copied shallowly, so what they point to must not change.
+type SharedArray[T any] struct {
+	chunks [][]T
+	length int32
+	// generation counts captures. No View has a chunk whose entry in chunkGenerations equals it.
+	generation       uint64
+	chunkGenerations []uint64
+	openViewCount    *atomic.Int32
+}
+
+// GetLength returns the number of elements.
+func (a *SharedArray[T]) GetLength() int32 { return a.length }
+
+// Get returns an element for reading. The pointer is valid until the next modification of the array.
+func (a *SharedArray[T]) Get(index int32) *T {
+	return &a.chunks[index>>sharedChunkBits][index&(sharedChunkSize-1)]
+}
+
+// Modify returns an element for reading and writing. The pointer is valid until the next Capture.
+func (a *SharedArray[T]) Modify(index int32) *T {
+	if chunk := index >> sharedChunkBits; a.chunkGenerations[chunk] != a.generation {
+		a.unshareChunk(chunk)
+	}
+	return a.Get(index)
+}
+
+func (a *SharedArray[T]) unshareChunk(chunk int32) {
+	if a.openViewCount.Load() > 0 {
+		a.chunks[chunk] = slices.Clone(a.chunks[chunk])
+	}
+	a.chunkGenerations[chunk] = a.generation
+}
+
+// Append adds element and returns its index.
+func (a *SharedArray[T]) Append(element T) int32 {
+	index := a.length
+	if int(index>>sharedChunkBits) == len(a.chunks) {
+		a.chunks, a.chunkGenerations = append(a.chunks, make([]T, sharedChunkSize)), append(a.chunkGenerations, a.generation)
+	}
+	a.length++
+	*a.Modify(index) = element
+	return index
+}
+
+// Truncate removes the elements from index length on.
+func (a *SharedArray[T]) Truncate(length int32) {
+	chunkCount := (length + sharedChunkSize - 1) >> sharedChunkBits
+	clear(a.chunks[chunkCount:])
+	a.chunks, a.chunkGenerations, a.length = a.chunks[:chunkCount], a.chunkGenerations[:chunkCount], length
+}
+
+// Capture returns the present elements.
+func (a *SharedArray[T]) Capture() *View[T] {
+	if a.openViewCount == nil {
+		a.openViewCount = new(atomic.Int32)
+	}
+	a.generation++
+	a.openViewCount.Add(1)
+	return &View[T]{chunks: slices.Clone(a.chunks), length: a.length, openViewCount: a.openViewCount}
+}
+
+// View is the immutable state of a SharedArray or SharedSlab at one moment.
+type View[T any] struct {
+	chunks        [][]T
+	length        int32
+	openViewCount *atomic.Int32
+}
+
+// GetLength returns one more than the greatest index.
+func (v *View[T]) GetLength() int32 { return v.length }
+
+// Get returns an element for reading. The pointer is valid until Release.
+func (v *View[T]) Get(index int32) *T {
+	return &v.chunks[index>>sharedChunkBits][index&(sharedChunkSize-1)]
+}
+
+// Release ends the view, which lets the array modify its chunks in place again.
+// Omitting it costs only copies. Later calls do nothing.
+func (v *View[T]) Release() {
+	if v.openViewCount != nil {
+		v.openViewCount.Add(-1)
+	}
+	*v = View[T]{}
+}
+
+// SharedSlab is a SharedArray that reuses the indexes of removed elements.
+type SharedSlab[T any] struct {
+	array       SharedArray[T]
+	freeIndexes []int32
+}
+
+// Get is SharedArray.Get. A removed element is zero.
+func (s *SharedSlab[T]) Get(index int32) *T { return s.array.Get(index) }
+
+// Modify is SharedArray.Modify.
+func (s *SharedSlab[T]) Modify(index int32) *T { return s.array.Modify(index) }
+
+// Capture is SharedArray.Capture.
+func (s *SharedSlab[T]) Capture() *View[T] { return s.array.Capture() }
+
+// GetCount returns the number of elements.
+func (s *SharedSlab[T]) GetCount() int { return int(s.array.length) - len(s.freeIndexes) }
+
+// Add stores element and returns its index.
+func (s *SharedSlab[T]) Add(element T) int32 {
+	last := len(s.freeIndexes) - 1
+	if last < 0 {
+		return s.array.Append(element)
+	}
+	index := s.freeIndexes[last]
+	s.freeIndexes = s.freeIndexes[:last]
+	*s.array.Modify(index) = element
+	return index
+}
+
+// Remove zeroes the element at index and frees the index.
+func (s *SharedSlab[T]) Remove(index int32) {
+	var zero T
+	*s.array.Modify(index) = zero
+	s.freeIndexes = append(s.freeIndexes, index)
+}
