@@ -98,24 +98,26 @@ func (a *Agent) Run(ctx context.Context) error {
 }
 
 func (a *Agent) loadOpenLegs(ctx context.Context, ledger uint32, reconcile func(cycleID string)) error {
-	request := &pb.ListOpenLegsRequest{Ledger: ledger, Participant: a.config.Participant, Limit: MaxBatchItems}
-	response, err := a.client.ListOpenLegs(ctx, request)
-	for ctx.Err() == nil && GetError(err).GetRetryable() {
-		if err = new(backoff{delay: maxRetryDelay}).waitForRetry(ctx); err == nil {
-			response, err = a.client.ListOpenLegs(ctx, request)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("list the open legs on ledger=%d: %w", ledger, err)
-	}
 	var calls sync.WaitGroup
-	for _, leg := range response.Legs {
+	defer calls.Wait()
+	for leg, err := range iteratePages("", func(pageToken string) ([]*pb.OpenLeg, string, error) {
+		request := &pb.ListOpenLegsRequest{Ledger: ledger, Participant: a.config.Participant, Limit: MaxBatchItems, PageToken: pageToken}
+		response, err := a.client.ListOpenLegs(ctx, request)
+		for ctx.Err() == nil && GetError(err).GetRetryable() {
+			if err = new(backoff{delay: maxRetryDelay}).waitForRetry(ctx); err == nil {
+				response, err = a.client.ListOpenLegs(ctx, request)
+			}
+		}
+		return response.GetLegs(), response.GetNextPageToken(), err
+	}) {
+		if err != nil {
+			return fmt.Errorf("list the open legs on ledger=%d: %w", ledger, err)
+		}
 		a.mutex.Lock()
 		a.recordLeg(leg, nil)
 		a.mutex.Unlock()
 		calls.Go(func() { reconcile(leg.CycleId) })
 	}
-	calls.Wait()
 	return nil
 }
 

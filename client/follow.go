@@ -9,14 +9,18 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// FollowLedger calls handle with each event batch of one ledger, once and in
+// FollowLedger calls handle with each whole event batch of one ledger, once and in
 // order, across failures of gateways and replicas. A batch without events
 // reports progress. It returns when ctx ends, when handle fails, or on an error
 // that is not retryable, such as CURSOR_EXPIRED.
 func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
 	request = proto.CloneOf(request)
+	parts := partJoiner[*pb.LedgerEvent]{}
 	return followStream(ctx, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursor, request.FromTip = batch.Cursor, false
+		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
+			return nil
+		}
 		return handle(batch)
 	})
 }
@@ -24,8 +28,12 @@ func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEvent
 // FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes.
 func (c *Client) FollowCycles(ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error) error {
 	request = proto.CloneOf(request)
+	parts := partJoiner[*pb.Cycle]{}
 	return followStream(ctx, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
 		request.AfterCursor, request.FromTip = batch.Cursor, false
+		if !parts.addPart(batch.Shard, batch.Cursor, &batch.Cycles) {
+			return nil
+		}
 		return handle(batch)
 	})
 }
@@ -37,10 +45,30 @@ func (c *Client) FollowParticipant(ctx context.Context, request *pb.StreamPartic
 	if request.AfterCursors == nil {
 		request.AfterCursors = map[uint32]uint64{}
 	}
+	parts := partJoiner[*pb.LedgerEvent]{}
 	return followStream(ctx, c.StreamParticipantEvents, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursors[batch.Ledger] = batch.Cursor
+		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
+			return nil
+		}
 		return handle(batch)
 	})
+}
+
+// partJoiner holds, by ledger or shard, the items of a batch that arrives in parts.
+type partJoiner[Item any] map[uint32][]Item
+
+// addPart reports whether a message completes its batch, and then puts the whole batch into items.
+func (j partJoiner[Item]) addPart(group uint32, cursor uint64, items *[]Item) bool {
+	if pb.IsPartialCursor(cursor) {
+		j[group] = append(j[group], *items...)
+		return false
+	}
+	if earlier := j[group]; earlier != nil {
+		*items = append(earlier, *items...)
+		delete(j, group)
+	}
+	return true
 }
 
 // followStream reopens an endless stream with request, which handle advances.

@@ -10,9 +10,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxListenerEvents is the backlog at which a listener is dropped. Its stream
+// maxListenerBytes is the backlog at which a listener is dropped. Its stream
 // then catches up from the ledger's history, so nothing is lost (S10).
-const maxListenerEvents = 4096
+const maxListenerBytes = 512 << 10
 
 // eventFeed shares one subscription to a ledger among all participant streams,
 // and holds it only while there is one.
@@ -42,10 +42,10 @@ type feedListener struct {
 	participant  string
 	changed      chan struct{}
 
-	// The feed's mutex guards the other fields.
-	batches    []*pb.LedgerEventBatch
-	eventCount int
-	isDropped  bool
+	// The feed's mutex guards the other fields. The participant's listeners share each batch.
+	batches   []*pb.LedgerEventBatch
+	byteCount int
+	isDropped bool
 }
 
 func newEventFeed(ledger *ledgerGroup) *eventFeed { return &eventFeed{ledger: ledger} }
@@ -94,27 +94,36 @@ func (f *eventFeed) distributeEvents(subscription *feedSubscription, cursor uint
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	subscription.cursor, subscription.timeMS = cursor, timeMS
+	batches := map[string]*pb.LedgerEventBatch{}
 	for _, event := range events {
 		first, second := event.GetParties()
 		for _, participant := range [...]string{first, second} {
-			for listener := range subscription.listeners[participant] {
-				listener.addEventLocked(event)
+			if subscription.listeners[participant] == nil {
+				continue
 			}
+			batch := batches[participant]
+			if batch == nil {
+				batch = &pb.LedgerEventBatch{Cursor: cursor}
+				batches[participant] = batch
+			}
+			batch.Events, batch.TimeMs = append(batch.Events, event), event.TimeMs
+		}
+	}
+	for participant, batch := range batches {
+		size := batch.SizeVT()
+		for listener := range subscription.listeners[participant] {
+			listener.addBatchLocked(batch, size)
 		}
 	}
 }
 
-func (l *feedListener) addEventLocked(event *pb.LedgerEvent) {
-	if l.eventCount++; l.eventCount > maxListenerEvents {
+func (l *feedListener) addBatchLocked(batch *pb.LedgerEventBatch, size int) {
+	if l.byteCount += size; l.byteCount > maxListenerBytes {
 		l.dropLocked()
 		return
 	}
-	if len(l.batches) == 0 || l.batches[len(l.batches)-1].Cursor != l.subscription.cursor {
-		l.batches = append(l.batches, &pb.LedgerEventBatch{Cursor: l.subscription.cursor})
-		wait.NotifyWaiter(l.changed)
-	}
-	batch := l.batches[len(l.batches)-1]
-	batch.Events, batch.TimeMs = append(batch.Events, event), event.TimeMs
+	l.batches = append(l.batches, batch)
+	wait.NotifyWaiter(l.changed)
 }
 
 // takeBatches returns the waiting batches, and a batch without events that
@@ -122,7 +131,7 @@ func (l *feedListener) addEventLocked(event *pb.LedgerEvent) {
 func (l *feedListener) takeBatches() (batches []*pb.LedgerEventBatch, progress *pb.LedgerEventBatch, ok bool) {
 	l.feed.mutex.Lock()
 	defer l.feed.mutex.Unlock()
-	batches, l.batches, l.eventCount = l.batches, nil, 0
+	batches, l.batches, l.byteCount = l.batches, nil, 0
 	return batches, &pb.LedgerEventBatch{Cursor: l.subscription.cursor, TimeMs: l.subscription.timeMS}, !l.isDropped
 }
 

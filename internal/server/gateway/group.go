@@ -30,10 +30,11 @@ type group struct {
 	// name is, for example, "ledger=3".
 	name   string
 	client *replica.Client
+	limits readLimits
 }
 
 func newGroup(kind string, index int, client *replica.Client) group {
-	return group{number: uint32(index + 1), name: fmt.Sprintf("%s=%d", kind, index+1), client: client}
+	return group{number: uint32(index + 1), name: fmt.Sprintf("%s=%d", kind, index+1), client: client, limits: newReadLimits()}
 }
 
 // convertError returns the API's form of an error of the group's client.
@@ -69,6 +70,11 @@ type queryResult interface {
 func (g *group) runQuery(ctx context.Context, query pb.Marshaler, result queryResult) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	release, err := g.limits.admitQuery(ctx, query)
+	if err != nil {
+		return g.convertError(err)
+	}
+	defer release()
 	reply, err := g.client.Query(ctx, pb.Encode(query), replica.Linearizable)
 	if err := g.decodeReply(reply, err, result); err != nil {
 		return err

@@ -12,14 +12,18 @@ import (
 
 // ListOpenLegs implements ClearingService.
 func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
+	position, tokenError := g.openPageToken(request)
 	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+	if err := getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	if !getCaller(ctx).isOperator() {
 		reportPresenceInBackground(ctx, ledgers, request.Participant)
 	}
-	query := &pb.OpenSwapsQuery{Participant: request.Participant, OverdueOnly: request.OverdueOnly, Limit: uint32(pb.GetPageSize(request.GetLimit()))}
+	query := &pb.OpenSwapsQuery{
+		Participant: request.Participant, OverdueOnly: request.OverdueOnly,
+		Limit: uint32(pb.GetPageSize(request.GetLimit())), PageToken: position.token,
+	}
 	sources := newLedgerSources(ledgers,
 		func([]byte) *pb.LedgerQuery {
 			return &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: query}}
@@ -33,7 +37,19 @@ func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequ
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListOpenLegsResponse{Legs: listed.items, UnreachableLedgers: listed.unreachableGroups, Truncated: listed.next != nil}, nil
+	response := &pb.ListOpenLegsResponse{Legs: listed.items, UnreachableLedgers: listed.unreachableGroups, Truncated: listed.next != nil}
+	if count := pb.CountFittingItems(listed.items, pb.MaxPageBytes); count < len(listed.items) {
+		// The page ends between two submissions, whose IDs are a ledger's page tokens.
+		nextID := listed.items[count].Terms.SubmissionId
+		count = slices.IndexFunc(listed.items, func(leg *pb.OpenLeg) bool {
+			return leg.Terms.SubmissionId == nextID && leg.Leg.Ledger == listed.items[count].Leg.Ledger
+		})
+		response.Legs, response.Truncated, listed.next = listed.items[:count], true, &pagePosition{token: []byte(nextID)}
+	}
+	if request.Ledger != 0 {
+		response.NextPageToken = g.sealPageToken(request, listed.next)
+	}
+	return response, nil
 }
 
 // listLegs returns the legs in records that participant pays or receives, or all of them for "".

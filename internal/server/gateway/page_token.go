@@ -17,7 +17,7 @@ import (
 // It is encrypted because a position can be the key of another participant's
 // record. Every gateway derives the same key, so any of them continues a list.
 // The key's purpose carries the format's version.
-const pageTokenKeyPurpose = "page token, version 1"
+const pageTokenKeyPurpose = "page token, version 2"
 
 type pagedRequest interface {
 	proto.Message

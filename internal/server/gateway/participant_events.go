@@ -20,10 +20,12 @@ const (
 	// progressInterval is how often an idle participant stream reports each
 	// ledger's cursor, so that the client's cursor does not expire.
 	progressInterval = 5 * time.Second
-	// catchUpBatchCount is the number of batches in one read of a ledger's history.
+	// catchUpBatchCount is the maximum number of batches in one read of a ledger's history.
 	catchUpBatchCount = 500
-	// refollowDelay separates the attempts to follow a ledger.
+	// refollowDelay separates the attempts to follow a ledger, and doubles with each failure.
 	refollowDelay = 100 * time.Millisecond
+	// maxFailedReads consecutive reads that a ledger's leader does not answer end a stream.
+	maxFailedReads = 5
 )
 
 // StreamParticipantEvents implements ClearingService.
@@ -42,14 +44,15 @@ func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.Strea
 			feed: g.feeds[ledger.number-1], participant: request.Participant,
 			cursor: cursor, startsAtTip: request.FromTip && !hasCursor,
 			handle: func(batch *pb.LedgerEventBatch) error {
-				batch.Ledger = ledger.number
 				observeMisses(batch)
-				for index, event := range batch.Events {
-					batch.Events[index] = redactEvent(event, request.Participant)
-				}
 				sendMutex.Lock()
 				defer sendMutex.Unlock()
-				return stream.Send(batch)
+				// Other streams share batch.
+				redacted := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.Cursor, TimeMs: batch.TimeMs}
+				for _, event := range batch.Events {
+					redacted.Events = append(redacted.Events, redactEvent(event, request.Participant))
+				}
+				return stream.Send(redacted)
 			},
 		}
 		followers.Go(func() error { return follower.followEvents(ctx) })
@@ -62,20 +65,28 @@ func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.Strea
 type participantFollower struct {
 	feed        *eventFeed
 	participant string
+	// cursor is that of the last message, which may be partial.
 	cursor      uint64
 	startsAtTip bool
-	handle      func(*pb.LedgerEventBatch) error
+	// handle must not modify the batch.
+	handle          func(*pb.LedgerEventBatch) error
+	failedReadCount int
 }
 
-// followEvents returns when ctx ends, when handle fails, or when the cursor has expired.
-// It waits out a ledger that is unreachable.
+// followEvents returns when ctx ends, when handle fails, when the cursor has expired, or
+// after maxFailedReads. It waits for a ledger that has no leader, which costs that ledger nothing.
 func (f *participantFollower) followEvents(ctx context.Context) error {
 	for {
 		err := f.followUntilDropped(ctx)
 		if apiError, _ := errors.AsType[*pb.Error](err); err != nil && !apiError.GetRetryable() {
 			return err
 		}
-		if !wait.SleepUnlessDone(ctx, refollowDelay) {
+		if err != nil && f.feed.ledger.client.HasLeader() {
+			if f.failedReadCount++; f.failedReadCount == maxFailedReads {
+				return err
+			}
+		}
+		if !wait.SleepUnlessDone(ctx, refollowDelay<<f.failedReadCount) {
 			return ctx.Err()
 		}
 	}
@@ -90,8 +101,12 @@ func (f *participantFollower) followUntilDropped(ctx context.Context) error {
 		return ctx.Err()
 	}
 	// A linearizable read that begins now reaches the feed's start, so no gap remains.
-	if err := f.catchUp(ctx); err != nil {
-		return err
+	for isCaughtUp := false; !isCaughtUp; {
+		var err error
+		if isCaughtUp, err = f.deliverPage(ctx); err != nil {
+			return err
+		}
+		f.failedReadCount = 0
 	}
 	progressTicker := time.NewTicker(progressInterval)
 	defer progressTicker.Stop()
@@ -117,36 +132,40 @@ func (f *participantFollower) followUntilDropped(ctx context.Context) error {
 	}
 }
 
-// catchUp delivers the history after the cursor, then a batch that reports the position reached.
-func (f *participantFollower) catchUp(ctx context.Context) error {
-	for {
-		query := newAccountsQuery(&pb.AccountsQuery{Participant: f.participant}) // Only its cursor is used.
-		if !f.startsAtTip {
-			query.Kind = &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
-				Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
-			}}
-		}
-		result, err := f.feed.ledger.executeQuery(ctx, query)
+// deliverPage delivers one page of the history after the cursor. After the last
+// page it delivers a batch that reports the position reached.
+func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err error) {
+	ledger := f.feed.ledger
+	query := newAccountsQuery(&pb.AccountsQuery{Participant: f.participant}) // Only its cursor is used.
+	if !f.startsAtTip {
+		query.Kind = &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
+			Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
+		}}
+		// An operator's streams of a participant do not take that participant's slots.
+		release, err := ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).claims.Subject+"\x00"+f.participant)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if f.cursor > result.Cursor {
-			return pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", f.cursor, result.Cursor, f.feed.ledger.name)
-		}
-		if err := f.deliverBatches(result.EventBatches...); err != nil {
-			return err
-		}
-		if len(result.NextPageToken) == 0 {
-			f.cursor, f.startsAtTip = result.Cursor, false
-			return f.handle(&pb.LedgerEventBatch{Cursor: result.Cursor, TimeMs: result.TimeMs})
-		}
+		defer release()
 	}
+	result, readError := ledger.executeQuery(ctx, query)
+	if readError != nil {
+		return false, readError
+	}
+	if pb.DecodeCursor(f.cursor).AfterCursor > result.Cursor {
+		return false, pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", f.cursor, result.Cursor, ledger.name)
+	}
+	if err := f.deliverBatches(result.EventBatches...); err != nil || len(result.NextPageToken) > 0 {
+		return false, err
+	}
+	f.cursor, f.startsAtTip = result.Cursor, false
+	return true, f.handle(&pb.LedgerEventBatch{Cursor: result.Cursor, TimeMs: result.TimeMs})
 }
 
 // deliverBatches skips the batches that both the history and the feed hold.
 func (f *participantFollower) deliverBatches(batches ...*pb.LedgerEventBatch) error {
 	for _, batch := range batches {
-		if batch.Cursor <= f.cursor {
+		if batch.Cursor <= pb.DecodeCursor(f.cursor).AfterCursor {
 			continue
 		}
 		f.cursor = batch.Cursor

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -16,8 +17,9 @@ func (g *Gateway) StreamLedgerEvents(ctx context.Context, request *pb.StreamLedg
 	if err != nil {
 		return err
 	}
-	return ledger.forwardRecords(ctx, request, func(cursor uint64, timeMS int64, record []byte) error {
-		return stream.Send(attachEncodedFields(&pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}, record))
+	return ledger.forwardRecords(ctx, request, func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
+		batch := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}
+		return sendRecord(stream, batch, &batch.Cursor, &batch.Events, position, record)
 	})
 }
 
@@ -26,9 +28,32 @@ func (g *Gateway) StreamCycles(ctx context.Context, request *pb.StreamCyclesRequ
 	if request.Shard < 1 || int64(request.Shard) > int64(len(g.shards)) {
 		return pb.NewError(codeInvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.shards))
 	}
-	return g.shards[request.Shard-1].forwardRecords(ctx, request, func(cursor uint64, timeMS int64, record []byte) error {
-		return stream.Send(attachEncodedFields(&pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}, record))
+	shard := g.shards[request.Shard-1]
+	return shard.forwardRecords(ctx, request, func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
+		batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
+		return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, record)
 	})
+}
+
+// sendRecord adds the fields of record to message and sends what follows
+// position, in parts if it is large. cursor and items point into message.
+func sendRecord[T any, Item pb.Sizer, Message interface {
+	*T
+	proto.Message
+	UnmarshalVT([]byte) error
+}](stream *connect.ServerStream[T], message Message, cursor *uint64, items *[]Item, position pb.StreamPosition, record []byte) error {
+	if len(record) <= pb.MaxStreamItemBytes && position.GetSentCount(*cursor) == 0 {
+		return stream.Send(attachEncodedFields(message, record))
+	}
+	if err := message.UnmarshalVT(record); err != nil {
+		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
+	}
+	for batchCursor, allItems := *cursor, *items; ; position = pb.DecodeCursor(*cursor) {
+		*items, *cursor = pb.CutBatch(position, batchCursor, allItems)
+		if err := stream.Send(message); err != nil || *cursor == batchCursor {
+			return err
+		}
+	}
 }
 
 type streamStart interface {
@@ -38,14 +63,20 @@ type streamStart interface {
 
 // forwardRecords gives one client its own subscription, so a slow client slows
 // only that subscription, which then reads from the group's disk.
-func (g *group) forwardRecords(ctx context.Context, start streamStart, send replica.RecordHandler) error {
-	afterCursor := start.GetAfterCursor()
+// send also gets the position at which the stream started.
+func (g *group) forwardRecords(
+	ctx context.Context, start streamStart, send func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error,
+) error {
+	position := pb.DecodeCursor(start.GetAfterCursor())
 	if start.GetFromTip() {
-		afterCursor = replica.CursorTip
+		position = pb.StreamPosition{AfterCursor: replica.CursorTip}
 	}
 	var sendError error
-	err := g.client.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, timeMS int64, record []byte) error {
-		sendError = send(cursor, timeMS, record)
+	err := g.client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor, func(cursor uint64, timeMS int64, record []byte) error {
+		// A heartbeat before a partly sent batch would move the client's cursor back.
+		if position.ItemCount == 0 || cursor > position.AfterCursor {
+			sendError = send(position, cursor, timeMS, record)
+		}
 		return sendError
 	})
 	if sendError != nil {

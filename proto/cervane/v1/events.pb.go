@@ -206,7 +206,8 @@ func (EntryKind) EnumDescriptor() ([]byte, []int) {
 type LedgerEventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// Resume after this cursor. Cursors increase, and are equal on every replica.
+	// Resume after this cursor. Cursors increase, and are equal on every replica. The exception is a batch above 4 MiB,
+	// which is sent in parts: each but the last has a cursor of 2^63 or more, which serves only to resume.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The cursor of the preceding non-empty batch of the whole ledger, or 0.
 	PreviousCursor uint64         `protobuf:"varint,3,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// These bound one participant's reads of one group. Further reads wait in the
+// gateway, so that the group's own queue holds few of any one participant.
+const (
+	maxConcurrentScans   = 2
+	maxConcurrentLookups = 16
+	// maxHeldPages bounds the pages of events that have been read and not yet sent.
+	maxHeldPages = 8
+)
+
+type readLimits struct{ scans, lookups, heldPages *keyedSemaphore }
+
+func newReadLimits() readLimits {
+	return readLimits{
+		scans:     newKeyedSemaphore(maxConcurrentScans),
+		lookups:   newKeyedSemaphore(maxConcurrentLookups),
+		heldPages: newKeyedSemaphore(maxHeldPages),
+	}
+}
+
+// admitQuery waits until the caller in ctx may run query. Operators and the gateway itself do not wait.
+func (l readLimits) admitQuery(ctx context.Context, query pb.Marshaler) (release func(), err error) {
+	client, hasCaller := ctx.Value(callerKey{}).(*caller)
+	switch {
+	case !hasCaller || client.isOperator():
+		return func() {}, nil
+	case isLookup(query):
+		return l.lookups.acquireSlot(ctx, client.claims.Subject)
+	}
+	return l.scans.acquireSlot(ctx, client.claims.Subject)
+}
+
+// isLookup reports whether query reads records by their keys. Any other, a newly added one included, is a scan.
+func isLookup(query pb.Marshaler) bool {
+	switch query := query.(type) {
+	case *pb.LedgerQuery:
+		obligations := query.GetObligations()
+		return query.GetStatus() != nil || query.GetSubmissions() != nil || query.GetAccounts().GetParticipant() != "" ||
+			obligations.GetId() != "" && obligations.GetDebtor() != ""
+	case *pb.CoordinatorQuery:
+		return query.GetStatus() != nil || query.GetCycles() != nil && query.GetCycles().CycleId == ""
+	}
+	return false
+}
+
+// keyedSemaphore has slotCount slots for each key, and stores only the keys in use.
+type keyedSemaphore struct {
+	slotCount int
+
+	mutex   sync.Mutex
+	entries map[string]*semaphoreEntry
+}
+
+type semaphoreEntry struct {
+	slots chan struct{}
+	// userCount counts holders and waiters.
+	userCount int
+}
+
+func newKeyedSemaphore(slotCount int) *keyedSemaphore {
+	return &keyedSemaphore{slotCount: slotCount, entries: map[string]*semaphoreEntry{}}
+}
+
+// acquireSlot waits, in arrival order, for one of key's slots or until ctx ends.
+func (s *keyedSemaphore) acquireSlot(ctx context.Context, key string) (release func(), err error) {
+	entry := s.addUsers(key, 1)
+	select {
+	case entry.slots <- struct{}{}:
+		return func() { <-entry.slots; s.addUsers(key, -1) }, nil
+	case <-ctx.Done():
+		s.addUsers(key, -1)
+		return nil, ctx.Err()
+	}
+}
+
+func (s *keyedSemaphore) addUsers(key string, count int) *semaphoreEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.entries[key]
+	if entry == nil {
+		entry = &semaphoreEntry{slots: make(chan struct{}, s.slotCount)}
+		s.entries[key] = entry
+	}
+	if entry.userCount += count; entry.userCount == 0 {
+		delete(s.entries, key)
+	}
+	return entry
+}
