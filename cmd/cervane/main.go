@@ -5,9 +5,9 @@ package main
 import (
 	"os"
 
-	"github.com/cervane/cervane/internal/operator/cli"
+	"github.com/cervane/cervane/internal/lab/commands"
 )
 
 func main() {
-	os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(commands.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

@@ -15,12 +15,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// StateVariable names the environment variable from which a node takes its
-// first FaultState, as JSON, so that a fault outlasts a restart.
-const StateVariable = "CERVANE_FAULT_STATE"
-
-// State holds the faults that are active inside one node. It is safe for
-// concurrent use.
+// State holds the faults that are active inside one node. It implements
+// node.Faults, and is safe for concurrent use.
 type State struct {
 	setMutex sync.Mutex
 	current  atomic.Pointer[stateVersion]

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/lab/cases"
+	"github.com/cervane/cervane/internal/lab/commands"
 	"github.com/cervane/cervane/internal/lab/replay"
-	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 )
 
@@ -30,7 +30,7 @@ var shortTimeouts = []string{"first_timeout=6s", "stagger=1s", "max_stagger=5s",
 func runCommand(t *testing.T, arguments ...string) []byte {
 	t.Helper()
 	var output, errorOutput bytes.Buffer
-	if status := cli.Run(arguments, nil, &output, &errorOutput); status != 0 {
+	if status := commands.Run(arguments, nil, &output, &errorOutput); status != 0 {
 		t.Fatalf("%v exited with %d:\n%s%s", arguments, status, &errorOutput, &output)
 	}
 	return output.Bytes()
@@ -168,7 +168,7 @@ func TestReplayRefusesAnInvalidFileBeforeStarting(t *testing.T) {
 	input := writeFiles(t, t.TempDir(), map[string]string{"obligations.csv": obligationHeader + "1,A,B,15,10,0\n"})
 	output := filepath.Join(t.TempDir(), "output")
 	var errorOutput bytes.Buffer
-	status := cli.Run([]string{"replay", input, "--output", output}, nil, &errorOutput, &errorOutput)
+	status := commands.Run([]string{"replay", input, "--output", output}, nil, &errorOutput, &errorOutput)
 	if expected := `obligations.csv: row 2, column ledger, value "15"`; status == 0 || !strings.Contains(errorOutput.String(), expected) {
 		t.Errorf("status=%d and output %q, expected a failure with %q", status, &errorOutput, expected)
 	}
@@ -180,7 +180,7 @@ func TestReplayRefusesAnInvalidFileBeforeStarting(t *testing.T) {
 func TestWorkloadGenerateKeepsAnExistingDay(t *testing.T) {
 	directory := writeFiles(t, t.TempDir(), map[string]string{"obligations.csv": obligationHeader + "1,A,B,1,10,0\n"})
 	var output bytes.Buffer
-	status := cli.Run([]string{"workload", "generate", "--output", directory}, nil, &output, &output)
+	status := commands.Run([]string{"workload", "generate", "--output", directory}, nil, &output, &output)
 	if rowCount := len(readRows(t, directory, "obligations.csv")); status == 0 || rowCount != 1 {
 		t.Errorf("status=%d with %d rows left, expected a failure and the 1 original row", status, rowCount)
 	}

@@ -13,7 +13,7 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
-		"cervane": func() { os.Exit(Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr)) },
+		"cervane": func() { os.Exit(Run(Extension{}, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)) },
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/cervane/cervane/internal/server/node"
 )
 
-func newNodeCommand() *cobra.Command {
-	var options node.Options
+func newNodeCommand(faults node.Faults) *cobra.Command {
+	options := node.Options{Faults: faults}
 	command := &cobra.Command{
 		Use:   "node --config FILE",
 		Short: "Run one ledger, coordinator, finder or gateway process",

@@ -17,12 +17,12 @@ import (
 
 // Run executes a command line and returns the exit status. The first SIGINT or
 // SIGTERM cancels the command's context; a second one ends the process.
-func Run(arguments []string, input io.Reader, output, errorOutput io.Writer) int {
+func Run(extension Extension, arguments []string, input io.Reader, output, errorOutput io.Writer) int {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals)
 
-	root := newRootCommand()
+	root := newRootCommand(extension)
 	root.SetArgs(arguments)
 	root.SetIn(input)
 	root.SetOut(output)
@@ -37,7 +37,7 @@ func Run(arguments []string, input io.Reader, output, errorOutput io.Writer) int
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(extension Extension) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cervane",
 		Short:         "Net circular debts and settle them atomically across ledgers",
@@ -57,15 +57,10 @@ func newRootCommand() *cobra.Command {
 		newParticipantCommand(),
 		newStatementCommand(),
 		newNetCommand(),
-		newDemoCommand(),
-		newBenchCommand(),
-		newChaosCommand(),
-		newNodeCommand(),
-		newReplayCommand(),
-		newScenarioCommand(),
-		newWorkloadCommand(),
+		newNodeCommand(extension.NodeFaults),
 		newTokenCommand(),
 	)
+	root.AddCommand(extension.Commands...)
 	return root
 }
 

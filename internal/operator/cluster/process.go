@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -78,7 +78,7 @@ func (p *process) runOnceLocked() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	if p.faultState != nil {
-		command.Env = append(os.Environ(), fault.StateVariable+"="+protojson.Format(p.faultState))
+		command.Env = append(os.Environ(), config.FaultStateVariable+"="+protojson.Format(p.faultState))
 	}
 	// The child exits when this pipe closes. Wait closes it too.
 	if _, err := command.StdinPipe(); err != nil {

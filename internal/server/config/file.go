@@ -16,6 +16,10 @@ import (
 // formatVersion is the version of both file formats.
 const formatVersion = 1
 
+// FaultStateVariable names the environment variable from which a node with
+// --enable-faults takes its first FaultState, as JSON, so that a fault outlasts a restart.
+const FaultStateVariable = "CERVANE_FAULT_STATE"
+
 type clusterFile struct {
 	Version    int            `toml:"version"`
 	ClusterID  string         `toml:"cluster_id"`

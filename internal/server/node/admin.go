@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/cervane/cervane/internal/base/version"
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,7 +22,7 @@ func (e *Environment) registerAdminServices() {
 	pb.RegisterAdminServiceServer(e.Server, &adminServer{environment: e})
 	if e.options.EnableFaults {
 		e.Logger.Warn("this node accepts injected faults")
-		pb.RegisterFaultServiceServer(e.Server, &faultServer{state: e.Faults})
+		pb.RegisterFaultServiceServer(e.Server, &faultServer{faults: e.options.Faults})
 	}
 }
 
@@ -112,17 +111,4 @@ func getResidentBytes() int64 {
 		return 0
 	}
 	return int64(statistics.ResidentMemory())
-}
-
-type faultServer struct {
-	pb.UnimplementedFaultServiceServer
-	state *fault.State
-}
-
-func (s *faultServer) SetFaultState(ctx context.Context, state *pb.FaultState) (*pb.SetFaultStateResponse, error) {
-	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
-		return nil, err
-	}
-	s.state.Set(state)
-	return &pb.SetFaultStateResponse{}, nil
 }

@@ -13,14 +13,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/transport"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Environment is what a role receives from its process.
@@ -29,16 +27,12 @@ type Environment struct {
 	// Cluster is the cluster file as it was when the process started. Roles read
 	// settings through GetSettings, never from here.
 	Cluster *config.Cluster
-	// Settings equals Cluster.Settings.
-	Settings config.Settings
-	Logger   *slog.Logger
-	Metrics  *prometheus.Registry
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
 	// Server starts to serve when the role's start function has returned.
 	Server               *grpc.Server
 	Credentials          *auth.Credentials
 	CredentialsDirectory string
-	// Faults stays empty unless the node was started with --enable-faults.
-	Faults *fault.State
 
 	options   Options
 	file      *config.NodeFile
@@ -68,7 +62,6 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 	e := &Environment{
 		options:   options,
 		Metrics:   prometheus.NewRegistry(),
-		Faults:    fault.NewState(),
 		startTime: time.Now(),
 		clients:   map[config.NodeID]*replica.Client{},
 	}
@@ -98,7 +91,6 @@ func (e *Environment) loadFiles() (err error) {
 		return fmt.Errorf("%s: %w", e.file.ClusterFile, err)
 	}
 	e.ID, e.CredentialsDirectory = e.file.ID, e.file.CredentialsDirectory
-	e.Settings = e.Cluster.Settings
 	e.settings = newSettingsTracker(e.Cluster.Settings)
 	if e.node, err = e.Cluster.GetNode(e.ID); err != nil {
 		return err
@@ -119,15 +111,11 @@ func (e *Environment) createNetwork() error {
 		e.Server = e.network.NewServer()
 		return nil
 	}
-	if encoded := os.Getenv(fault.StateVariable); encoded != "" {
-		var state pb.FaultState
-		if err := protojson.Unmarshal([]byte(encoded), &state); err != nil {
-			return fmt.Errorf("parse %s: %w", fault.StateVariable, err)
-		}
-		e.Faults.Set(&state)
+	if err := e.loadInitialFaults(); err != nil {
+		return err
 	}
-	e.network = transport.NewNetwork(e.Cluster, e.Credentials, e.Faults.GetDialOptions)
-	e.Server = e.network.NewServer(e.Faults.GetServerOptions()...)
+	e.network = transport.NewNetwork(e.Cluster, e.Credentials, e.options.Faults.GetDialOptions)
+	e.Server = e.network.NewServer(e.options.Faults.GetServerOptions()...)
 	return nil
 }
 
@@ -168,7 +156,7 @@ func (e *Environment) ListenAPI() (net.Listener, error) {
 	if err != nil || !e.options.EnableFaults {
 		return listener, err
 	}
-	return e.Faults.WrapListener(listener), nil
+	return e.options.Faults.WrapListener(listener), nil
 }
 
 // GetFaultInjector returns the injector of the local cluster's supervisor, or

@@ -79,7 +79,7 @@ func (r *ledgerRole) pollSource(ctx context.Context, source uint32) error {
 	r.member.WithState(func() { watermarkMS = r.state.GetWatermarkMS(source) })
 
 	r.watcherMutex.Lock()
-	query := r.watcher.BuildQuery(source, watermarkMS, r.environment.Faults.GetWatcherLag())
+	query := r.watcher.BuildQuery(source, watermarkMS, r.environment.getInjectedWatcherLag())
 	r.watcherMutex.Unlock()
 	// A stale replica is as safe as the leader: its committed state only yields an earlier watermark.
 	answer, err := r.environment.GetLedgerClient(source).Query(ctx, query, replica.Stale)

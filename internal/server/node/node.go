@@ -36,6 +36,8 @@ var roles = map[config.Role]func(*Environment) error{
 type Options struct {
 	ConfigFile   string
 	EnableFaults bool
+	// Faults is required with EnableFaults, and is ignored without it.
+	Faults Faults
 	// EnablePprof serves profiles on the metrics address, which has no
 	// authentication. Turn it on to measure; see journal/process-tuning.md.
 	EnablePprof bool
@@ -115,7 +117,6 @@ func (e *Environment) startNode() error {
 	e.registerAdminServices()
 	e.isStarted.Store(true)
 	go func() { e.cancel(fmt.Errorf("serve gRPC on %s: %w", e.node.Address, e.Server.Serve(listener))) }()
-	e.Go("compare the cluster file", e.observeClusterFile)
 	e.Go("reload configuration", e.reloadPeriodically)
 	e.Logger.Info("node started", "address", e.node.Address, "version", version.Get())
 	return nil

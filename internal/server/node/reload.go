@@ -18,7 +18,7 @@ const reloadInterval = time.Second
 var digitPattern = regexp.MustCompile(`[0-9]`)
 
 // reloadPeriodically follows changes to the certificates, and to the addresses
-// and generations in the cluster file. Settings change only with a restart.
+// and generations in the cluster file. Its settings are only compared with the stored ones.
 func (e *Environment) reloadPeriodically(ctx context.Context) error {
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
@@ -73,9 +73,10 @@ func (e *Environment) reloadCluster() error {
 	if cluster.ID != e.Cluster.ID {
 		return fmt.Errorf("%s has cluster_id=%s, expected %s", e.file.ClusterFile, cluster.ID, e.Cluster.ID)
 	}
-	if err := e.Settings.ValidateChange(cluster.Settings); err != nil {
+	if err := e.GetSettings().ValidateChange(cluster.Settings); err != nil {
 		return err
 	}
 	e.network.SetCluster(cluster)
+	e.settings.observeFile(cluster.Settings)
 	return nil
 }

@@ -125,16 +125,9 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
 	if e.options.EnableFaults {
-		replicaConfig.FS = e.Faults.WrapFileSystem(vfs.Default)
+		replicaConfig.FS = e.options.Faults.WrapFileSystem(vfs.Default)
 	}
 	return replicaConfig
-}
-
-func (e *Environment) getReplicaFaults() replica.Faults {
-	if !e.options.EnableFaults {
-		return replica.Faults{}
-	}
-	return replica.Faults{GetClockOffset: e.Faults.GetClockOffset, GetCopyCount: e.Faults.DrawCopyCount}
 }
 
 func identifyCaller(ctx context.Context) (replica.Caller, error) {

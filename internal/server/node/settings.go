@@ -196,12 +196,3 @@ func (s *adminServer) ProposeSettings(
 	e.Logger.Info("proposed settings", "revision", request.Revision, "values", request.Values)
 	return &pb.ProposeSettingsResponse{}, nil
 }
-
-func (e *Environment) observeClusterFile(ctx context.Context) error {
-	for wait.SleepUnlessDone(ctx, reloadInterval) {
-		if cluster, err := config.LoadCluster(e.file.ClusterFile); err == nil {
-			e.settings.observeFile(cluster.Settings)
-		}
-	}
-	return nil
-}

@@ -33,7 +33,7 @@ func init() {
 	if len(os.Args) < 2 || os.Args[1] != "node" || !slices.Contains(os.Args, "--supervised") {
 		return
 	}
-	var options node.Options
+	options := node.Options{Faults: fault.NewState()}
 	flags := pflag.NewFlagSet("node", pflag.ExitOnError)
 	options.BindFlags(flags)
 	// ExitOnError leaves no error to return.

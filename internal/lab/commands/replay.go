@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -58,7 +59,7 @@ func addRunningClusterFlag(command *cobra.Command, path *string) {
 
 // addLocalClusterFlags defines the flags of a command that starts its own cluster.
 func addLocalClusterFlags(command *cobra.Command, options *cluster.Options) {
-	addOverrideFlag(command, &options.Overrides)
+	cli.AddOverrideFlag(command, &options.Overrides)
 	command.Flags().StringVar(&options.Directory, "data-directory", "", "keep the cluster in this `directory` instead of a temporary one")
 	command.Flags().BoolVar(&options.EnablePprof, "enable-pprof", false, "serve Go profiles on each node's metrics address")
 }
@@ -93,5 +94,5 @@ func printRunReport(command *cobra.Command, report *replay.Report) error {
 	if report == nil {
 		return nil
 	}
-	return printResult(command, report, func(writer io.Writer) { replay.WriteSummary(writer, report) })
+	return cli.PrintResult(command, report, func(writer io.Writer) { replay.WriteSummary(writer, report) })
 }

@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"errors"
@@ -11,11 +11,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Generate days of traffic", newWorkloadGenerateCommand())
+	return cli.NewGroupCommand("workload", "Generate days of traffic", newWorkloadGenerateCommand())
 }
 
 func newWorkloadGenerateCommand() *cobra.Command {
@@ -47,7 +48,7 @@ around them. The same flags and seed give the same files.`,
 			if err != nil {
 				return err
 			}
-			return printResult(command, summary, func(writer io.Writer) {
+			return cli.PrintResult(command, summary, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Wrote %d obligations, %d changes and %d accounts to %s\n",
 					summary.ObligationCount, summary.ChangeCount, summary.AccountCount, outputDirectory)
 			})

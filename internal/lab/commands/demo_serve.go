@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"fmt"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -62,7 +63,7 @@ func announceConsole(command *cobra.Command, local *cluster.Local) error {
 	if output, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(output.Fd())) {
 		go openBrowser(summary.ConsoleURL)
 	}
-	return printResult(command, summary, func(writer io.Writer) {
+	return cli.PrintResult(command, summary, func(writer io.Writer) {
 		fmt.Fprintf(writer, "\nThe cluster settles about %d cycles a second until you press Ctrl-C.\n\n", servedCyclesPerSecond)
 		fmt.Fprintf(writer, "Open the console. The browser warns once, because the cluster signs its own certificate:\n  %s\n\n", summary.ConsoleURL)
 		fmt.Fprintf(writer, "Or, in another terminal:\n  export CERVANE_CLUSTER=%s\n  cervane cluster status\n  cervane cycle list\n", summary.ClusterFile)

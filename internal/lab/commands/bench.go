@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/bench"
 	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
 )
 
@@ -34,7 +35,7 @@ func newBenchCommand() *cobra.Command {
 	for _, benchCase := range bench.List(drawSeed()) {
 		commands = append(commands, newBenchCaseCommand(benchCase))
 	}
-	return newGroupCommand("bench", "Measure one case on fresh local clusters, with an audit", commands...)
+	return cli.NewGroupCommand("bench", "Measure one case on fresh local clusters, with an audit", commands...)
 }
 
 func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
@@ -70,7 +71,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 				Case: benchCase.Name, Target: benchCase.Target, Seed: benchCase.Load.Seed,
 				Runs: result.Runs, Figures: result.Figures,
 			}
-			return errors.Join(err, printResult(command, output, output.writeText))
+			return errors.Join(err, cli.PrintResult(command, output, output.writeText))
 		},
 	}
 	flags, load := command.Flags(), &benchCase.Load

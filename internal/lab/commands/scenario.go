@@ -1,4 +1,4 @@
-package cli
+package commands
 
 import (
 	"errors"
@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/scenario"
 	"github.com/cervane/cervane/internal/lab/replay"
+	"github.com/cervane/cervane/internal/operator/cli"
 )
 
 // scenarioOutput is what a scenario prints.
@@ -26,7 +27,7 @@ func newScenarioCommand() *cobra.Command {
 	for _, listed := range scenario.List() {
 		commands = append(commands, newScenarioRunCommand(listed))
 	}
-	return newGroupCommand("scenario", "Reproduce contention, watcher lag or a stale graph on a fresh local cluster", commands...)
+	return cli.NewGroupCommand("scenario", "Reproduce contention, watcher lag or a stale graph on a fresh local cluster", commands...)
 }
 
 func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {
@@ -48,7 +49,7 @@ func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {
 			if output.Report == nil {
 				return err
 			}
-			return errors.Join(err, printResult(command, output, output.writeText))
+			return errors.Join(err, cli.PrintResult(command, output, output.writeText))
 		},
 	}
 	flags := command.Flags()

@@ -1,0 +1,148 @@
+package cluster_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// setOwnClusterFile restarts a node with a private copy of the cluster file, changed by overrides.
+func setOwnClusterFile(t *testing.T, started *clustertest.Cluster, name string, overrides ...string) {
+	t.Helper()
+	directory := filepath.Join(filepath.Dir(started.ClusterFile), "nodes", name)
+	nodeFile, err := config.LoadNodeFile(filepath.Join(directory, "node.toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := *started.Config
+	if own.Settings, err = own.Settings.WithOverrides(overrides...); err != nil {
+		t.Fatal(err)
+	}
+	nodeFile.ClusterFile = filepath.Join(directory, config.ClusterFileName)
+	if err := own.Save(nodeFile.ClusterFile); err != nil {
+		t.Fatal(err)
+	}
+	if err := nodeFile.Save(filepath.Join(directory, "node.toml")); err != nil {
+		t.Fatal(err)
+	}
+	_, restart := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: name})
+	restart()
+}
+
+func waitForNotReadyReason(t *testing.T, started *clustertest.Cluster, id config.NodeID, expected string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		reason := started.GetNodeStatuses(t.Context(), []config.NodeID{id})[id].GetNotReadyReason()
+		if !strings.Contains(reason, expected) {
+			return fmt.Errorf("%s has not_ready_reason=%q, expected one that contains %q", id, reason, expected)
+		}
+		return nil
+	})
+}
+
+// requireFirstTimeout checks the value that the gateway reports and the one that the shard uses.
+func requireFirstTimeout(t *testing.T, api *client.Client, expected time.Duration) {
+	t.Helper()
+	network, err := api.GetNetwork(t.Context(), &pb.GetNetworkRequest{})
+	if err != nil || network.FirstTimeoutMs != expected.Milliseconds() {
+		t.Fatalf("GetNetwork = %v, %v; expected first_timeout=%s", network, err, expected)
+	}
+	clustertest.WaitUntil(t, func() error {
+		submission := &pb.CycleSubmission{SubmissionId: fmt.Sprint(time.Now().UnixNano()), Amount: 1, Legs: buildRing(0)}
+		cycle, err := api.SubmitCycle(t.Context(), submission)
+		if err != nil || cycle.Status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+			return fmt.Errorf("cycle = %v, expected SETTLED: %w", cycle, err)
+		}
+		actual := time.Duration(cycle.FirstTimeoutMs-cycle.SubmittedAtMs) * time.Millisecond
+		if (actual - expected).Abs() > 10*time.Second {
+			t.Fatalf("the cycle has a first timeout of %s, expected %s plus the skew", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestNodeWithDifferentFileIsUnreadyAndUsesStoredSettings(t *testing.T) {
+	started := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	startLoad(t, api).stop()
+	for _, id := range started.Config.Settings.ListNodeIDs() {
+		setOwnClusterFile(t, started, id.String(), "first_timeout=5m", "ledger.1.clock_drift_ppm=10000")
+		waitForNotReadyReason(t, started, id, "has first_timeout=5m0s, but the cluster has stored first_timeout=30s")
+	}
+	requireFirstTimeout(t, api, 30*time.Second)
+
+	for _, id := range started.Config.Settings.ListNodeIDs() {
+		if err := started.Config.Save(filepath.Join(filepath.Dir(started.GetLogPath(id)), config.ClusterFileName)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	started.RequireReady()
+}
+
+func TestNodeWithDifferentFixedKeyExits(t *testing.T) {
+	for name, override := range map[string]string{
+		"gateway-1": "decimals=4", "finder-1": "currency=EUR", "coordinator-1-1": "ledger.2.currency=EUR",
+	} {
+		t.Run(name, func(t *testing.T) {
+			started := clustertest.Start(t, "ledger_count=2", "replica_count=1")
+			setOwnClusterFile(t, started, name, override)
+			key, _, _ := strings.Cut(override, "=")
+			expected := "contradicts the stored settings: " + key
+			clustertest.WaitUntil(t, func() error {
+				if crashes := started.GetCrashes(); len(crashes) == 0 || !strings.Contains(crashes[0].LogOutput, expected) {
+					return fmt.Errorf("crashes = %v, expected an exit with %q", crashes, expected)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestSetAndRestartChangeStoredSettings(t *testing.T) {
+	started := clustertest.Start(t, "gateway_count=2", "finder_count=0")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	requireErrorContaining(t, started.ChangeSettings([]string{"history_retention=7s"}), "expected at least 15m4s")
+	if err := started.ChangeSettings([]string{"first_timeout=2m", "max_commit_delay=20ms"}); err != nil {
+		t.Fatal(err)
+	}
+	requireFirstTimeout(t, api, 30*time.Second)
+
+	if err := started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}); err != nil {
+		t.Fatal(err)
+	}
+	running.waitForProgress()
+	running.requireNoFailure()
+	requireFirstTimeout(t, api, 2*time.Minute)
+}
+
+func TestStoreSettingsRefusesUndistributedFile(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	setOwnClusterFile(t, started, "gateway-1")
+	started.RequireReady()
+	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorContaining(t, started.StoreSettings(t.Context()), "the cluster file of gateway-1 differs")
+	if stored, err := started.GetStoredSettings(t.Context()); err != nil || stored.LockTimeout != 3*time.Second {
+		t.Errorf("stored lock_timeout=%s, %v; expected 3s", stored.LockTimeout, err)
+	}
+	started.RequireReady()
+}
+
+func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
+	directory := t.TempDir()
+	first := clustertest.StartInDirectory(t, directory, "replica_count=1", "finder_count=0", "snapshot_bytes=4096")
+	startLoad(t, first.NewOperatorClient()).stop()
+	first.Kill()
+	second := clustertest.StartInDirectory(t, directory, "replica_count=1", "finder_count=0", "first_timeout=2m")
+	requireFirstTimeout(t, second.NewOperatorClient(), 2*time.Minute)
+}

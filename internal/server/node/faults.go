@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Faults is the one path by which injected faults act inside a node. It must be
+// safe for concurrent use.
+type Faults interface {
+	// Set replaces every active fault.
+	Set(state *pb.FaultState)
+
+	GetDialOptions(peer config.NodeID) []grpc.DialOption
+	GetServerOptions() []grpc.ServerOption
+	WrapListener(listener net.Listener) net.Listener
+	WrapFileSystem(fileSystem vfs.FS) vfs.FS
+	// DrawCopyCount returns how many copies of a message to send.
+	DrawCopyCount() int
+	GetClockOffset() time.Duration
+	GetWatcherLag() time.Duration
+}
+
+// loadInitialFaults continues the faults that were active before a restart.
+func (e *Environment) loadInitialFaults() error {
+	if e.options.Faults == nil {
+		return errors.New("--enable-faults: this program has no fault injection")
+	}
+	if encoded := os.Getenv(config.FaultStateVariable); encoded != "" {
+		var state pb.FaultState
+		if err := protojson.Unmarshal([]byte(encoded), &state); err != nil {
+			return fmt.Errorf("parse %s: %w", config.FaultStateVariable, err)
+		}
+		e.options.Faults.Set(&state)
+	}
+	return nil
+}
+
+func (e *Environment) getInjectedWatcherLag() time.Duration {
+	if !e.options.EnableFaults {
+		return 0
+	}
+	return e.options.Faults.GetWatcherLag()
+}
+
+func (e *Environment) getReplicaFaults() replica.Faults {
+	if !e.options.EnableFaults {
+		return replica.Faults{}
+	}
+	return replica.Faults{GetClockOffset: e.options.Faults.GetClockOffset, GetCopyCount: e.options.Faults.DrawCopyCount}
+}
+
+type faultServer struct {
+	pb.UnimplementedFaultServiceServer
+	faults Faults
+}
+
+func (s *faultServer) SetFaultState(ctx context.Context, state *pb.FaultState) (*pb.SetFaultStateResponse, error) {
+	if err := auth.RequireRole(ctx, config.RoleAdmin); err != nil {
+		return nil, err
+	}
+	s.faults.Set(state)
+	return &pb.SetFaultStateResponse{}, nil
+}
