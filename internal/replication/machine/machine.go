@@ -70,6 +70,11 @@ type History interface {
 	// Append adds the current entry's record to stream, at most once for each
 	// entry and stream. It takes ownership of record.
 	Append(stream Stream, record []byte)
+	// GetID returns the record of a used ID. IDs have their own, longer retention
+	// period. A miss seldom reads a file, and neither method allocates.
+	GetID(key IDKey) (record IDRecord, isFound bool)
+	// PutID stores or replaces the record of a used ID.
+	PutID(key IDKey, record IDRecord)
 }
 
 // HistoryReader reads History concurrently with Apply. It reflects at least
@@ -77,6 +82,8 @@ type History interface {
 type HistoryReader interface {
 	// Get returns the value of key, or nil.
 	Get(key []byte) ([]byte, error)
+	// GetID returns the record of a used ID.
+	GetID(key IDKey) (record IDRecord, isFound bool, err error)
 	// Scan visits the keys in [start, end) in ascending order until visit
 	// returns false. The arguments of visit are valid only during the call.
 	Scan(start, end []byte, visit func(key, value []byte) bool) error

@@ -79,9 +79,9 @@ func (f Faults) getCopyCount() int {
 }
 
 // Config describes one member. A zero duration or size selects its default,
-// except for CommitDelay, MinRetention and ClockSkew.
+// except for CommitDelay, MinRetention, IDRetention and ClockSkew.
 //
-// CommitDelay, Retention, MinRetention, ClockSkew, ClockDriftPPM and
+// CommitDelay, the retention periods, ClockSkew, ClockDriftPPM and
 // SettingValues are only the member's initial settings. A group logs those that
 // a majority of its members has, and from then on every member uses the logged
 // ones; see Node.ProposeSettings.
@@ -114,6 +114,8 @@ type Config struct {
 	// MinRetention is how long work that starts now needs its history. A later,
 	// shorter Retention is deferred by this duration.
 	MinRetention time.Duration
+	// IDRetention is how long used IDs are kept, if that is longer than Retention. 0 means for ever.
+	IDRetention time.Duration
 	// SnapshotBytes is the growth of the log that triggers a snapshot.
 	SnapshotBytes int64
 	// ClockSkew is added to the median of the members' wall clocks.

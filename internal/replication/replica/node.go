@@ -138,6 +138,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		ElectionTimeout: c.ElectionTimeout,
 		Retention:       c.Retention,
 		MinRetention:    c.MinRetention,
+		IDRetention:     c.IDRetention,
 		SettingValues:   c.SettingValues,
 		ClockSkew:       c.ClockSkew,
 		ClockDriftPPM:   c.ClockDriftPPM,

@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	keyCount    = 3000
-	retentionMS = 150
+	keyCount = 3000
+	idCount  = 600
+	// Each entry advances the time by one second.
+	retentionSeconds   = 150
+	idRetentionSeconds = 200
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -47,8 +50,22 @@ func formatKey(number int) []byte {
 	return fmt.Appendf(nil, "key-%d", number)
 }
 
+func getIDKey(number int) machine.IDKey {
+	return machine.NewIDKey('k', "owner", fmt.Sprint(number))
+}
+
+// beginEntry starts the entry at index on the disk-resident history or on its model.
+func beginEntry(index uint64, target interface {
+	BeginEntry(index uint64, timeMS, horizonMS int64)
+	ExpireIDs(horizonMS int64)
+}) {
+	second := int64(index)
+	target.BeginEntry(index, 1000*second, 1000*(second-retentionSeconds))
+	target.ExpireIDs(1000 * (second - idRetentionSeconds))
+}
+
 // applyEntry is a state machine whose writes depend on what it reads, so that a
-// single wrong Get makes the history differ from the model. The time is the index.
+// single wrong Get makes the history differ from the model.
 func applyEntry(index uint64, target machine.History) {
 	random := rand.New(rand.NewPCG(index, 0))
 	var observed []byte
@@ -56,6 +73,12 @@ func applyEntry(index uint64, target machine.History) {
 		previous := target.Get(formatKey(random.IntN(keyCount)))
 		observed = append(observed, previous...)
 		target.Put(formatKey(random.IntN(keyCount)), fmt.Appendf(nil, "%d after %.12s", index, previous))
+	}
+	for range random.IntN(6) {
+		previous, _ := target.GetID(getIDKey(random.IntN(idCount)))
+		target.PutID(getIDKey(random.IntN(idCount)), machine.IDRecord{
+			Digest: previous.Digest + random.Uint64(), Cursor: index, Detail: random.Uint32(), Verdict: uint16(previous.Cursor),
+		})
 	}
 	for stream := range machine.StreamCount {
 		if random.IntN(3) > int(stream) {
@@ -68,7 +91,7 @@ func applyEntry(index uint64, target machine.History) {
 func createModel(lastIndex uint64) *memory.History {
 	model := memory.NewHistory()
 	for index := uint64(1); index <= lastIndex; index++ {
-		model.BeginEntry(index, int64(index), int64(index)-retentionMS)
+		beginEntry(index, model)
 		applyEntry(index, model)
 	}
 	return model
@@ -126,7 +149,7 @@ func (r *testReplica) restoreState() error {
 
 func (r *testReplica) applyNext() error {
 	r.appliedIndex++
-	r.History.BeginEntry(r.appliedIndex, int64(r.appliedIndex), int64(r.appliedIndex)-retentionMS)
+	beginEntry(r.appliedIndex, r.History)
 	applyEntry(r.appliedIndex, r.History)
 	return r.History.EndEntry()
 }
@@ -190,6 +213,10 @@ func dumpHistory(reader machine.HistoryReader, lastIndex uint64) (lines []string
 		value, getError := reader.Get(formatKey(number))
 		lines, err = append(lines, fmt.Sprintf("get %d: %q", number, value)), errors.Join(err, getError)
 	}
+	for number := 0; number < idCount; number += 3 {
+		record, isFound, getError := reader.GetID(getIDKey(number))
+		lines, err = append(lines, fmt.Sprintf("ID %d: %t %+v", number, isFound, record)), errors.Join(err, getError)
+	}
 	for _, bounds := range [][2][]byte{{nil, nil}, {formatKey(15), formatKey(17)}} {
 		err = errors.Join(err, reader.Scan(bounds[0], bounds[1], func(key, value []byte) bool {
 			lines = append(lines, fmt.Sprintf("scan %s: %s", key, value))
@@ -197,7 +224,7 @@ func dumpHistory(reader machine.HistoryReader, lastIndex uint64) (lines []string
 		}))
 	}
 	for stream := range machine.StreamCount {
-		for _, age := range []uint64{lastIndex, retentionMS + 2, retentionMS + 1, 3} {
+		for _, age := range []uint64{lastIndex, retentionSeconds + 2, retentionSeconds + 1, 3} {
 			readError := reader.ReadRecords(stream, lastIndex-min(age, lastIndex), func(cursor uint64, record []byte) bool {
 				lines = append(lines, fmt.Sprintf("record %d/%d: %d bytes %.200s", stream, cursor, len(record), record))
 				return true

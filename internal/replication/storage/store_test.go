@@ -69,7 +69,7 @@ func tailStream(t *testing.T, store *storage.Store, lastIndex uint64) {
 		index, _, advanced := store.History.GetPosition()
 		err := reader.Scan(formatKey(1), formatKey(11), func(_, _ []byte) bool { return true })
 		err = errors.Join(err, reader.ReadTimedRecords(machine.StreamEvents, cursor, func(next uint64, timeMS int64, _ []byte) bool {
-			if next <= cursor || timeMS != int64(next) {
+			if next <= cursor || timeMS != 1000*int64(next) {
 				t.Errorf("record has cursor=%d and time_ms=%d after cursor=%d", next, timeMS, cursor)
 			}
 			cursor = next

@@ -51,6 +51,7 @@ type Settings struct {
 	BatchWindow      time.Duration `key:"batch_window" default:"0s" min:"0s" max:"200ms" local:"true"`
 	SnapshotBytes    int           `key:"snapshot_bytes" default:"33554432" min:"4096" local:"true"`
 	HistoryRetention time.Duration `key:"history_retention" default:"168h" min:"1s"`
+	IDRetention      time.Duration `key:"id_retention" default:"9600h" min:"1s"`
 
 	// Gateway. A rate limit of 0 disables the limit.
 	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`

@@ -13,9 +13,11 @@ import (
 // discardedHistory measures the shard without its disk.
 type discardedHistory struct{}
 
-func (discardedHistory) Get([]byte) []byte             { return nil }
-func (discardedHistory) Put(_, _ []byte)               {}
-func (discardedHistory) Append(machine.Stream, []byte) {}
+func (discardedHistory) Get([]byte) []byte                                { return nil }
+func (discardedHistory) Put(_, _ []byte)                                  {}
+func (discardedHistory) Append(machine.Stream, []byte)                    {}
+func (discardedHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
+func (discardedHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
 // benchmarkHopCount legs are on distinct ledgers, so every leg costs two commands.
 const benchmarkHopCount = 4

@@ -21,9 +21,11 @@ const (
 // discardingHistory leaves the cost of storage out of a benchmark.
 type discardingHistory struct{}
 
-func (discardingHistory) Get([]byte) []byte             { return nil }
-func (discardingHistory) Put(_, _ []byte)               {}
-func (discardingHistory) Append(machine.Stream, []byte) {}
+func (discardingHistory) Get([]byte) []byte                                { return nil }
+func (discardingHistory) Put(_, _ []byte)                                  {}
+func (discardingHistory) Append(machine.Stream, []byte)                    {}
+func (discardingHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
+func (discardingHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
 func buildRequest(messages []any) machine.Request {
 	var request pb.LedgerRequest

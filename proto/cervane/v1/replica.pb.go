@@ -1322,6 +1322,8 @@ type GroupSettings struct {
 	RetentionMs   int64 `protobuf:"varint,6,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The time for which work that starts under these settings needs its history.
 	MinRetentionMs int64 `protobuf:"varint,7,opt,name=min_retention_ms,json=minRetentionMs,proto3" json:"min_retention_ms,omitempty"`
+	// How long used IDs are kept; 0 means for ever.
+	IdRetentionMs int64 `protobuf:"varint,8,opt,name=id_retention_ms,json=idRetentionMs,proto3" json:"id_retention_ms,omitempty"`
 	// The remaining fields are computed when a revision replaces another.
 	// The group's clock at that moment.
 	ChangedAtMs int64 `protobuf:"varint,16,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
@@ -1409,6 +1411,13 @@ func (x *GroupSettings) GetRetentionMs() int64 {
 func (x *GroupSettings) GetMinRetentionMs() int64 {
 	if x != nil {
 		return x.MinRetentionMs
+	}
+	return 0
+}
+
+func (x *GroupSettings) GetIdRetentionMs() int64 {
+	if x != nil {
+		return x.IdRetentionMs
 	}
 	return 0
 }
@@ -1536,7 +1545,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\aentropy\x18\x03 \x01(\fR\aentropy\x125\n" +
 	"\brequests\x18\x04 \x03(\v2\x19.cervane.v1.LoggedRequestR\brequests\x125\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xcd\x03\n" +
+	" \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xf5\x03\n" +
 	"\rGroupSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x12&\n" +
@@ -1544,7 +1553,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\rclock_skew_ns\x18\x04 \x01(\x03R\vclockSkewNs\x12&\n" +
 	"\x0fclock_drift_ppm\x18\x05 \x01(\x03R\rclockDriftPpm\x12!\n" +
 	"\fretention_ms\x18\x06 \x01(\x03R\vretentionMs\x12(\n" +
-	"\x10min_retention_ms\x18\a \x01(\x03R\x0eminRetentionMs\x12\"\n" +
+	"\x10min_retention_ms\x18\a \x01(\x03R\x0eminRetentionMs\x12&\n" +
+	"\x0fid_retention_ms\x18\b \x01(\x03R\ridRetentionMs\x12\"\n" +
 	"\rchanged_at_ms\x18\x10 \x01(\x03R\vchangedAtMs\x120\n" +
 	"\x14accumulated_drift_ms\x18\x11 \x01(\x03R\x12accumulatedDriftMs\x122\n" +
 	"\x15previous_retention_ms\x18\x12 \x01(\x03R\x13previousRetentionMs\x12=\n" +

@@ -1109,6 +1109,11 @@ func (m *GroupSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.IdRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdRetentionMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MinRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetentionMs))
 		i--
@@ -1587,6 +1592,9 @@ func (m *GroupSettings) SizeVT() (n int) {
 	}
 	if m.MinRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetentionMs))
+	}
+	if m.IdRetentionMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdRetentionMs))
 	}
 	if m.ChangedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedAtMs))
@@ -4171,6 +4179,25 @@ func (m *GroupSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdRetentionMs", wireType)
+			}
+			m.IdRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -465,6 +465,9 @@ type StoredHistory struct {
 	// One for each machine.Stream.
 	Streams []*StoredStream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
 	// Oldest first.
+	IdRuns      []*StoredIDRun `protobuf:"bytes,12,rep,name=id_runs,json=idRuns,proto3" json:"id_runs,omitempty"`
+	IdHorizonMs int64          `protobuf:"varint,13,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
+	// Oldest first.
 	Restores      []*StoredRestore `protobuf:"bytes,6,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -533,6 +536,20 @@ func (x *StoredHistory) GetStreams() []*StoredStream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *StoredHistory) GetIdRuns() []*StoredIDRun {
+	if x != nil {
+		return x.IdRuns
+	}
+	return nil
+}
+
+func (x *StoredHistory) GetIdHorizonMs() int64 {
+	if x != nil {
+		return x.IdHorizonMs
+	}
+	return 0
 }
 
 func (x *StoredHistory) GetRestores() []*StoredRestore {
@@ -746,6 +763,76 @@ func (x *StoredTableIndex) GetFilter() []uint64 {
 	return nil
 }
 
+// StoredIDRun describes an immutable file of used IDs in key order.
+type StoredIDRun struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	File            *StoredFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	IdCount         uint64                 `protobuf:"varint,2,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
+	FilterWordCount uint64                 `protobuf:"varint,3,opt,name=filter_word_count,json=filterWordCount,proto3" json:"filter_word_count,omitempty"`
+	// In Unix seconds.
+	NewestSecond  uint32 `protobuf:"varint,4,opt,name=newest_second,json=newestSecond,proto3" json:"newest_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredIDRun) Reset() {
+	*x = StoredIDRun{}
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredIDRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredIDRun) ProtoMessage() {}
+
+func (x *StoredIDRun) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredIDRun.ProtoReflect.Descriptor instead.
+func (*StoredIDRun) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoredIDRun) GetFile() *StoredFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *StoredIDRun) GetIdCount() uint64 {
+	if x != nil {
+		return x.IdCount
+	}
+	return 0
+}
+
+func (x *StoredIDRun) GetFilterWordCount() uint64 {
+	if x != nil {
+		return x.FilterWordCount
+	}
+	return 0
+}
+
+func (x *StoredIDRun) GetNewestSecond() uint32 {
+	if x != nil {
+		return x.NewestSecond
+	}
+	return 0
+}
+
 // StoredStream lists the files of one record stream.
 type StoredStream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,7 +845,7 @@ type StoredStream struct {
 
 func (x *StoredStream) Reset() {
 	*x = StoredStream{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +857,7 @@ func (x *StoredStream) String() string {
 func (*StoredStream) ProtoMessage() {}
 
 func (x *StoredStream) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[11]
+	mi := &file_cervane_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +870,7 @@ func (x *StoredStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredStream.ProtoReflect.Descriptor instead.
 func (*StoredStream) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredStream) GetDeletedCursor() uint64 {
@@ -814,7 +901,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_cervane_v1_storage_proto_msgTypes[12]
+	mi := &file_cervane_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +913,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_storage_proto_msgTypes[12]
+	mi := &file_cervane_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +926,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredSegment) GetFile() *StoredFile {
@@ -907,14 +994,16 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rraft_metadata\x18\x02 \x01(\fR\fraftMetadata\x12,\n" +
 	"\x05state\x18\x03 \x01(\v2\x16.cervane.v1.StoredFileR\x05state\x123\n" +
-	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xf9\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x19.cervane.v1.StoredHistoryR\ahistory\"\xcf\x02\n" +
 	"\rStoredHistory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x03 \x01(\x03R\thorizonMs\x12/\n" +
 	"\x06tables\x18\x04 \x03(\v2\x17.cervane.v1.StoredTableR\x06tables\x122\n" +
-	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\x125\n" +
+	"\astreams\x18\x05 \x03(\v2\x18.cervane.v1.StoredStreamR\astreams\x120\n" +
+	"\aid_runs\x18\f \x03(\v2\x17.cervane.v1.StoredIDRunR\x06idRuns\x12\"\n" +
+	"\rid_horizon_ms\x18\r \x01(\x03R\vidHorizonMs\x125\n" +
 	"\brestores\x18\x06 \x03(\v2\x19.cervane.v1.StoredRestoreR\brestores\"w\n" +
 	"\rStoredRestore\x12!\n" +
 	"\fbackup_index\x18\x01 \x01(\x04R\vbackupIndex\x12\x1f\n" +
@@ -930,7 +1019,12 @@ const file_cervane_v1_storage_proto_rawDesc = "" +
 	"\x10StoredTableIndex\x12\x1b\n" +
 	"\tlast_keys\x18\x01 \x03(\fR\blastKeys\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x16\n" +
-	"\x06filter\x18\x03 \x03(\x06R\x06filter\"l\n" +
+	"\x06filter\x18\x03 \x03(\x06R\x06filter\"\xa5\x01\n" +
+	"\vStoredIDRun\x12*\n" +
+	"\x04file\x18\x01 \x01(\v2\x16.cervane.v1.StoredFileR\x04file\x12\x19\n" +
+	"\bid_count\x18\x02 \x01(\x04R\aidCount\x12*\n" +
+	"\x11filter_word_count\x18\x03 \x01(\x04R\x0ffilterWordCount\x12#\n" +
+	"\rnewest_second\x18\x04 \x01(\rR\fnewestSecond\"l\n" +
 	"\fStoredStream\x12%\n" +
 	"\x0edeleted_cursor\x18\x01 \x01(\x04R\rdeletedCursor\x125\n" +
 	"\bsegments\x18\x02 \x03(\v2\x19.cervane.v1.StoredSegmentR\bsegments\"\x9e\x01\n" +
@@ -955,7 +1049,7 @@ func file_cervane_v1_storage_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_storage_proto_rawDescData
 }
 
-var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cervane_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredIdentity)(nil),   // 0: cervane.v1.StoredIdentity
 	(*StoredHardState)(nil),  // 1: cervane.v1.StoredHardState
@@ -968,8 +1062,9 @@ var file_cervane_v1_storage_proto_goTypes = []any{
 	(*StoredRestore)(nil),    // 8: cervane.v1.StoredRestore
 	(*StoredTable)(nil),      // 9: cervane.v1.StoredTable
 	(*StoredTableIndex)(nil), // 10: cervane.v1.StoredTableIndex
-	(*StoredStream)(nil),     // 11: cervane.v1.StoredStream
-	(*StoredSegment)(nil),    // 12: cervane.v1.StoredSegment
+	(*StoredIDRun)(nil),      // 11: cervane.v1.StoredIDRun
+	(*StoredStream)(nil),     // 12: cervane.v1.StoredStream
+	(*StoredSegment)(nil),    // 13: cervane.v1.StoredSegment
 }
 var file_cervane_v1_storage_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.StoredLogHeader.hard_state:type_name -> cervane.v1.StoredHardState
@@ -978,16 +1073,18 @@ var file_cervane_v1_storage_proto_depIdxs = []int32{
 	5,  // 3: cervane.v1.StoredManifest.state:type_name -> cervane.v1.StoredFile
 	7,  // 4: cervane.v1.StoredManifest.history:type_name -> cervane.v1.StoredHistory
 	9,  // 5: cervane.v1.StoredHistory.tables:type_name -> cervane.v1.StoredTable
-	11, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
-	8,  // 7: cervane.v1.StoredHistory.restores:type_name -> cervane.v1.StoredRestore
-	5,  // 8: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
-	12, // 9: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
-	5,  // 10: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 6: cervane.v1.StoredHistory.streams:type_name -> cervane.v1.StoredStream
+	11, // 7: cervane.v1.StoredHistory.id_runs:type_name -> cervane.v1.StoredIDRun
+	8,  // 8: cervane.v1.StoredHistory.restores:type_name -> cervane.v1.StoredRestore
+	5,  // 9: cervane.v1.StoredTable.file:type_name -> cervane.v1.StoredFile
+	5,  // 10: cervane.v1.StoredIDRun.file:type_name -> cervane.v1.StoredFile
+	13, // 11: cervane.v1.StoredStream.segments:type_name -> cervane.v1.StoredSegment
+	5,  // 12: cervane.v1.StoredSegment.file:type_name -> cervane.v1.StoredFile
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_storage_proto_init() }
@@ -1001,7 +1098,7 @@ func file_cervane_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_storage_proto_rawDesc), len(file_cervane_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

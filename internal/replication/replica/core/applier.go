@@ -137,6 +137,9 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
 	}
 	history.BeginEntry(entry.Index, entry.TimeMS, logEntry.GetHorizonMs())
+	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
+		history.ExpireIDs(entry.TimeMS - retentionMS)
+	}
 	entry.FollowsRestore = history.CompleteRestore()
 	responses := a.config.StateMachine.Apply(entry, history)
 	if err := history.EndEntry(); err != nil {

@@ -39,6 +39,7 @@ func BuildSettings(revision uint64, config Config) *pb.GroupSettings {
 		ClockDriftPpm:  config.ClockDriftPPM,
 		RetentionMs:    config.Retention.Milliseconds(),
 		MinRetentionMs: config.MinRetention.Milliseconds(),
+		IdRetentionMs:  config.IDRetention.Milliseconds(),
 	}
 }
 

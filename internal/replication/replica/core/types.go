@@ -41,6 +41,7 @@ type Config struct {
 	ElectionTimeout time.Duration
 	Retention       time.Duration
 	MinRetention    time.Duration
+	IDRetention     time.Duration
 	ClockSkew       time.Duration
 	ClockDriftPPM   int64
 	SettingValues   []string

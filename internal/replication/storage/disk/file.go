@@ -126,6 +126,12 @@ func (f *File) CheckFormat(format Format) error {
 	return f.WrapError(format.ReadHeader(io.NewSectionReader(f.handle, 0, f.GetSize())))
 }
 
+// ReadRange returns the unverified bytes in [offset, end), in the storage of buffer.
+func (f *File) ReadRange(buffer []byte, offset, end int64) ([]byte, error) {
+	data, err := ReadAt(f.handle, buffer, offset, end-offset)
+	return data, f.WrapError(err)
+}
+
 // ReadFrameAt returns the verified frame in [offset, end), in the storage of buffer.
 func (f *File) ReadFrameAt(buffer []byte, offset, end int64) ([]byte, error) {
 	frame, err := ReadAt(f.handle, buffer, offset, end-offset)

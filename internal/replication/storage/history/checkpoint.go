@@ -14,6 +14,7 @@ type Checkpoint struct {
 	tables   []*table
 	// streams have no tail.
 	streams [machine.StreamCount]stream
+	idRuns  []*idRun
 }
 
 // BeginCheckpoint captures the history between two entries, without waiting for
@@ -29,9 +30,10 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 		checkpoint.streams[streamID] = stream{deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments)}
 	}
 	disk.RetainAll(checkpoint.ListFiles())
-	started := h.startFlush(checkpoint)
+	started, startedIDs := h.startFlush(checkpoint), h.startIDFlush(checkpoint)
 	return func() (*Checkpoint, error) {
 		started.waitUntilDone()
+		startedIDs.waitUntilDone()
 		if err := h.getFailure(); err != nil {
 			disk.ReleaseAll(checkpoint.ListFiles())
 			return nil, err
@@ -50,7 +52,10 @@ func (h *History) Restore(checkpoint *Checkpoint) {
 	h.entry, h.writers = checkpoint.position, [machine.StreamCount]streamWriter{}
 
 	h.mutex.Lock()
-	replaced := &Checkpoint{tables: h.tables, streams: h.streams}
+	replaced := &Checkpoint{tables: h.tables, streams: h.streams, idRuns: h.ids.runs}
+	h.ids = idStore{
+		memtables: []*idMemtable{{}}, runs: slices.Clone(checkpoint.idRuns), runHorizonMS: checkpoint.position.idHorizonMS,
+	}
 	h.memtables = []*memtable{newMemtable(0)}
 	h.tables, h.tableHorizonMS = slices.Clone(checkpoint.tables), checkpoint.position.horizonMS
 	for streamID, source := range checkpoint.streams {
@@ -75,6 +80,9 @@ func (c *Checkpoint) ListFiles() (files []*disk.File) {
 			files = append(files, listed.file)
 		}
 	}
+	for _, listed := range c.idRuns {
+		files = append(files, listed.file)
+	}
 	return files
 }
 
@@ -87,6 +95,9 @@ func ListStoredFiles(stored *pb.StoredHistory) (files []*pb.StoredFile) {
 		for _, listed := range source.Segments {
 			files = append(files, listed.File)
 		}
+	}
+	for _, listed := range stored.GetIdRuns() {
+		files = append(files, listed.File)
 	}
 	return files
 }
@@ -108,6 +119,10 @@ func (c *Checkpoint) Describe() *pb.StoredHistory {
 			})
 		}
 		stored.Streams = append(stored.Streams, storedStream)
+	}
+	stored.IdHorizonMs = c.position.idHorizonMS
+	for _, described := range c.idRuns {
+		stored.IdRuns = append(stored.IdRuns, described.stored)
 	}
 	return stored
 }
@@ -140,6 +155,14 @@ func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, 
 			}
 			target.segments, files, lastCursor = append(target.segments, loaded), files[1:], loaded.getLastCursor()
 		}
+	}
+	checkpoint.position.idHorizonMS = stored.IdHorizonMs
+	for fileIndex, storedRun := range stored.IdRuns {
+		loaded, err := loadIDRun(files[fileIndex], storedRun)
+		if err != nil {
+			return nil, err
+		}
+		checkpoint.idRuns = append(checkpoint.idRuns, loaded)
 	}
 	return checkpoint, nil
 }

@@ -47,13 +47,19 @@ func (h *History) startFlush(checkpoint *Checkpoint) *flush {
 	frozen := h.getActiveMemtable().versions
 	h.memtables = append(h.memtables, newMemtable(len(h.getActiveMemtable().slots)*9/8))
 	h.mutex.Unlock()
-	previous, started, horizonMS := h.lastFlush, &flush{done: make(chan struct{})}, h.entry.horizonMS
-	h.lastFlush = started
+	horizonMS := h.entry.horizonMS
+	h.lastFlush = h.runFlush(h.lastFlush, func() error { return h.flushMemtable(frozen, horizonMS, checkpoint) })
+	return h.lastFlush
+}
+
+// runFlush runs write in the background, after previous, unless the history has failed.
+func (h *History) runFlush(previous *flush, write func() error) *flush {
+	started := &flush{done: make(chan struct{})}
 	h.runWorker(func() {
 		defer close(started.done)
 		previous.waitUntilDone()
 		if h.getFailure() == nil {
-			_ = h.recordFailure(h.flushMemtable(frozen, horizonMS, checkpoint))
+			_ = h.recordFailure(write())
 		}
 	})
 	return started
@@ -143,11 +149,18 @@ func (h *History) mergeTables(inputs []*table, horizonMS int64) error {
 
 // paceMerge pauses unless the flushed tables are piling up.
 func (h *History) paceMerge() error {
+	return h.pauseMerge(func() bool {
+		return len(h.tables) >= 2*mergeFanIn && h.tables[len(h.tables)-2*mergeFanIn].stored.Level == 0
+	})
+}
+
+// pauseMerge pauses unless hasBacklogLocked returns true, and reports an aborted merge.
+func (h *History) pauseMerge(hasBacklogLocked func() bool) error {
 	if h.isMergeAborted.Load() {
 		return errMergeAborted
 	}
 	h.mutex.RLock()
-	hasBacklog := len(h.tables) >= 2*mergeFanIn && h.tables[len(h.tables)-2*mergeFanIn].stored.Level == 0
+	hasBacklog := hasBacklogLocked()
 	h.mutex.RUnlock()
 	if !hasBacklog && !h.options.Synchronous {
 		time.Sleep(mergePause)

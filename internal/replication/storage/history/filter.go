@@ -30,7 +30,11 @@ func newProbe(key []byte) probe {
 }
 
 func newFilter(keyCount int) filter {
-	return make(filter, (keyCount*filterBitsPerKey/(64*filterBlockWords)+1)*filterBlockWords)
+	return newSizedFilter(keyCount * filterBitsPerKey)
+}
+
+func newSizedFilter(bitCount int) filter {
+	return make(filter, (bitCount/(64*filterBlockWords)+1)*filterBlockWords)
 }
 
 func (f filter) getBlock(key probe) *[filterBlockWords]uint64 {
@@ -43,6 +47,12 @@ func (f filter) addKey(key probe) {
 	for wordIndex := range block {
 		block[wordIndex] |= 1 << (key.bitHash >> (6 * wordIndex) & 63)
 	}
+}
+
+// testFirstWords returns 0 if the first three words of the block rule out key, and 1 otherwise.
+func (f filter) testFirstWords(key probe) uint64 {
+	block, hash := f.getBlock(key), key.bitHash
+	return block[0] >> (hash & 63) & (block[1] >> (hash >> 6 & 63)) & (block[2] >> (hash >> 12 & 63)) & 1
 }
 
 // mayContain has no branch on the block's words, so that the cache misses of

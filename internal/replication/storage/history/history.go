@@ -1,5 +1,5 @@
 // Package history stores the disk-resident part of a replica's state: keys with
-// values, and append-only record streams.
+// values, append-only record streams, and used IDs.
 //
 // It has no write-ahead log. A restart restores the checkpoint in the last
 // snapshot, and the replay of the Raft log writes the rest again. Keys form a
@@ -36,7 +36,9 @@ type position struct {
 	index     uint64
 	timeMS    int64
 	horizonMS int64
-	restores  restoreList
+	// idHorizonMS is the horizon of the used IDs.
+	idHorizonMS int64
+	restores    restoreList
 }
 
 // History implements machine.History. One goroutine at a time applies entries,
@@ -69,6 +71,7 @@ type History struct {
 	tableHorizonMS int64
 	isMerging      bool
 	streams        [machine.StreamCount]stream
+	ids            idStore
 }
 
 // New returns an empty history that keeps its data in files.

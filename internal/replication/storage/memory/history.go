@@ -31,11 +31,14 @@ type History struct {
 	horizonMS int64
 	values    map[string]value
 	streams   [machine.StreamCount][]record
+
+	idHorizonMS int64
+	ids         map[machine.IDKey]usedID
 }
 
 // NewHistory returns an empty history.
 func NewHistory() *History {
-	return &History{values: make(map[string]value)}
+	return &History{values: make(map[string]value), ids: make(map[machine.IDKey]usedID)}
 }
 
 // BeginEntry sets the cursor and the time of the following writes, and expires
@@ -72,7 +75,7 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 // Clone returns an independent copy, the counterpart of a snapshot.
 func (h *History) Clone() *History {
 	clone := *h
-	clone.values = maps.Clone(h.values)
+	clone.values, clone.ids = maps.Clone(h.values), maps.Clone(h.ids)
 	for stream, records := range h.streams {
 		clone.streams[stream] = slices.Clip(records)
 	}

@@ -1,0 +1,10 @@
+package replica
+
+import "github.com/cervane/cervane/internal/replication/machine"
+
+func (r *boundedReader) GetID(key machine.IDKey) (record machine.IDRecord, isFound bool, err error) {
+	if err := r.ctx.Err(); err != nil {
+		return record, false, err
+	}
+	return r.history.GetID(key)
+}

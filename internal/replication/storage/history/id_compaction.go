@@ -1,0 +1,144 @@
+package history
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+const (
+	// idMergeFactor is the least growth of a run in a merge, so an ID is written at
+	// most 6 times on its way from a full memtable to the largest run.
+	idMergeFactor = 4
+	// maxIDRunMemtables limits a run to 67 million IDs, or 2.9 GB, which bounds
+	// the time and the extra space that a merge takes.
+	maxIDRunMemtables = 512
+	// minIDRunDivisor makes a run count as at least an eighth of a memtable. Each
+	// snapshot flushes a small run, and every run adds to the cost of a miss.
+	minIDRunDivisor = 8
+	// idBacklogRunCount is more than the merges leave if they keep up with the flushes.
+	idBacklogRunCount = 40
+)
+
+// startIDFlush is startFlush for the used IDs.
+func (h *History) startIDFlush(checkpoint *Checkpoint) *flush {
+	ids := &h.ids
+	frozen, horizonMS := h.getActiveIDMemtable(), h.entry.idHorizonMS
+	replacement := &idMemtable{entries: make([]idEntry, 0, len(frozen.entries))}
+	h.mutex.Lock()
+	ids.memtables = append(ids.memtables, replacement)
+	h.mutex.Unlock()
+	ids.lastFlush = h.runFlush(ids.lastFlush, func() error { return h.flushIDs(frozen, horizonMS, checkpoint) })
+	return ids.lastFlush
+}
+
+func (h *History) getActiveIDMemtable() *idMemtable {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.ids.memtables[len(h.ids.memtables)-1]
+}
+
+func (h *History) flushIDs(frozen *idMemtable, horizonMS int64, checkpoint *Checkpoint) error {
+	var written []*idRun
+	if len(frozen.entries) > 0 {
+		job := idRunJob{visitSource: frozen.visitSorted, maxIDCount: len(frozen.entries), horizonMS: horizonMS}
+		flushed, err := writeIDRun(h.files, job)
+		if err != nil {
+			return err
+		}
+		written = append(written, flushed)
+	}
+	ids := &h.ids
+	h.mutex.Lock()
+	ids.memtables = slices.Delete(ids.memtables, 0, 1)
+	ids.runs, ids.runHorizonMS = append(ids.runs, written...), horizonMS
+	// While a merge runs, it alone removes runs.
+	var expired []*idRun
+	for !ids.isMerging && len(ids.runs) > 0 && machine.IsIDExpired(ids.runs[0].stored.NewestSecond, horizonMS) {
+		expired = append(expired, ids.runs[0])
+		ids.runs = slices.Delete(ids.runs, 0, 1)
+	}
+	if checkpoint != nil {
+		checkpoint.idRuns = slices.Clone(ids.runs)
+		for _, run := range checkpoint.idRuns {
+			run.file.Retain()
+		}
+	}
+	needsMerger := !ids.isMerging && findIDMergeInputs(ids.runs, h.getIDMemtableCapacity()) != nil
+	ids.isMerging = ids.isMerging || needsMerger
+	h.mutex.Unlock()
+	releaseIDRuns(expired)
+	if needsMerger {
+		h.runWorker(h.mergeIDsUntilDone)
+	}
+	return nil
+}
+
+func releaseIDRuns(runs []*idRun) {
+	for _, run := range runs {
+		run.file.Release()
+	}
+}
+
+// findIDMergeInputs returns the oldest adjacent runs that together are
+// idMergeFactor times the size of the first, or twice if no more fit in one run.
+func findIDMergeInputs(runs []*idRun, memtableCapacity int) []*idRun {
+	getSize := func(run *idRun) int { return max(int(run.stored.IdCount), memtableCapacity/minIDRunDivisor, 1) }
+	maxSize := maxIDRunMemtables * memtableCapacity
+	for first := range runs {
+		end, totalSize := first, 0
+		for ; end < len(runs) && totalSize+getSize(runs[end]) <= maxSize; end++ {
+			totalSize += getSize(runs[end])
+		}
+		requiredSize := idMergeFactor * getSize(runs[first])
+		if requiredSize > maxSize {
+			requiredSize = 2 * getSize(runs[first])
+		}
+		if totalSize >= requiredSize {
+			return slices.Clone(runs[first:end])
+		}
+	}
+	return nil
+}
+
+// mergeIDsUntilDone runs while isMerging is set, which keeps its inputs in the list of runs.
+func (h *History) mergeIDsUntilDone() {
+	ids := &h.ids
+	for {
+		h.mutex.Lock()
+		inputs, horizonMS := findIDMergeInputs(ids.runs, h.getIDMemtableCapacity()), ids.runHorizonMS
+		isMerging := inputs != nil && !h.isMergeAborted.Load() && h.getFailure() == nil
+		ids.isMerging = isMerging
+		h.mutex.Unlock()
+		if !isMerging {
+			return
+		}
+		if err := h.mergeIDRuns(inputs, horizonMS); !errors.Is(err, errMergeAborted) {
+			_ = h.recordFailure(err)
+		}
+	}
+}
+
+func (h *History) mergeIDRuns(inputs []*idRun, horizonMS int64) error {
+	job := idRunJob{
+		visitSource: func(visit func(entry *idEntry) error) error { return visitMergedIDs(inputs, visit) },
+		horizonMS:   horizonMS,
+		afterWrite: func() error {
+			return h.pauseMerge(func() bool { return len(h.ids.runs) >= idBacklogRunCount })
+		},
+	}
+	for _, input := range inputs {
+		job.maxIDCount += int(input.stored.IdCount)
+	}
+	merged, err := writeIDRun(h.files, job)
+	if err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	first := slices.Index(h.ids.runs, inputs[0])
+	h.ids.runs = slices.Replace(h.ids.runs, first, first+len(inputs), merged)
+	h.mutex.Unlock()
+	releaseIDRuns(inputs)
+	return nil
+}

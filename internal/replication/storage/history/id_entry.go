@@ -1,0 +1,135 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+const (
+	idEntryBytes = 40
+	verdictBits  = 16
+)
+
+// idKey is a machine.IDKey as two integers. Its bits are uniformly distributed.
+type idKey struct {
+	high, low uint64
+}
+
+func newIDKey(key machine.IDKey) idKey {
+	return idKey{high: binary.LittleEndian.Uint64(key[:]), low: binary.LittleEndian.Uint64(key[8:])}
+}
+
+func (k idKey) compareTo(other idKey) int {
+	if k.high != other.high {
+		return cmp.Compare(k.high, other.high)
+	}
+	return cmp.Compare(k.low, other.low)
+}
+
+// getProbe selects the block by the high bits, so keys in ascending order fill a filter sequentially.
+func (k idKey) getProbe() probe {
+	return probe{blockHash: k.high, bitHash: k.low}
+}
+
+// idEntry is one version of a used ID. It has the same fields in memory and on disk.
+type idEntry struct {
+	key              idKey
+	digest           uint64
+	cursorAndVerdict uint64
+	detail, second   uint32
+}
+
+func newIDEntry(key idKey, record machine.IDRecord, timeMS int64) idEntry {
+	return idEntry{
+		key: key, digest: record.Digest, cursorAndVerdict: record.Cursor<<verdictBits | uint64(record.Verdict),
+		detail: record.Detail, second: machine.GetIDSecond(timeMS),
+	}
+}
+
+func (e *idEntry) getRecord() machine.IDRecord {
+	return machine.IDRecord{
+		Digest: e.digest, Cursor: e.cursorAndVerdict >> verdictBits, Detail: e.detail, Verdict: uint16(e.cursorAndVerdict),
+	}
+}
+
+func (e *idEntry) encodeTo(target *[idEntryBytes]byte) {
+	binary.LittleEndian.PutUint64(target[0:], e.key.high)
+	binary.LittleEndian.PutUint64(target[8:], e.key.low)
+	binary.LittleEndian.PutUint64(target[16:], e.digest)
+	binary.LittleEndian.PutUint64(target[24:], e.cursorAndVerdict)
+	binary.LittleEndian.PutUint32(target[32:], e.detail)
+	binary.LittleEndian.PutUint32(target[36:], e.second)
+}
+
+func (e *idEntry) decodeFrom(source *[idEntryBytes]byte) {
+	e.key.high, e.key.low = binary.LittleEndian.Uint64(source[0:]), binary.LittleEndian.Uint64(source[8:])
+	e.digest, e.cursorAndVerdict = binary.LittleEndian.Uint64(source[16:]), binary.LittleEndian.Uint64(source[24:])
+	e.detail, e.second = binary.LittleEndian.Uint32(source[32:]), binary.LittleEndian.Uint32(source[36:])
+}
+
+// idMemtable holds the latest IDs, one version of each. The zero value is ready.
+type idMemtable struct {
+	entries []idEntry
+	index   compact.HashIndex
+}
+
+// findEntry returns the entry of key, or nil. hash is compact.HashPair of the
+// key: with that seeded hash, a client cannot choose IDs that share a slot.
+func (m *idMemtable) findEntry(key idKey, hash uint64) *idEntry {
+	for position := range m.index.Find(hash) {
+		if m.entries[position].key == key {
+			return &m.entries[position]
+		}
+	}
+	return nil
+}
+
+func (m *idMemtable) putEntry(entry idEntry) {
+	hash := compact.HashPair(entry.key.high, entry.key.low)
+	if existing := m.findEntry(entry.key, hash); existing != nil {
+		*existing = entry
+		return
+	}
+	m.index.Insert(hash, int32(len(m.entries)))
+	m.entries = append(m.entries, entry)
+}
+
+// visitSorted visits the entries in key order. A counting sort by the high bits
+// leaves about one entry in each bucket.
+func (m *idMemtable) visitSorted(visit func(entry *idEntry) error) error {
+	bucketBits := bits.Len(uint(len(m.entries)))
+	shift := 64 - bucketBits
+	ends := make([]int32, 1<<bucketBits+1)
+	for index := range m.entries {
+		ends[m.entries[index].key.high>>shift+1]++
+	}
+	for bucket := 1; bucket < len(ends); bucket++ {
+		ends[bucket] += ends[bucket-1]
+	}
+	order := make([]int32, len(m.entries))
+	for index := range m.entries {
+		bucket := m.entries[index].key.high >> shift
+		order[ends[bucket]] = int32(index)
+		ends[bucket]++
+	}
+	var start int32
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(order[start:end], func(left, right int32) int {
+				return m.entries[left].key.compareTo(m.entries[right].key)
+			})
+		}
+		start = end
+	}
+	for _, index := range order {
+		if err := visit(&m.entries[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
