@@ -58,6 +58,7 @@ type backOffTable struct {
 	reports []participantReport
 	// nextChangeMS is at most the next end of an exclusion or start of a probe.
 	nextChangeMS int64
+	retractions  retractionTable
 }
 
 // getBackOffLedgers returns the ledgers on which participant is left out for missed locks.
@@ -81,7 +82,7 @@ func (f *Finder) applyLockReport(report participantReport) {
 	if record == nil {
 		record = &backOff{}
 		f.backOffs.records[report.participant] = record
-		// It has been without a mandate, even if this finder has not seen that.
+		// From now on it sees only rounded funds, also with a mandate.
 		f.participants.selfLocking[report.participant] |= 0
 	}
 	if report.isCleared() {

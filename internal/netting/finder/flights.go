@@ -42,6 +42,8 @@ type flightLeg struct {
 	isHeld bool
 	// isExposed is true while cash counts toward the payer's exposure.
 	isExposed bool
+	// cashShare is the share of the payer's cash that the leg took.
+	cashShare uint16
 }
 
 type allocation struct {
@@ -127,6 +129,7 @@ func (f *Finder) startFlight(cycle *graph.Cycle, maxAmount int64) int64 {
 		*leg = flightLeg{payer: edge.GetPayerAccount(), payee: edge.Creditor, edge: index, allocations: allocations[firstAllocation:]}
 		if f.network.NeedsCash(cycle, hopIndex) {
 			cash := f.network.GetCash(leg.payer)
+			leg.cashShare = getShare(amount, cash)
 			if leg.cash, leg.isExposed = amount, risk.exposedHops&(1<<hopIndex) != 0; leg.isExposed {
 				cash = f.getExposedCash(leg.payer)
 				f.addExposure(leg.payer, amount)
@@ -258,7 +261,9 @@ func (f *Finder) ApplyOutcome(cycle *pb.Cycle) {
 	}
 	switch cycle.Reason {
 	case pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
-		f.flights.staleCount++
+		if f.flights.staleCount++; blocking != nil {
+			f.countRetraction(refused, f.internParticipant(newKey(blocking.Payer)))
+		}
 	case pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT:
 		if blocking != nil {
 			// The lock record from a slow ledger can arrive after the refusal's hold has ended.

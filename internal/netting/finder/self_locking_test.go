@@ -180,3 +180,31 @@ func TestOnlyAnOperatorEndsAnExclusion(t *testing.T) {
 	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "member", Suspended: new(false)})
 	f.expectCleared(2 * largeDebt)
 }
+
+func TestPayerThatRetractsPlannedDebtsIsExcluded(t *testing.T) {
+	testCases := []struct {
+		name                     string
+		debt                     int64
+		minRefusals, maxRefusals int
+	}{
+		{name: "with all of another payer's funds", debt: largeDebt, minRefusals: 3, maxRefusals: 20},
+		{name: "with a negligible part of them", debt: 1000, minRefusals: 1800, maxRefusals: 1800},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			f := newFixture(t, newConfig())
+			f.depositFunds(1, "victim", victimBalance)
+			f.depositFunds(2, "member", largeDebt)
+			f.postObligation(1, "victim", "member", largeDebt)
+			for range 1800 {
+				id := f.postObligation(2, "member", "victim", testCase.debt)
+				f.runStep()
+				f.cancelObligation(2, "member", id)
+				f.runFor(950 * time.Millisecond)
+			}
+			if f.refusedCount < testCase.minRefusals || f.refusedCount > testCase.maxRefusals {
+				t.Errorf("%d cycles were refused in 30 minutes, expected %d to %d", f.refusedCount, testCase.minRefusals, testCase.maxRefusals)
+			}
+		})
+	}
+}
