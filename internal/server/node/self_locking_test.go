@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
@@ -65,11 +66,6 @@ func (f *memberFixture) runInBackground(action func(ctx context.Context)) {
 	f.t.Cleanup(group.Wait)
 }
 
-func (f *memberFixture) startAgent(approve func(incoming, outgoing *pb.OpenLeg) error) {
-	agent := client.NewAgent(f.member, client.AgentConfig{Participant: "member", Approve: approve})
-	f.runInBackground(func(ctx context.Context) { _ = agent.Run(ctx) })
-}
-
 func (f *memberFixture) waitForAccount(ledger uint32, participant string, isExpected func(*pb.Account) bool) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() error {
@@ -114,7 +110,8 @@ func TestSilentMemberHoldsRoundedFundsOnceAndIsNettedOnItsReturn(t *testing.T) {
 		t.Errorf("refused amounts=%v besides probes, expected one below %d", large, victimBalance)
 	}
 
-	f.startAgent(nil)
+	agent := client.NewAgent(f.member, client.AgentConfig{Participant: "member"})
+	f.runInBackground(func(ctx context.Context) { _ = agent.Run(ctx) })
 	f.waitForAccount(2, "victim", func(account *pb.Account) bool { return account.Balance == victimBalance })
 }
 
@@ -145,23 +142,36 @@ func TestCallsOfAnAgentAskForAProbe(t *testing.T) {
 	}
 }
 
+// lockSmallLegsLate locks probes and the legs to the partner. The delay places
+// some of those locks just after each miss.
+func (f *memberFixture) lockSmallLegsLate(ctx context.Context) {
+	_ = f.member.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{}, func(batch *pb.LedgerEventBatch) error {
+		for _, event := range batch.Events {
+			leg := event.GetLeg()
+			if leg.GetStatus().GetAwaitsPayer() && (leg.Terms.Amount == 1 || leg.Leg.Payee == "partner") {
+				request := &pb.LockLegRequest{
+					Ledger: batch.Ledger, CycleId: hex.EncodeToString(leg.Terms.Hashlock), LegIndex: leg.Status.LegIndex,
+				}
+				time.AfterFunc(time.Second, func() { _, _ = f.member.LockLeg(ctx, request) })
+			}
+		}
+		return nil
+	})
+}
+
 // TestHeldShare measures the share of time for which a member holds the victim's
-// funds, if it locks only cycles of one minor unit and makes those with a partner.
+// funds, if it locks only probes and a stream of small cycles with a partner.
 func TestHeldShare(t *testing.T) {
 	if *holdDuration == 0 {
 		t.Skip("a measurement, which needs -hold-duration")
 	}
 	f := startMemberFixture(t)
-	f.startAgent(func(_, outgoing *pb.OpenLeg) error {
-		if outgoing.Terms.Amount > 1 {
-			return errors.New("declined")
-		}
-		return nil
-	})
+	f.runInBackground(f.lockSmallLegsLate)
 	f.runInBackground(func(ctx context.Context) {
 		for number := 0; wait.SleepUnlessDone(ctx, 200*time.Millisecond); number++ {
 			id := fmt.Sprint(number)
-			if err := errors.Join(f.postDebt(2, "member", "partner", id, 1), f.postDebt(2, "partner", "member", id, 1)); ctx.Err() == nil && err != nil {
+			err := errors.Join(f.postDebt(2, "member", "partner", id, 1), f.postDebt(2, "partner", "member", id, 1))
+			if ctx.Err() == nil && err != nil {
 				t.Error(err)
 			}
 		}
