@@ -56,7 +56,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 			}
 			options.Observer = replay.NewProgressPrinter(progress)
 			if clusterPath != "" {
-				access, err := cluster.Open(clusterPath)
+				access, err := cluster.OpenRunning(command.Context(), clusterPath)
 				if err != nil {
 					return err
 				}

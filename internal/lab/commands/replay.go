@@ -77,7 +77,7 @@ func replayLocally(command *cobra.Command, directory string, local cluster.Optio
 }
 
 func replayOnCluster(command *cobra.Command, directory, clusterPath string, options replay.Options) (*replay.Report, error) {
-	access, err := cluster.Open(clusterPath)
+	access, err := cluster.OpenRunning(command.Context(), clusterPath)
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,12 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		if err := job.exportSnapshots(ctx, staging, maxPause); err != nil {
 			return err
 		}
-		return errors.Join(a.Config.Save(filepath.Join(staging, config.ClusterFileName)), job.manifest.saveFile(staging))
+		// The operator's file may hold a change that is not stored.
+		described := *a.Config
+		if described.Settings, err = a.GetStoredSettings(ctx); err != nil {
+			return err
+		}
+		return errors.Join(described.Save(filepath.Join(staging, config.ClusterFileName)), job.manifest.saveFile(staging))
 	})
 }
 

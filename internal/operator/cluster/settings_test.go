@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -145,4 +146,22 @@ func TestStartStoresOverridesOfExistingCluster(t *testing.T) {
 	first.Kill()
 	second := clustertest.StartInDirectory(t, directory, "replica_count=1", "finder_count=0", "first_timeout=2m")
 	requireFirstTimeout(t, second.NewOperatorClient(), 2*time.Minute)
+}
+
+func TestOperatorToolsUseStoredSettings(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	if err := started.ChangeSettings([]string{"lock_timeout=5s"}); err != nil {
+		t.Fatal(err)
+	}
+	if backup, _ := createBackup(t, started); backup.Settings.LockTimeout != 3*time.Second {
+		t.Errorf("the backup has lock_timeout=%s, expected the stored 3s", backup.Settings.LockTimeout)
+	}
+
+	edited := *started.Config
+	edited.Settings.Decimals = 4
+	if err := edited.Save(started.ClusterFile); err != nil {
+		t.Fatal(err)
+	}
+	_, err := cluster.OpenRunning(t.Context(), started.ClusterFile)
+	requireErrorContaining(t, err, "decimals cannot change from 2 to 4")
 }

@@ -14,8 +14,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// fileReloadTimeout is several times the interval at which a node reloads its cluster file.
-const fileReloadTimeout = 5 * time.Second
+const (
+	// fileReloadTimeout is several times the interval at which a node reloads its cluster file.
+	fileReloadTimeout = 5 * time.Second
+	// settingsReadTimeout covers several elections.
+	settingsReadTimeout = 30 * time.Second
+)
 
 // StoreSettings logs the settings of the operator's cluster file in every group
 // that has other ones. They take effect at once. It changes nothing if a key is
@@ -30,12 +34,9 @@ func (a *Access) StoreSettings(ctx context.Context) error {
 	var revision uint64
 	isChanged := false
 	for _, group := range storedByGroup {
-		stored, err := a.Config.Settings.WithStoredValues(group.Values)
+		stored, err := a.decodeSettings(group)
 		if err != nil {
 			return err
-		}
-		if err := stored.ValidateChange(a.Config.Settings); err != nil {
-			return fmt.Errorf("%s: %w", a.ClusterFile, err)
 		}
 		revision = max(revision, group.Revision)
 		isChanged = isChanged || a.Config.Settings.CompareWithStored(stored) != nil
@@ -57,13 +58,43 @@ func (a *Access) StoreSettings(ctx context.Context) error {
 	return changes.Wait()
 }
 
-// GetStoredSettings returns the settings in force, with the local keys of the operator's file.
+// GetStoredSettings returns the settings in force, with the local keys of the
+// operator's file. It fails if that file differs from them in a fixed key.
 func (a *Access) GetStoredSettings(ctx context.Context) (config.Settings, error) {
-	stored, err := a.waitForGroupSettings(ctx, config.NodeID{Role: config.RoleLedger, Group: 1})
+	ctx, cancel := context.WithTimeout(ctx, settingsReadTimeout)
+	defer cancel()
+	group, err := a.waitForGroupSettings(ctx, config.NodeID{Role: config.RoleLedger, Group: 1})
 	if err != nil {
 		return config.Settings{}, err
 	}
-	return a.Config.Settings.WithStoredValues(stored.Values)
+	return a.decodeSettings(group)
+}
+
+// OpenRunning is Open for a command that acts on the settings of a running
+// cluster: the result's Config has the stored ones.
+func OpenRunning(ctx context.Context, path string) (*Access, error) {
+	access, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	running := *access.Config
+	if running.Settings, err = access.GetStoredSettings(ctx); err != nil {
+		access.Close()
+		return nil, err
+	}
+	access.Config = &running
+	return access, nil
+}
+
+func (a *Access) decodeSettings(group *pb.GroupSettings) (config.Settings, error) {
+	stored, err := a.Config.Settings.WithStoredValues(group.Values)
+	if err != nil {
+		return config.Settings{}, err
+	}
+	if err := stored.ValidateChange(a.Config.Settings); err != nil {
+		return config.Settings{}, fmt.Errorf("%s contradicts the stored settings: %w", a.ClusterFile, err)
+	}
+	return stored, nil
 }
 
 func (a *Access) getGroupSettings(ctx context.Context, groups []config.NodeID) ([]*pb.GroupSettings, error) {
