@@ -5,14 +5,11 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // TestScarceBalancesAreConserved makes cycles settle and fail, and then shows
 // that the verification notices a single missing cycle.

@@ -19,6 +19,14 @@ func (t *Total) Add(minorUnits int64) {
 	t.high += minorUnits>>63 + int64(carry)
 }
 
+// GetCapped returns a sum that is not negative, or limit if that is lower.
+func (t Total) GetCapped(limit int64) int64 {
+	if t.high > 0 {
+		return limit
+	}
+	return int64(min(t.low, uint64(limit)))
+}
+
 // Format returns the sum with exactly decimalPlaces decimals.
 func (t Total) Format(decimalPlaces int) string {
 	return string(appendScaled(nil, t.ToBigInt().Append(nil, 10), decimalPlaces))

@@ -37,7 +37,7 @@ func (w *world) newLedger(id uint32) *ledger.Ledger {
 func newLedgerRole(m *member, id uint32) *ledgerRole {
 	w := m.world
 	r := &ledgerRole{member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{}}
-	m.runEvery(watcher.PollInterval, func() bool {
+	m.runEvery(watcher.GetPollInterval(w.settings.Stagger), func() bool {
 		for source := uint32(1); int(source) <= len(w.ledgers) && r.isLeader; source++ {
 			if source != id && !r.isPolling[source] {
 				r.pollSource(source)

@@ -1,9 +1,8 @@
 package finder
 
 import (
-	"math/bits"
-
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
@@ -31,9 +30,8 @@ func (o *obligationRecord) getFree() int64 {
 
 // edgeRecord complements the graph.Edge with the same index.
 type edgeRecord struct {
-	// freeHigh and freeLow are the 128-bit sum of the obligations' free parts.
-	freeLow  uint64
-	freeHigh uint32
+	// free is the sum of the obligations' free parts.
+	free money.Total
 	// obligationCount counts the obligation records that refer to the edge.
 	obligationCount int32
 	oldest, newest  int32
@@ -41,18 +39,9 @@ type edgeRecord struct {
 	generation uint32
 }
 
-func (e *edgeRecord) addFree(change int64) {
-	var carry uint64
-	e.freeLow, carry = bits.Add64(e.freeLow, uint64(change), 0)
-	e.freeHigh += uint32(carry) + uint32(change>>63)
-}
+func (e *edgeRecord) addFree(change int64) { e.free.Add(change) }
 
-func (e *edgeRecord) getCapacity() int64 {
-	if e.freeHigh > 0 {
-		return swap.MaxAmount
-	}
-	return int64(min(e.freeLow, uint64(swap.MaxAmount)))
-}
+func (e *edgeRecord) getCapacity() int64 { return e.free.GetCapped(swap.MaxAmount) }
 
 // debtTable holds the obligations, grouped into edges.
 type debtTable struct {

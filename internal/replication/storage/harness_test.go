@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
@@ -24,12 +25,7 @@ const (
 	idRetentionSeconds = 200
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func requireError(t testing.TB, actual, expected error) {
 	t.Helper()

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -170,12 +171,7 @@ func (f *fixture) waitForLeg(t *testing.T, participant string, state pb.LegState
 	return found
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // expectError checks err's code, and that its message contains each of expectedTexts.
 func expectError(t *testing.T, err error, expectedCode pb.ErrorCode, expectedTexts ...string) {

@@ -12,13 +12,8 @@ import (
 	"github.com/cervane/cervane/internal/settlement/watcher"
 )
 
-const (
-	// revealQueryTimeout bounds one poll, so that a paused replica of the source delays the watcher only briefly.
-	revealQueryTimeout = 2 * time.Second
-	// A stagger that is configured shorter than the default gets more frequent polls.
-	pollsPerStagger = 30
-	minPollInterval = 100 * time.Millisecond
-)
+// revealQueryTimeout bounds one poll, so that a paused replica of the source delays the watcher only briefly.
+const revealQueryTimeout = 2 * time.Second
 
 // ledgerRole runs one replica of a ledger and, while it leads, the ledger's watcher.
 type ledgerRole struct {
@@ -54,7 +49,7 @@ func (r *ledgerRole) runWatcher(ctx context.Context) error {
 	defer polls.Wait()
 	isPolling := make([]atomic.Bool, r.environment.GetSettings().LedgerCount+1)
 	for {
-		interval := min(watcher.PollInterval, max(r.environment.GetSettings().Stagger/pollsPerStagger, minPollInterval))
+		interval := watcher.GetPollInterval(r.environment.GetSettings().Stagger)
 		if !wait.SleepUnlessDone(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
 			return nil
 		}

@@ -4,23 +4,18 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc/mem"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // codec encodes with the generated vtprotobuf methods, which avoid reflection,
 // into pooled buffers. UnmarshalVT copies every field out of its input.
 type codec struct{}
 
-type generatedMessage interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVT(encoded []byte) error
-	Reset()
-}
-
 func (codec) Name() string { return "proto" }
 
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
-	message, isGenerated := value.(generatedMessage)
+	message, isGenerated := value.(pb.GeneratedMessage)
 	if !isGenerated {
 		return nil, fmt.Errorf("encode %T: the type has no vtprotobuf methods", value)
 	}
@@ -40,7 +35,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(encoded mem.BufferSlice, value any) error {
-	message, isGenerated := value.(generatedMessage)
+	message, isGenerated := value.(pb.GeneratedMessage)
 	if !isGenerated {
 		return fmt.Errorf("decode %T: the type has no vtprotobuf methods", value)
 	}

@@ -117,7 +117,7 @@ func (l *Ledger) setLegState(target *leg, state pb.LegState) {
 		owner.openLegCount--
 	}
 	if target.state == stateQueued {
-		target.payer.queue.queuedCash.subtractAmount(target.getCash())
+		target.payer.queue.queuedCash.Add(-target.getCash())
 		l.scheduleRecheck(target.payer)
 	}
 	l.totals.legCounts[state]++

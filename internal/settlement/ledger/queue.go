@@ -1,8 +1,7 @@
 package ledger
 
 import (
-	"math/bits"
-
+	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,34 +15,9 @@ const maxQueuedLegs = 65_536
 type waitQueue struct {
 	// legs may hold legs that are no longer QUEUED, until the next recheck.
 	legs       []*leg
-	queuedCash cashSum
+	queuedCash money.Total
 	// isScheduled is true while the payer is in Ledger.changedQueues.
 	isScheduled bool
-}
-
-// cashSum is a sum of amounts that can exceed an int64.
-type cashSum struct {
-	high, low uint64
-}
-
-func (s *cashSum) addAmount(amount int64) {
-	var carry uint64
-	s.low, carry = bits.Add64(s.low, uint64(amount), 0)
-	s.high += carry
-}
-
-func (s *cashSum) subtractAmount(amount int64) {
-	var borrow uint64
-	s.low, borrow = bits.Sub64(s.low, uint64(amount), 0)
-	s.high -= borrow
-}
-
-// getCapped returns the sum, or swap.Supply if that is lower.
-func (s *cashSum) getCapped() int64 {
-	if s.high > 0 {
-		return swap.Supply
-	}
-	return int64(min(s.low, uint64(swap.Supply)))
 }
 
 func (q *waitQueue) isFull() bool {
@@ -54,7 +28,7 @@ func (q *waitQueue) getQueuedCash() int64 {
 	if q == nil {
 		return 0
 	}
-	return q.queuedCash.getCapped()
+	return q.queuedCash.GetCapped(swap.Supply)
 }
 
 func (a *account) enqueueLeg(added *leg) {
@@ -62,7 +36,7 @@ func (a *account) enqueueLeg(added *leg) {
 		a.queue = &waitQueue{}
 	}
 	a.queue.legs = append(a.queue.legs, added)
-	a.queue.queuedCash.addAmount(added.getCash())
+	a.queue.queuedCash.Add(added.getCash())
 }
 
 // scheduleRecheck follows every change of an account or of one of its debts.
@@ -78,17 +52,17 @@ func (l *Ledger) scheduleRecheck(target *account) {
 func (l *Ledger) recheckQueues() {
 	for _, payer := range l.changedQueues {
 		queue := payer.queue
-		var earmarked cashSum
+		var earmarked money.Total
 		waiting := queue.legs[:0]
 		for _, target := range queue.legs {
 			if target.state != stateQueued {
 				continue
 			}
-			switch reason := l.checkLeg(target, earmarked.getCapped()); reason {
+			switch reason := l.checkLeg(target, earmarked.GetCapped(swap.Supply)); reason {
 			case noRefusal:
 				l.grantLeg(target)
 			case pb.RefusalReason_REFUSAL_REASON_CONTENTION:
-				earmarked.addAmount(target.getCash())
+				earmarked.Add(target.getCash())
 				waiting = append(waiting, target)
 			default:
 				l.refuseLeg(target, reason)

@@ -15,10 +15,21 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// PollInterval is the period at which each source is read. It is a small part
+// PollInterval is the longest period at which a source is read. It is a small part
 // of the default stagger, and coordinators claim most legs before a relay
 // would. Polls are the largest cost of an idle cluster.
 const PollInterval = time.Second
+
+const (
+	pollsPerStagger = 30
+	minPollInterval = 100 * time.Millisecond
+)
+
+// GetPollInterval returns the period at which each source is read. A stagger
+// that is shorter than the default gets more frequent polls.
+func GetPollInterval(stagger time.Duration) time.Duration {
+	return min(PollInterval, max(stagger/pollsPerStagger, minPollInterval))
+}
 
 // Watcher tracks what has been relayed from each source. It is not safe for concurrent use.
 type Watcher struct {

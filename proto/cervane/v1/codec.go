@@ -30,6 +30,14 @@ type SizedMarshaler interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
+// GeneratedMessage is a message with a generated encoder and decoder.
+type GeneratedMessage interface {
+	SizedMarshaler
+	// UnmarshalVT merges encoded into the message.
+	UnmarshalVT(encoded []byte) error
+	Reset()
+}
+
 // AppendMessage encodes message at the end of buffer, and also returns that part.
 func AppendMessage(buffer []byte, message SizedMarshaler) (extended, encoded []byte) {
 	return appendSized(buffer, message, message.SizeVT())

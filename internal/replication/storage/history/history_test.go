@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func createHistory(t testing.TB, fileSystem vfs.FS, path string, options Options) *History {
 	directory, err := disk.CreateDirectory(fileSystem, path)

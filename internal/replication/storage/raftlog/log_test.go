@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -18,18 +19,9 @@ import (
 
 const testSegmentBytes = 1000
 
-// failer is the part that testing.TB and rapid.T share.
-type failer interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
+type failer = require.Failer
 
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
+var requireNoError = require.NoError
 
 func createDirectory(t failer) disk.Directory {
 	directory, err := disk.CreateDirectory(vfs.NewMem(), "/log")

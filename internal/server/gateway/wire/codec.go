@@ -4,9 +4,10 @@ package wire
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
@@ -15,13 +16,6 @@ const (
 	// MaxRequestBytes is the maximum size of one request message, after decompression.
 	MaxRequestBytes = 8 << 20
 )
-
-// generatedMessage is a message with vtprotobuf's generated methods.
-type generatedMessage interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVT(data []byte) error
-}
 
 // BinaryCodec is Connect's "proto" codec with generated encoders instead of
 // reflection. The health and reflection services' messages have none.
@@ -36,11 +30,9 @@ func (c BinaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppe
 // MarshalAppend encodes message into one of Connect's pooled buffers.
 func (BinaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	switch message := message.(type) {
-	case generatedMessage:
-		start, size := len(buffer), message.SizeVT()
-		buffer = slices.Grow(buffer, size)[:start+size]
-		_, err := message.MarshalToSizedBufferVT(buffer[start:])
-		return buffer, err
+	case pb.GeneratedMessage:
+		extended, _ := pb.AppendMessage(buffer, message)
+		return extended, nil
 	case proto.Message:
 		return proto.MarshalOptions{}.MarshalAppend(buffer, message)
 	}
@@ -50,7 +42,7 @@ func (BinaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 // Unmarshal decodes data into message.
 func (BinaryCodec) Unmarshal(data []byte, message any) error {
 	switch message := message.(type) {
-	case generatedMessage:
+	case pb.GeneratedMessage:
 		return message.UnmarshalVT(data)
 	case proto.Message:
 		return proto.Unmarshal(data, message)
