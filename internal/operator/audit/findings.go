@@ -66,11 +66,12 @@ const maxMessagesPerCheck = 10
 // findings collects violations and missed bounds. Whether a missed bound is a
 // violation is decided at the end, when every outage is known.
 type findings struct {
-	mutex        sync.Mutex
-	counts       [checkCount]int
-	messages     [checkCount][]string
-	overdue      []MissedBound
-	lateOutcomes []MissedBound
+	mutex            sync.Mutex
+	counts           [checkCount]int
+	messages         [checkCount][]string
+	overdue          []MissedBound
+	lateOutcomes     []MissedBound
+	lateReservations []MissedBound
 }
 
 func (f *findings) addFinding(failed check, format string, arguments ...any) {
@@ -94,6 +95,23 @@ func (f *findings) addLateOutcome(missed MissedBound) {
 	f.lateOutcomes = append(f.lateOutcomes, missed)
 }
 
+func (f *findings) addLateReservation(missed MissedBound) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lateReservations = append(f.lateReservations, missed)
+}
+
+// checkLateReservations excuses only an outage of the reservation's own ledger, because a lease awaits no other.
+func (f *findings) checkLateReservations(end *historyEnd) {
+	outages := slices.DeleteFunc(slices.Clone(end.outages), func(outage Outage) bool { return outage.Kind != OutageLedger })
+	for _, missed := range f.lateReservations {
+		if outages.explainDelay(missed, false) == "" {
+			f.addFinding(checkReservationBound, "cycle_id=%s leg_index=%d on ledger=%d is reserved %d ms after bound_ms=%d",
+				missed.CycleID, missed.LegIndex, missed.Ledger, missed.ObservedAtMS-missed.BoundMS, missed.BoundMS)
+		}
+	}
+}
+
 func (f *findings) getViolationCount() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -107,6 +125,7 @@ func (f *findings) getViolationCount() int {
 func (f *findings) finishReport(end *historyEnd, report *Report) {
 	report.Overdue = f.explainMissedBounds(f.overdue, checkEscrowBound, end)
 	report.LateOutcomes = f.explainMissedBounds(f.lateOutcomes, checkOutcomeBound, end)
+	f.checkLateReservations(end)
 	report.Passed = f.getViolationCount() == 0
 	for _, promise := range []Promise{PromiseConservation, PromiseAtomicity, PromiseRelease, PromiseDurability, PromiseOutcome} {
 		verdict := Verdict{Promise: promise}

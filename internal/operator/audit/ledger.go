@@ -85,7 +85,8 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch) {
 		case *pb.LedgerEvent_Transfer:
 			l.observeTransfer(kind.Transfer)
 		case *pb.LedgerEvent_Leg:
-			l.observeLeg(kind.Leg, event.TimeMs)
+			// A transition commits with its batch, whatever time its event states.
+			l.observeLeg(kind.Leg, batch.TimeMs)
 		case *pb.LedgerEvent_Account:
 			l.compareAccount(kind.Account, checkBalances)
 		}

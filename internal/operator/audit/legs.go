@@ -204,9 +204,13 @@ func (l *ledgerAudit) checkSetOffPairs() {
 }
 
 func (l *ledgerAudit) checkReservationBound(event *pb.LegEvent, heldUntilMS int64) {
-	if heldUntilMS > event.Terms.LeaseUntilMs+releaseBoundMS {
-		l.addViolation(checkReservationBound, "%s is reserved until time_ms=%d, with lease_until_ms=%d",
-			describeLeg(event), heldUntilMS, event.Terms.LeaseUntilMs)
+	terms := event.Terms
+	if boundMS := terms.LeaseUntilMs + releaseBoundMS; heldUntilMS > boundMS {
+		l.findings.addLateReservation(MissedBound{
+			SubmissionID: terms.SubmissionId, CycleID: hex.EncodeToString(terms.Hashlock),
+			LegIndex: event.Status.LegIndex, Ledger: l.ledger, CycleLedgers: []uint32{l.ledger},
+			FirstTimeoutMS: terms.LeaseUntilMs, BoundMS: boundMS, ObservedAtMS: heldUntilMS,
+		})
 	}
 }
 

@@ -91,6 +91,8 @@ type HistoryReader interface {
 	// afterCursor, in order, until visit returns false. It returns
 	// ErrCursorExpired if such a record has expired. visit must not modify record.
 	ReadRecords(stream Stream, afterCursor uint64, visit func(cursor uint64, record []byte) bool) error
+	// GetHorizonMS returns the time before which every write has expired. It never decreases.
+	GetHorizonMS() int64
 }
 
 // Continuation finishes a query without access to the state machine.

@@ -84,6 +84,9 @@ type boundedReader struct {
 	hasSlot bool
 }
 
+// GetHorizonMS implements machine.HistoryReader.
+func (r *boundedReader) GetHorizonMS() int64 { return r.history.GetHorizonMS() }
+
 // AdmitScan implements machine.ScanAdmitter.
 func (r *boundedReader) AdmitScan() error {
 	if !r.hasSlot {

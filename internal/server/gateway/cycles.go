@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -64,96 +63,22 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 	case isConclusive:
 		return nil, pb.NewError(codeNotFound, "no cycle has %s=%q", field, id)
 	}
-	return nil, pb.NewError(codeUnavailable, "a coordinator shard did not answer, and no reachable ledger has a cycle with %s=%q", field, id)
+	return nil, pb.NewError(codeUnavailable,
+		"a coordinator shard or a ledger did not answer, and no other has a cycle with %s=%q", field, id)
 }
 
-// findBySubmissionID returns nil for an unknown cycle; isConclusive tells whether its shard said so.
+// findBySubmissionID returns nil for an unknown cycle; isConclusive tells whether every group that could have it said so.
 func (g *Gateway) findBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
-	if err := swap.ValidateID("submission_id", submissionID); err != nil {
-		return nil, false, err
+	if err = swap.ValidateID("submission_id", submissionID); err == nil {
+		cycle, isConclusive = g.newResolver().FindBySubmissionID(ctx, submissionID)
 	}
-	shard := g.shards[swap.GetShard(submissionID, len(g.shards))-1]
-	cycle, isConclusive = findInShards(ctx, []*shardGroup{shard}, &pb.CyclesQuery{SubmissionIds: []string{submissionID}})
-	if cycle != nil {
-		return g.addLegStatuses(ctx, cycle), true, nil
-	}
-	// A shard that answers may never have received a submission that a gateway abandoned.
-	return g.deriveCycle(ctx, submissionID, isConclusive), isConclusive, nil
+	return cycle, isConclusive, err
 }
 
 func (g *Gateway) findByCycleID(ctx context.Context, cycleID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	hashlock, err := swap.ParseCycleID(cycleID)
-	if err != nil {
-		return nil, false, err
+	if err == nil {
+		cycle, isConclusive = g.newResolver().FindByHashlock(ctx, hashlock)
 	}
-	cycle, isConclusive = findInShards(ctx, g.shards, &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock)})
-	if cycle != nil {
-		return g.addLegStatuses(ctx, cycle), isConclusive, nil
-	}
-	if !isConclusive {
-		for _, view := range readSubmissions(ctx, g.ledgers, &pb.SubmissionsQuery{Hashlock: hashlock})[0] {
-			if submissionID := view.Record.GetSubmissionId(); submissionID != "" {
-				return g.deriveCycle(ctx, submissionID, false), false, nil
-			}
-		}
-	}
-	return nil, isConclusive, nil
-}
-
-// deriveCycle returns nil if the reachable ledgers cannot tell what the ID stands for.
-func (g *Gateway) deriveCycle(ctx context.Context, submissionID string, isUnknownToShard bool) *pb.Cycle {
-	views := readSubmissions(ctx, g.ledgers, &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}})[0]
-	cycle := swap.DeriveCycle(submissionID, views)
-	if isKnownByMarkerOnly(cycle) && !isUnknownToShard && len(views) < len(g.ledgers) {
-		// An earlier cycle with this ID may have settled on the unreachable ledgers.
-		return nil
-	}
-	return cycle
-}
-
-// findInShards returns the one cycle that query names, or nil.
-func findInShards(ctx context.Context, shards []*shardGroup, query *pb.CyclesQuery) (cycle *pb.Cycle, haveAllAnswered bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	haveAllAnswered = true
-	for _, cycles := range mapConcurrently(shards, func(shard *shardGroup) []*pb.Cycle {
-		// The result of a shard that does not answer has no cycles.
-		result, _ := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}})
-		return result.Cycles
-	}) {
-		if len(cycles) == 0 {
-			haveAllAnswered = false
-		} else if cycles[0].Status != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
-			cycle = cycles[0]
-		}
-	}
-	return cycle, haveAllAnswered
-}
-
-// addLegStatuses completes a shard's view of a cycle with that of its ledgers.
-// They may already prove the outcome, which some gateway may have reported.
-func (g *Gateway) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycle {
-	ledgers, err := g.selectLedgers(listLedgers(cycle))
-	if err != nil || cycle.CycleId == "" {
-		return cycle
-	}
-	views := readSubmissions(ctx, ledgers, &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}})[0]
-	derived := swap.DeriveCycle(cycle.SubmissionId, views)
-	if derived.GetCycleId() == cycle.CycleId {
-		cycle.LegStatuses = derived.LegStatuses
-	} else if derived.GetStatus().IsFinal() && derived.CycleId != "" && !cycle.GetStatus().IsFinal() {
-		// A later attempt has ended since the shard answered.
-		cycle.CycleId, cycle.SupersededCycleIds, cycle.LegStatuses = derived.CycleId, derived.SupersededCycleIds, derived.LegStatuses
-	}
-	switch {
-	case cycle.GetStatus().IsFinal():
-	case derived.GetStatus().IsFinal():
-		cycle.Status, cycle.Reason, cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.Status, derived.Reason, derived.FinishedAtMs, nil
-	default:
-		awaited := slices.Concat(cycle.AwaitedLedgers, derived.GetAwaitedLedgers(), listSilentLedgers(listLedgers(cycle), views))
-		if slices.Sort(awaited); len(awaited) > 0 {
-			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
-		}
-	}
-	return cycle
+	return cycle, isConclusive, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -59,16 +60,23 @@ func (g *Gateway) SubmitCycleStream(ctx context.Context, stream *connect.BidiStr
 	})
 }
 
+// resultReceiver implements outcome.Receiver.
+type resultReceiver struct {
+	queue *resultQueue[*pb.SubmitResult]
+}
+
+func (r resultReceiver) AddResult(result *pb.SubmitResult) { r.queue.addResults(result) }
+
 // submissionPlan splits the submissions of one message by shard.
 type submissionPlan struct {
 	gateway *Gateway
 	queue   *resultQueue[*pb.SubmitResult]
 	// waiters is indexed by shard - 1.
-	waiters [][]*outcomeWaiter
+	waiters [][]*outcome.Waiter
 }
 
 func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submissionPlan {
-	return submissionPlan{gateway: g, queue: queue, waiters: make([][]*outcomeWaiter, len(g.shards))}
+	return submissionPlan{gateway: g, queue: queue, waiters: make([][]*outcome.Waiter, len(g.shards))}
 }
 
 func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
@@ -84,14 +92,15 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
 	}
 	shardIndex := swap.GetShard(submission.SubmissionId, len(p.waiters)) - 1
-	p.waiters[shardIndex] = append(p.waiters[shardIndex], &outcomeWaiter{submission: submission, index: index, queue: p.queue})
+	waiter := &outcome.Waiter{Submission: submission, Index: index, Receiver: resultReceiver{p.queue}}
+	p.waiters[shardIndex] = append(p.waiters[shardIndex], waiter)
 	return nil
 }
 
 func (p submissionPlan) submitCycles() {
 	for shardIndex, waiters := range p.waiters {
 		if len(waiters) > 0 {
-			p.gateway.trackers[shardIndex].trackSubmissions(waiters)
+			p.gateway.trackers[shardIndex].TrackSubmissions(waiters)
 		}
 	}
 }

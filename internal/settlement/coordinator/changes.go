@@ -10,6 +10,7 @@ import (
 
 // Changes is the committed state that a Driver follows.
 type Changes struct {
+	Shard, ShardCount int
 	// TimeMS is the shard's clock at the last applied entry.
 	TimeMS int64
 	// Policy and Admission are nil until the first leader has logged them.
@@ -34,7 +35,10 @@ func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
 
 // TakeChanges returns what was committed since the previous call.
 func (m *Machine) TakeChanges() Changes {
-	changes := Changes{TimeMS: m.timeMS, Policy: m.policy, Admission: m.admission, Records: m.changes}
+	changes := Changes{
+		Shard: m.shard, ShardCount: m.shardCount,
+		TimeMS: m.timeMS, Policy: m.policy, Admission: m.admission, Records: m.changes,
+	}
 	m.changes = nil
 	return changes
 }

@@ -35,8 +35,8 @@ type cycle struct {
 	// taskCount is the number of tasks, of any attempt, that are queued or unanswered.
 	taskCount int
 	recheckMS int64
-	// hasRefusalMarker is true once a ledger has confirmed that the outcome is REFUSED.
-	hasRefusalMarker bool
+	// refusalMarker is the reason of the markers that ledgers have confirmed, if any.
+	refusalMarker pb.RefusalReason
 	attemptProgress
 }
 
@@ -128,6 +128,9 @@ func (c *cycle) observeLeg(status *pb.LegStatus) {
 	if leg := &c.legs[status.LegIndex]; leg.state <= stateLocked && leg.state < status.State {
 		*leg = legView{state: status.State, reason: status.Reason, awaitsPayer: status.AwaitsPayer}
 		c.pollDeadline = deadline{}
+	}
+	if status.State == stateRefused && status.Reason == swap.ReasonAbandoned {
+		c.refusalMarker = swap.ReasonAbandoned
 	}
 	for _, ledger := range status.AwaitedLedgers {
 		if !slices.Contains(c.awaitedLedgers, ledger) {

@@ -44,6 +44,7 @@ type Driver struct {
 	// admission is the latest proposed value, or the committed one at takeover.
 	admission                   *pb.AdmissionConditions
 	settingsRetryMS, lastTickMS int64
+	nextRetainMS                int64
 
 	// scratch and payload are reused by each call's encoding.
 	scratch commandScratch
@@ -68,6 +69,7 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 		byHashlock:      map[[swap.SecretSize]byte]*cycle{},
 		admission:       initial.Admission,
 		settingsRetryMS: nowMS,
+		nextRetainMS:    nowMS,
 		lastTickMS:      nowMS - TickIntervalMS,
 	}
 	for index, ledger := range config.Ledgers {
@@ -92,7 +94,8 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 func (d *Driver) HandleChanges(changes Changes, nowMS int64) {
 	d.nowMS = nowMS
 	d.shardClock.observeTime(changes.TimeMS, nowMS)
-	d.committed = Changes{Policy: changes.Policy, Admission: changes.Admission}
+	d.committed = changes
+	d.committed.Records = nil
 	for _, record := range changes.Records {
 		tracked := d.bySequence[record.Sequence]
 		switch {
@@ -158,7 +161,7 @@ func (d *Driver) Advance(nowMS int64) Output {
 		d.lastTickMS = nowMS
 		d.fireDeadlines(elapsedMS)
 	}
-	var output Output
+	output := Output{Calls: d.appendRetainCalls(nil)}
 	for _, target := range d.links {
 		output.Calls = d.appendCalls(output.Calls, target)
 	}

@@ -42,7 +42,7 @@ type Call struct {
 	Kind    CallKind
 	Payload []byte
 
-	// tasks is empty for a status query.
+	// tasks is empty for a status query and for a RetainCommand, whose response is ignored.
 	tasks      []task
 	deadlineMS int64
 	isFinished bool

@@ -112,11 +112,14 @@ func (a *application) applyRequest(encoded machine.Request, response *pb.Coordin
 		a.applyFinderLease(request.FinderLease)
 		response.FinderLease = a.finderLease
 	}
+	for _, refusal := range request.Refusals {
+		a.applyRefusal(refusal, encoded.Caller)
+	}
 	results := make([]pb.SubmissionResult, len(request.Submissions))
 	response.Results = make([]*pb.SubmissionResult, len(results))
 	for index, submission := range request.Submissions {
 		response.Results[index] = &results[index]
-		a.applySubmission(submission, encoded.Caller, &results[index])
+		a.applySubmission(submission, encoded.Caller, reasonNone, &results[index])
 	}
 	return nil
 }

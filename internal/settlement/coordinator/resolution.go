@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,7 +21,7 @@ func (d *Driver) advanceRevealed(c *cycle) {
 	case claimed == c.getAllLegs():
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
 		return
-	case open == 0 && claimed == 0:
+	case claimed == 0 && (open == 0 || d.isRefundFinal(c, open)):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUNDED, reasonNone)
 		return
 	case open == 0:
@@ -32,6 +35,13 @@ func (d *Driver) advanceRevealed(c *cycle) {
 	}
 	d.pollLegs(c, open)
 	d.flagIfOverdue(c, open)
+}
+
+// isRefundFinal lets a cycle end without the refunds of its unreachable ledgers.
+func (d *Driver) isRefundFinal(c *cycle, open legSet) bool {
+	refundedCount := bits.OnesCount8(uint8(c.selectLegs(stateRefunded, stateRefunded)))
+	return refundedCount > 0 && open&^d.selectUnavailableLegs(c) == 0 &&
+		swap.IsRefundFinal(c.record.Terms, refundedCount, d.estimateLatestTimeMS(c))
 }
 
 // selectRevealLegs returns the legs whose ledgers may receive the secret while
@@ -56,38 +66,62 @@ func (d *Driver) advanceAborted(c *cycle) {
 		if isReleased || d.isPastReleaseBound(c) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
-	case c.hasRefusalMarker:
-		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.Reason)
-	case isReleased:
+	case c.refusalMarker != reasonNone && !d.mayMissAbandonment(c):
+		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
+	case c.refusalMarker == reasonNone && c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:
 		d.deriveOutcome(c)
 	default:
 		d.flagIfOverdue(c, allLegs&^c.answered[taskCancel])
 	}
 }
 
-// deriveOutcome handles an ABORT that reached every ledger after the first
+// mayMissAbandonment reports whether a reachable ledger that the cycle has not
+// heard from may hold a gateway's marker, whose reason a client may have been told.
+func (d *Driver) mayMissAbandonment(c *cycle) bool {
+	unheard := c.selectLegs(stateUnknown, stateUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
+	return unheard != 0 && c.refusalMarker != swap.ReasonAbandoned &&
+		!strings.HasPrefix(c.record.Terms.SubmissionId, swap.FinderPrefix)
+}
+
+// deriveOutcome handles an ABORT that reached every reachable ledger after the first
 // timeout. A gateway may already have derived the outcome from the ledgers, so
 // the shard must derive it in the same way (S6).
 func (d *Driver) deriveOutcome(c *cycle) {
 	if c.views == nil {
 		c.views = map[uint32]swap.LedgerView{}
 	}
-	if derived := swap.DeriveCycle(c.record.Terms.SubmissionId, c.views); derived.GetStatus().IsFinal() {
+	maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool { return d.links[ledger-1].health.isUnavailable })
+	// A ledger that has yet to answer may hold a gateway's marker.
+	isComplete := c.selectUnansweredLegs(taskQuery)&^d.selectUnavailableLegs(c) == 0
+	if derived := swap.DeriveCycle(c.record.Terms.SubmissionId, c.views); isComplete && derived.GetStatus().IsFinal() {
 		d.proposeOutcome(c, derived.Status, derived.Reason)
-	} else {
-		d.pollLegs(c, c.getAllLegs())
+		return
+	}
+	d.pollLegs(c, c.getAllLegs())
+	if unresolved := c.getAllLegs() &^ c.answered[taskCancel]; unresolved != 0 {
+		d.flagIfOverdue(c, unresolved)
 	}
 }
 
-// pollLegs queries the ledgers of legs if the cycle has awaited no answer and
-// learned nothing for pollIntervalMS. A slow ledger therefore gets no extra load.
+// pollLegs queries the reachable ledgers of legs if the cycle has awaited no answer from
+// one and learned nothing for pollIntervalMS. A slow ledger therefore gets no extra load.
 func (d *Driver) pollLegs(c *cycle, legs legSet) {
-	if c.taskCount > 0 {
+	unavailable := d.selectUnavailableLegs(c)
+	if c.taskCount > 0 && (unavailable == 0 || c.selectUnansweredLegs(taskReveal)&^unavailable != 0) {
 		c.pollDeadline = deadline{}
 	} else if c.pollDeadline.hasPassed(d.nowMS, pollIntervalMS) {
-		c.requested[taskQuery] = 0
-		d.requestOnLedgers(c, taskQuery, legs)
+		c.requested[taskQuery] &= unavailable
+		c.answered[taskQuery] &= unavailable
+		d.requestOnLedgers(c, taskQuery, legs&^unavailable)
 	}
+}
+
+// selectUnansweredLegs returns the legs that have an unanswered task of firstKind or a later kind.
+func (c *cycle) selectUnansweredLegs(firstKind taskKind) (selected legSet) {
+	for kind := firstKind; kind < taskKindCount; kind++ {
+		selected |= c.requested[kind] &^ c.answered[kind]
+	}
+	return selected
 }
 
 func (d *Driver) isPastReleaseBound(c *cycle) bool {

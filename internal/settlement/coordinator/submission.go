@@ -10,7 +10,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func (a *application) applySubmission(submission *pb.CycleSubmission, caller machine.Role, result *pb.SubmissionResult) {
+// applySubmission refuses a new submission with knownReason, unless that is reasonNone.
+func (a *application) applySubmission(
+	submission *pb.CycleSubmission, caller machine.Role, knownReason pb.RefusalReason, result *pb.SubmissionResult,
+) {
 	if result.Error = a.validateSubmission(submission, caller); result.Error != nil {
 		return
 	}
@@ -27,7 +30,11 @@ func (a *application) applySubmission(submission *pb.CycleSubmission, caller mac
 		return
 	}
 	record := a.beginCycle(submission)
-	if reason := a.checkAdmission(record); reason != reasonNone {
+	reason := knownReason
+	if reason == reasonNone {
+		reason = a.checkAdmission(record)
+	}
+	if reason != reasonNone {
 		result.Cycle = a.reportOutcome(record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
 		return
 	}

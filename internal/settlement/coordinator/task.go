@@ -122,7 +122,7 @@ func (d *Driver) buildCommand(t task) *pb.LedgerCommand {
 // carry the facts (S6): a rejected command reports them too.
 func (t task) applyResult(result *pb.LedgerResult) {
 	c := t.cycle
-	c.hasRefusalMarker = c.hasRefusalMarker || result.Refusal != reasonNone
+	c.refusalMarker = swap.MergeRefusals(c.refusalMarker, result.Refusal)
 	if t.kind == taskCancelSuperseded {
 		return
 	}

@@ -54,6 +54,7 @@ type Ledger struct {
 	peers         []peer
 	revokedTokens []*pb.RevokedToken
 	output        *outputWriter
+	retention     retention
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -175,6 +176,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.claimSwap(kind.Claim)
 	case *pb.LedgerCommand_CancelSwap:
 		return l.cancelSwap(kind.CancelSwap)
+	case *pb.LedgerCommand_Retain:
+		return l.retainHistory(kind.Retain)
 	case *pb.LedgerCommand_Relay:
 		return l.relayReveals(kind.Relay)
 	default:
@@ -184,7 +187,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 
 func isAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
 	switch kind := command.Kind.(type) {
-	case *pb.LedgerCommand_Reserve, *pb.LedgerCommand_CancelSwap:
+	case *pb.LedgerCommand_Reserve, *pb.LedgerCommand_CancelSwap, *pb.LedgerCommand_Retain:
 		return caller == machine.RoleCoordinator
 	case *pb.LedgerCommand_Lock:
 		return caller == machine.RoleCoordinator || caller == machine.RoleGateway

@@ -143,7 +143,10 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			result.Submissions[index] = open.buildRecord()
 		}
 	}
+	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {
+		// The horizon is read last, because it may advance during the reads.
+		defer func() { result.CompleteFromMs = history.GetHorizonMS() + maxLeadMS }()
 		if hashlockKey != nil {
 			id, err := history.Get(hashlockKey)
 			if err != nil {

@@ -20,9 +20,11 @@ type peer struct {
 	reveals []reveal
 }
 
+// reveal is the in-memory form of pb.Reveal.
 type reveal struct {
-	secret [swap.SecretSize]byte
-	timeMS int64
+	secret       [swap.SecretSize]byte
+	timeMS       int64
+	isLockReport bool
 }
 
 // findReveal returns the index of the first reveal at or after timeMS.
@@ -32,10 +34,40 @@ func (p *peer) findReveal(timeMS int64) int {
 
 // recordReveal keeps a secret for the watcher of each other ledger of its cycle.
 func (l *Ledger) recordReveal(terms *pb.SwapTerms, secret []byte) {
+	l.queueForPeers(terms, reveal{secret: [swap.SecretSize]byte(secret), timeMS: l.timeMS})
+}
+
+// reportLocks runs at a swap's first timeout. If every leg on this ledger is locked
+// and no marker exists, it tells the other ledgers, which can then prove the outcome
+// without this one. The report's time puts it before the watermark that the guard awaits.
+func (l *Ledger) reportLocks(state *swapState) {
+	terms := state.terms
+	if !terms.RefundGuard || state.submission.refusal != noRefusal {
+		return
+	}
+	for index, ledger := range terms.Ledgers {
+		if own := state.findLeg(index); ledger == l.config.ID && (own == nil || own.state != stateLocked) {
+			return
+		}
+	}
+	state.addLockReport(l.config.ID)
+	l.queueForPeers(terms, reveal{secret: hashlock(terms.Hashlock), timeMS: terms.FirstTimeoutMs - 1, isLockReport: true})
+}
+
+func (s *swapState) addLockReport(reportingLedger uint32) {
+	for index, ledger := range s.terms.Ledgers {
+		if ledger == reportingLedger {
+			s.lockedLegs |= 1 << index
+		}
+	}
+	s.submission.changed = true
+}
+
+func (l *Ledger) queueForPeers(terms *pb.SwapTerms, queued reveal) {
 	for index, ledger := range terms.Ledgers {
 		if ledger != l.config.ID && !slices.Contains(terms.Ledgers[:index], ledger) {
 			destination := &l.peers[ledger]
-			destination.reveals = append(destination.reveals, reveal{secret: [swap.SecretSize]byte(secret), timeMS: l.timeMS})
+			destination.reveals = append(destination.reveals, queued)
 		}
 	}
 }
@@ -71,7 +103,7 @@ func (l *Ledger) readReveals(query *pb.RevealsQuery) (*pb.RelayCommand, *pb.Erro
 func encodeReveals(reveals []reveal) []*pb.Reveal {
 	messages := make([]*pb.Reveal, len(reveals))
 	for index, source := range reveals {
-		messages[index] = &pb.Reveal{Secret: source.secret[:], TimeMs: source.timeMS}
+		messages[index] = &pb.Reveal{Secret: source.secret[:], TimeMs: source.timeMS, IsLockReport: source.isLockReport}
 	}
 	return messages
 }
@@ -88,10 +120,7 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 			command.FromMs, source.watermarkMS, command.SourceLedger)
 	}
 	for _, relayed := range command.Reveals {
-		state := l.swaps[sha256.Sum256(relayed.Secret)]
-		if state != nil && l.claimLegs(state, relayed.Secret, relayed.TimeMs, pb.ReleaseCause_RELEASE_CAUSE_RELAY) {
-			l.indexHashlock(state)
-		}
+		l.applyReveal(command.SourceLedger, relayed)
 	}
 	source.reveals = source.reveals[source.findReveal(command.AcknowledgedMs):]
 	if command.ToMs > source.watermarkMS {
@@ -99,6 +128,19 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 		l.refundHeldSwaps()
 	}
 	return accepted
+}
+
+func (l *Ledger) applyReveal(sourceLedger uint32, relayed *pb.Reveal) {
+	if relayed.IsLockReport && len(relayed.Secret) == swap.SecretSize {
+		if state := l.swaps[hashlock(relayed.Secret)]; state != nil {
+			state.addLockReport(sourceLedger)
+		}
+		return
+	}
+	state := l.swaps[sha256.Sum256(relayed.Secret)]
+	if state != nil && l.claimLegs(state, relayed.Secret, relayed.TimeMs, pb.ReleaseCause_RELEASE_CAUSE_RELAY) {
+		l.indexHashlock(state)
+	}
 }
 
 // GetWatermarkMS returns the committed watermark of sourceLedger.

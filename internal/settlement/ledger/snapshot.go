@@ -35,6 +35,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		ResumeAtMs:    l.resumeAtMS,
 		ClusterId:     l.config.ClusterID,
 	}
+	header.RetainedFirstTimeoutsMs, header.MaxLeadMs = l.retention.firstTimeoutsMS, l.retention.maxLeadMS
 	// A map has no fixed encoding order, so watermarks are stored with the peers.
 	header.Status.WatermarksMs = nil
 	for _, source := range l.peers {
@@ -122,6 +123,7 @@ func (l *Ledger) restoreHeader(value []byte) error {
 	if header.ClusterId == l.config.ClusterID {
 		l.resumeAtMS = header.ResumeAtMs
 	}
+	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}
 	l.obligations.lastSequence = status.PostedObligationCount
 	l.totals.dischargedObligationCount = status.DischargedObligationCount
 	l.totals.legCounts[stateClaimed], l.totals.legCounts[stateRefunded] = status.ClaimedLegCount, status.RefundedLegCount
@@ -132,7 +134,9 @@ func (l *Ledger) restoreHeader(value []byte) error {
 			if len(message.Secret) != swap.SecretSize {
 				return fmt.Errorf("reveal for ledger=%d has a secret of %d bytes", ledger, len(message.Secret))
 			}
-			target.reveals = append(target.reveals, reveal{secret: [swap.SecretSize]byte(message.Secret), timeMS: message.TimeMs})
+			target.reveals = append(target.reveals, reveal{
+				secret: [swap.SecretSize]byte(message.Secret), timeMS: message.TimeMs, isLockReport: message.IsLockReport,
+			})
 		}
 	}
 	return nil

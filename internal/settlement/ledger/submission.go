@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -32,6 +33,9 @@ type swapState struct {
 	// legs is in leg index order.
 	legs      []*leg
 	cancelled bool
+	// lockedLegs and hasAllLockReports are the fields of pb.SwapRecord.
+	lockedLegs        uint32
+	hasAllLockReports bool
 	// deadlineMS and timerIndex place the swap in Ledger.timers; timerIndex is -1 outside it.
 	deadlineMS int64
 	timerIndex int
@@ -95,6 +99,7 @@ func (l *Ledger) openSwap(terms *pb.SwapTerms) (*swapState, *pb.LedgerResult) {
 	existing := l.swaps[hashlock(terms.Hashlock)]
 	if existing == nil {
 		owner.changed = true
+		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMs-l.timeMS)
 		return l.addSwap(owner, terms), nil
 	}
 	if !haveEqualEncoding(existing.terms, terms) {
@@ -122,6 +127,7 @@ func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) *submission {
 	for _, swapRecord := range record.Swaps {
 		state := l.addSwap(added, swapRecord.Terms)
 		state.cancelled = swapRecord.Cancelled
+		state.lockedLegs, state.hasAllLockReports = swapRecord.LockedLegs, swapRecord.HasAllLockReports
 		for _, legRecord := range swapRecord.Legs {
 			state.legs = append(state.legs, newLegFromRecord(state, legRecord))
 		}
@@ -139,7 +145,9 @@ func (s *submission) fillRecord(record *pb.SubmissionRecord) *pb.SubmissionRecor
 	record.SubmissionId, record.Refusal, record.Swaps = s.id, s.refusal, resizeMessages(record.Swaps, len(s.swaps))
 	for swapIndex, state := range s.swaps {
 		swapRecord := record.Swaps[swapIndex]
-		swapRecord.Terms, swapRecord.Cancelled, swapRecord.Legs = state.terms, state.cancelled, resizeMessages(swapRecord.Legs, len(state.legs))
+		swapRecord.Terms, swapRecord.Cancelled = state.terms, state.cancelled
+		swapRecord.LockedLegs, swapRecord.HasAllLockReports = state.lockedLegs, state.hasAllLockReports
+		swapRecord.Legs = resizeMessages(swapRecord.Legs, len(state.legs))
 		for legIndex, source := range state.legs {
 			source.fillRecord(swapRecord.Legs[legIndex])
 		}
@@ -175,14 +183,18 @@ func (l *Ledger) archiveSubmissions() {
 }
 
 // abandonSubmission guarantees that a submission that this ledger has never seen cannot
-// lock every leg, and so cannot settle.
+// lock every leg, and so cannot settle. With a reason, it copies a final refusal to this ledger.
 func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult {
 	if err := swap.ValidateID("submission_id", command.SubmissionId); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	target := l.openSubmission(command.SubmissionId)
-	if len(target.swaps) == 0 {
-		target.setRefusal(pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE)
+	// Another cycle that reuses the ID has another first timeout.
+	isCopy := command.Reason != noRefusal && !slices.ContainsFunc(target.swaps, func(state *swapState) bool {
+		return state.terms.FirstTimeoutMs != command.FirstTimeoutMs || state.hasClaimedLeg()
+	})
+	if len(target.swaps) == 0 || isCopy {
+		target.setRefusal(cmp.Or(command.Reason, swap.ReasonAbandoned))
 	}
 	return &pb.LedgerResult{Refusal: target.refusal}
 }

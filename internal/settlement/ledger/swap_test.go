@@ -123,8 +123,8 @@ func TestTimeoutIsStrict(t *testing.T) {
 		f.requireAccepted(reserve)
 		f.timeMS = firstTimeoutMS + offsetMS
 		f.executeCommand(buildClaim("s"))
-		if status := f.expectLeg("s", expected); expected == refunded && status.ReleasedAtMs != firstTimeoutMS {
-			t.Errorf("released_at_ms=%d, expected the timeout %d", status.ReleasedAtMs, firstTimeoutMS)
+		if status := f.expectLeg("s", expected); expected == refunded && status.ReleasedAtMs != firstTimeoutMS+offsetMS {
+			t.Errorf("released_at_ms=%d, expected the commit time %d", status.ReleasedAtMs, firstTimeoutMS+offsetMS)
 		}
 	}
 }

@@ -11,16 +11,18 @@ import (
 
 const noDeadline = math.MaxInt64
 
-// advanceTime moves the clock to timeMS. It stops at each deadline on the way,
-// so after an outage every timeout fires at its own ledger time and before any
-// command of the entry.
+// advanceTime moves the clock to timeMS and fires the deadlines up to it, in their
+// order and before any command of the entry. Their effects carry timeMS, the time
+// at which they commit, which after an outage is later than the deadline.
 func (l *Ledger) advanceTime(timeMS int64) {
-	l.notify = true
-	for len(l.timers) > 0 && l.timers[0].deadlineMS <= timeMS {
-		l.timeMS = max(l.timeMS, l.timers[0].deadlineMS)
-		l.expireLegs(l.timers[0])
+	l.notify, l.timeMS = true, max(l.timeMS, timeMS)
+	for len(l.timers) > 0 && l.timers[0].deadlineMS <= l.timeMS {
+		state := l.timers[0]
+		if state.deadlineMS == state.terms.FirstTimeoutMs {
+			l.reportLocks(state)
+		}
+		l.expireLegs(state)
 	}
-	l.timeMS = max(l.timeMS, timeMS)
 }
 
 // expireLegs ends each leg of state that is past its deadline. Deadlines are
@@ -39,6 +41,7 @@ func (l *Ledger) expireLegs(state *swapState) {
 				l.flagIfOverdue(target)
 				continue
 			}
+			state.hasAllLockReports = state.lockedLegs&(1<<target.index) != 0
 			l.releaseLeg(target, noRefusal, cause)
 			l.indexHashlock(state)
 		}
@@ -102,6 +105,8 @@ func (l *Ledger) updateTimer(state *swapState) {
 		case target.state == stateReserved:
 			deadlineMS = min(deadlineMS, state.terms.LeaseUntilMs)
 		case target.state != stateLocked:
+		case l.timeMS < state.terms.FirstTimeoutMs:
+			deadlineMS = min(deadlineMS, state.terms.FirstTimeoutMs)
 		case l.timeMS < target.getTimeoutMS():
 			deadlineMS = min(deadlineMS, target.getTimeoutMS())
 		default:

@@ -7,11 +7,23 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+const (
+	// ReasonAbandoned is the reason of every refusal that no shard has decided.
+	ReasonAbandoned = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
+	// RefundWaitMS is the time after the final timeout for which a proven REFUNDED
+	// waits for the remaining refunds. It covers clock skew and a relay.
+	RefundWaitMS int64 = 10_000
+
+	noRefusal = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+)
+
 // LedgerView is one ledger's answer to a SubmissionsQuery.
 type LedgerView struct {
 	TimeMS int64
-	// Record is nil or empty if the ledger has not seen the submission.
+	// Record is nil or empty if the ledger has not seen the submission, or no longer has it.
 	Record *pb.SubmissionRecord
+	// CompleteFromMS is the earliest first timeout of a cycle of which nothing has expired.
+	CompleteFromMS int64
 }
 
 // attempt joins the ledgers' records of one swap.
@@ -19,41 +31,52 @@ type attempt struct {
 	terms *pb.SwapTerms
 	// legs holds nil for a leg that no view contains.
 	legs []*pb.LegRecord
+	// lockedLegs and hasAllLockReports combine the fields of each pb.SwapRecord.
+	lockedLegs        uint32
+	hasAllLockReports bool
 }
 
 // DeriveCycle computes the state of a submission from the ledgers alone (S6).
 // views has an entry for each ledger that answered; the answers may be from
 // different moments. The result is nil if no view has a trace of the
-// submission. A leg that no view contains is empty except for its ledger.
+// submission, and has no status if a fact that it needs may have expired.
+// A leg that no view contains is empty except for its ledger.
 //
 // Each final status rests on facts that no later command changes:
 //
 //	SETTLED   every leg of an attempt is claimed
-//	REFUSED   a ledger of the cycle holds the refusal marker
-//
-// and, once every ledger of the cycle is past the first timeout with no leg open:
-//
-//	PARTIAL   some leg is claimed
-//	REFUNDED  every leg of an attempt was locked
-//	REFUSED   otherwise
+//	PARTIAL   one leg is claimed and another is refunded
+//	REFUSED   a ledger of the cycle holds a refusal marker, or no attempt had every leg locked at the first timeout
+//	REFUNDED  an attempt had, with no marker, and none of its legs can be claimed any more
 func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	ledgers := slices.Sorted(maps.Keys(views))
 	attempts := joinAttempts(ledgers, views)
 	cycle := &pb.Cycle{SubmissionId: submissionID}
-	if len(attempts) > 0 {
-		ledgers = slices.Compact(slices.Sorted(slices.Values(attempts[0].terms.Ledgers)))
-		describeAttempts(cycle, attempts)
-	}
-	cycle.Reason = findRefusal(ledgers, views)
-	switch {
-	case cycle.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED:
+	if len(attempts) == 0 {
+		if cycle.Reason = findRefusal(ledgers, views); cycle.Reason == noRefusal {
+			return nil
+		}
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_REFUSED
-	case len(attempts) == 0:
-		return nil
-	default:
-		deriveStatus(cycle, attempts, ledgers, views)
+		return cycle
+	}
+	describeAttempts(cycle, attempts)
+	facts := summarizeViews(attempts, views)
+	cycle.Status, cycle.Reason = facts.deriveStatus()
+	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
+		cycle.AwaitedLedgers = facts.awaitedLedgers
+	} else if cycle.Status.IsFinal() {
+		cycle.FinishedAtMs = facts.lastReleaseMS
 	}
 	return cycle
+}
+
+// MergeRefusals returns the reason of a cycle that has both markers. A gateway
+// reports its own marker without waiting for the shard, so that one prevails.
+func MergeRefusals(first, second pb.RefusalReason) pb.RefusalReason {
+	if first == noRefusal || second == ReasonAbandoned {
+		return second
+	}
+	return first
 }
 
 // joinAttempts returns the attempts in views, in ascending order.
@@ -66,6 +89,8 @@ func joinAttempts(ledgers []uint32, views map[uint32]LedgerView) []*attempt {
 				joined = &attempt{terms: record.Terms, legs: make([]*pb.LegRecord, len(record.Terms.Ledgers))}
 				byNumber[record.Terms.Attempt] = joined
 			}
+			joined.lockedLegs |= record.LockedLegs
+			joined.hasAllLockReports = joined.hasAllLockReports || record.HasAllLockReports
 			for _, leg := range record.Legs {
 				if index := int(leg.Status.LegIndex); index < len(joined.legs) {
 					joined.legs[index] = leg
@@ -103,79 +128,9 @@ func describeAttempts(cycle *pb.Cycle, attempts []*attempt) {
 	}
 }
 
-// findRefusal returns the reason of a refusal marker on ledgers. It prefers a
-// coordinator's reason to that of an Abandon command.
-func findRefusal(ledgers []uint32, views map[uint32]LedgerView) pb.RefusalReason {
-	reason := pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+func findRefusal(ledgers []uint32, views map[uint32]LedgerView) (reason pb.RefusalReason) {
 	for _, ledger := range ledgers {
-		switch marker := views[ledger].Record.GetRefusal(); marker {
-		case pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED:
-		case pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE:
-			reason = marker
-		default:
-			return marker
-		}
+		reason = MergeRefusals(reason, views[ledger].Record.GetRefusal())
 	}
 	return reason
-}
-
-func deriveStatus(cycle *pb.Cycle, attempts []*attempt, ledgers []uint32, views map[uint32]LedgerView) {
-	last := attempts[len(attempts)-1]
-	claimedCount := last.countLegs(pb.LegState_LEG_STATE_CLAIMED)
-	if claimedCount == len(last.legs) {
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_SETTLED
-		cycle.FinishedAtMs = last.getLastReleaseMS()
-		return
-	}
-	mayChange, wasFullyLocked := false, false
-	for _, ledger := range ledgers {
-		if view, answered := views[ledger]; !answered {
-			cycle.AwaitedLedgers = append(cycle.AwaitedLedgers, ledger)
-		} else if view.TimeMS < last.terms.FirstTimeoutMs {
-			mayChange = true
-		}
-	}
-	for _, joined := range attempts {
-		wasFullyLocked = wasFullyLocked || joined.countLegs(pb.LegState_LEG_STATE_REFUNDED) == len(joined.legs)
-		for _, leg := range joined.legs {
-			mayChange = mayChange || IsOpen(leg.GetStatus().GetState())
-			cycle.AwaitedLedgers = append(cycle.AwaitedLedgers, leg.GetStatus().GetAwaitedLedgers()...)
-		}
-	}
-	slices.Sort(cycle.AwaitedLedgers)
-	cycle.AwaitedLedgers = slices.Compact(cycle.AwaitedLedgers)
-	switch {
-	case len(cycle.AwaitedLedgers) > 0:
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
-		return
-	case mayChange:
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_PENDING
-		return
-	case claimedCount > 0:
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_PARTIAL
-	case wasFullyLocked:
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_REFUNDED
-	default:
-		cycle.Status = pb.CycleStatus_CYCLE_STATUS_REFUSED
-		cycle.Reason = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
-	}
-	cycle.FinishedAtMs = last.getLastReleaseMS()
-}
-
-func (a *attempt) countLegs(state pb.LegState) int {
-	count := 0
-	for _, leg := range a.legs {
-		if leg.GetStatus().GetState() == state {
-			count++
-		}
-	}
-	return count
-}
-
-func (a *attempt) getLastReleaseMS() int64 {
-	var lastMS int64
-	for _, leg := range a.legs {
-		lastMS = max(lastMS, leg.GetStatus().GetReleasedAtMs())
-	}
-	return lastMS
 }

@@ -103,7 +103,7 @@ func TestDeriveCycle(t *testing.T) {
 		for index, state := range testCase.states {
 			record := &pb.SubmissionRecord{}
 			if state != unseen {
-				status := &pb.LegStatus{LegIndex: uint32(index), State: state}
+				status := &pb.LegStatus{LegIndex: uint32(index), State: state, ReleasedAtMs: testCase.timeMS}
 				record.Swaps = []*pb.SwapRecord{{Terms: terms, Legs: []*pb.LegRecord{{Leg: &pb.Leg{}, Status: status}}}}
 			}
 			if state != unreachable {

@@ -139,7 +139,9 @@ type CoordinatorRequest struct {
 	// From a finder, to shard 1.
 	FinderLease *FinderLeaseRequest `protobuf:"bytes,2,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
 	// From the shard's own leader.
-	DriverUpdate  *DriverUpdate `protobuf:"bytes,3,opt,name=driver_update,json=driverUpdate,proto3" json:"driver_update,omitempty"`
+	DriverUpdate *DriverUpdate `protobuf:"bytes,3,opt,name=driver_update,json=driverUpdate,proto3" json:"driver_update,omitempty"`
+	// From a gateway. They are applied before submissions, and have no results.
+	Refusals      []*DerivedRefusal `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,67 @@ func (x *CoordinatorRequest) GetDriverUpdate() *DriverUpdate {
 	return nil
 }
 
+func (x *CoordinatorRequest) GetRefusals() []*DerivedRefusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+// DerivedRefusal is a refusal that a gateway has reported without the shard. It becomes the submission's outcome
+// unless the shard knows the ID.
+type DerivedRefusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submission    *CycleSubmission       `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`
+	Reason        RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DerivedRefusal) Reset() {
+	*x = DerivedRefusal{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DerivedRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DerivedRefusal) ProtoMessage() {}
+
+func (x *DerivedRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DerivedRefusal.ProtoReflect.Descriptor instead.
+func (*DerivedRefusal) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DerivedRefusal) GetSubmission() *CycleSubmission {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *DerivedRefusal) GetReason() RefusalReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
 type CoordinatorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One result for each submission.
@@ -212,7 +275,7 @@ type CoordinatorResponse struct {
 
 func (x *CoordinatorResponse) Reset() {
 	*x = CoordinatorResponse{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +287,7 @@ func (x *CoordinatorResponse) String() string {
 func (*CoordinatorResponse) ProtoMessage() {}
 
 func (x *CoordinatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +300,7 @@ func (x *CoordinatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorResponse.ProtoReflect.Descriptor instead.
 func (*CoordinatorResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CoordinatorResponse) GetResults() []*SubmissionResult {
@@ -291,7 +354,7 @@ type SubmissionResult struct {
 
 func (x *SubmissionResult) Reset() {
 	*x = SubmissionResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +366,7 @@ func (x *SubmissionResult) String() string {
 func (*SubmissionResult) ProtoMessage() {}
 
 func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +379,7 @@ func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionResult.ProtoReflect.Descriptor instead.
 func (*SubmissionResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmissionResult) GetError() *Error {
@@ -352,7 +415,7 @@ type FinderLeaseRequest struct {
 
 func (x *FinderLeaseRequest) Reset() {
 	*x = FinderLeaseRequest{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +427,7 @@ func (x *FinderLeaseRequest) String() string {
 func (*FinderLeaseRequest) ProtoMessage() {}
 
 func (x *FinderLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +440,7 @@ func (x *FinderLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderLeaseRequest.ProtoReflect.Descriptor instead.
 func (*FinderLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FinderLeaseRequest) GetHolder() string {
@@ -407,7 +470,7 @@ type FinderLease struct {
 
 func (x *FinderLease) Reset() {
 	*x = FinderLease{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +482,7 @@ func (x *FinderLease) String() string {
 func (*FinderLease) ProtoMessage() {}
 
 func (x *FinderLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +495,7 @@ func (x *FinderLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderLease.ProtoReflect.Descriptor instead.
 func (*FinderLease) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FinderLease) GetHolder() string {
@@ -467,7 +530,7 @@ type CycleBatch struct {
 
 func (x *CycleBatch) Reset() {
 	*x = CycleBatch{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +542,7 @@ func (x *CycleBatch) String() string {
 func (*CycleBatch) ProtoMessage() {}
 
 func (x *CycleBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +555,7 @@ func (x *CycleBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleBatch.ProtoReflect.Descriptor instead.
 func (*CycleBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CycleBatch) GetCycles() []*Cycle {
@@ -526,7 +589,7 @@ type DriverUpdate struct {
 
 func (x *DriverUpdate) Reset() {
 	*x = DriverUpdate{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +601,7 @@ func (x *DriverUpdate) String() string {
 func (*DriverUpdate) ProtoMessage() {}
 
 func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +614,7 @@ func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriverUpdate.ProtoReflect.Descriptor instead.
 func (*DriverUpdate) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DriverUpdate) GetAdmission() *AdmissionConditions {
@@ -624,7 +687,7 @@ type AbortDecision struct {
 
 func (x *AbortDecision) Reset() {
 	*x = AbortDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +699,7 @@ func (x *AbortDecision) String() string {
 func (*AbortDecision) ProtoMessage() {}
 
 func (x *AbortDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +712,7 @@ func (x *AbortDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortDecision.ProtoReflect.Descriptor instead.
 func (*AbortDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbortDecision) GetSequence() uint64 {
@@ -698,7 +761,7 @@ type OutcomeDecision struct {
 
 func (x *OutcomeDecision) Reset() {
 	*x = OutcomeDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +773,7 @@ func (x *OutcomeDecision) String() string {
 func (*OutcomeDecision) ProtoMessage() {}
 
 func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +786,7 @@ func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDecision.ProtoReflect.Descriptor instead.
 func (*OutcomeDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomeDecision) GetSequence() uint64 {
@@ -758,7 +821,7 @@ type OverdueDecision struct {
 
 func (x *OverdueDecision) Reset() {
 	*x = OverdueDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +833,7 @@ func (x *OverdueDecision) String() string {
 func (*OverdueDecision) ProtoMessage() {}
 
 func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +846,7 @@ func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueDecision.ProtoReflect.Descriptor instead.
 func (*OverdueDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OverdueDecision) GetSequence() uint64 {
@@ -821,7 +884,7 @@ type CoordinatorPolicy struct {
 
 func (x *CoordinatorPolicy) Reset() {
 	*x = CoordinatorPolicy{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +896,7 @@ func (x *CoordinatorPolicy) String() string {
 func (*CoordinatorPolicy) ProtoMessage() {}
 
 func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +909,7 @@ func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorPolicy.ProtoReflect.Descriptor instead.
 func (*CoordinatorPolicy) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CoordinatorPolicy) GetCurrencies() []string {
@@ -931,7 +994,7 @@ type AdmissionConditions struct {
 
 func (x *AdmissionConditions) Reset() {
 	*x = AdmissionConditions{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1006,7 @@ func (x *AdmissionConditions) String() string {
 func (*AdmissionConditions) ProtoMessage() {}
 
 func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1019,7 @@ func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionConditions.ProtoReflect.Descriptor instead.
 func (*AdmissionConditions) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdmissionConditions) GetLedgers() []*LedgerCondition {
@@ -980,7 +1043,7 @@ type LedgerCondition struct {
 
 func (x *LedgerCondition) Reset() {
 	*x = LedgerCondition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1055,7 @@ func (x *LedgerCondition) String() string {
 func (*LedgerCondition) ProtoMessage() {}
 
 func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1068,7 @@ func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCondition.ProtoReflect.Descriptor instead.
 func (*LedgerCondition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerCondition) GetUnavailable() bool {
@@ -1046,7 +1109,7 @@ type CoordinatorQuery struct {
 
 func (x *CoordinatorQuery) Reset() {
 	*x = CoordinatorQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1121,7 @@ func (x *CoordinatorQuery) String() string {
 func (*CoordinatorQuery) ProtoMessage() {}
 
 func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1134,7 @@ func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CoordinatorQuery) GetKind() isCoordinatorQuery_Kind {
@@ -1183,7 +1246,7 @@ type CoordinatorStatusQuery struct {
 
 func (x *CoordinatorStatusQuery) Reset() {
 	*x = CoordinatorStatusQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1258,7 @@ func (x *CoordinatorStatusQuery) String() string {
 func (*CoordinatorStatusQuery) ProtoMessage() {}
 
 func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1271,7 @@ func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatusQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 // CyclesQuery is answered with one cycle for each submission ID, then one for cycle_id if it is set. The status of
@@ -1224,7 +1287,7 @@ type CyclesQuery struct {
 
 func (x *CyclesQuery) Reset() {
 	*x = CyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1299,7 @@ func (x *CyclesQuery) String() string {
 func (*CyclesQuery) ProtoMessage() {}
 
 func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1312,7 @@ func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CyclesQuery.ProtoReflect.Descriptor instead.
 func (*CyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CyclesQuery) GetSubmissionIds() []string {
@@ -1281,7 +1344,7 @@ type InFlightCyclesQuery struct {
 
 func (x *InFlightCyclesQuery) Reset() {
 	*x = InFlightCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1356,7 @@ func (x *InFlightCyclesQuery) String() string {
 func (*InFlightCyclesQuery) ProtoMessage() {}
 
 func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1369,7 @@ func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightCyclesQuery.ProtoReflect.Descriptor instead.
 func (*InFlightCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InFlightCyclesQuery) GetParticipant() string {
@@ -1351,7 +1414,7 @@ type FinishedCyclesQuery struct {
 
 func (x *FinishedCyclesQuery) Reset() {
 	*x = FinishedCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1426,7 @@ func (x *FinishedCyclesQuery) String() string {
 func (*FinishedCyclesQuery) ProtoMessage() {}
 
 func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1439,7 @@ func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCyclesQuery.ProtoReflect.Descriptor instead.
 func (*FinishedCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishedCyclesQuery) GetParticipant() string {
@@ -1420,7 +1483,7 @@ type AllCyclesQuery struct {
 
 func (x *AllCyclesQuery) Reset() {
 	*x = AllCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1495,7 @@ func (x *AllCyclesQuery) String() string {
 func (*AllCyclesQuery) ProtoMessage() {}
 
 func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1508,7 @@ func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllCyclesQuery.ProtoReflect.Descriptor instead.
 func (*AllCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AllCyclesQuery) GetParticipant() string {
@@ -1496,7 +1559,7 @@ type CycleListPosition struct {
 
 func (x *CycleListPosition) Reset() {
 	*x = CycleListPosition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1571,7 @@ func (x *CycleListPosition) String() string {
 func (*CycleListPosition) ProtoMessage() {}
 
 func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1584,7 @@ func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleListPosition.ProtoReflect.Descriptor instead.
 func (*CycleListPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CycleListPosition) GetLastSequence() uint64 {
@@ -1592,7 +1655,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1667,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1680,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -1657,7 +1720,7 @@ type CoordinatorQueryResult struct {
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1732,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1745,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -1751,7 +1814,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1826,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1839,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -1867,7 +1930,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1942,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1955,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -1943,7 +2006,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2018,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2031,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -2084,7 +2147,7 @@ type FinishedCycle struct {
 
 func (x *FinishedCycle) Reset() {
 	*x = FinishedCycle{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2159,7 @@ func (x *FinishedCycle) String() string {
 func (*FinishedCycle) ProtoMessage() {}
 
 func (x *FinishedCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2172,7 @@ func (x *FinishedCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCycle.ProtoReflect.Descriptor instead.
 func (*FinishedCycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinishedCycle) GetSummary() *Cycle {
@@ -2192,7 +2255,7 @@ type CoordinatorSnapshot struct {
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2267,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2280,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2316,11 +2379,17 @@ var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xd5\x01\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\x8d\x02\n" +
 	"\x12CoordinatorRequest\x12=\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
-	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\"\xe3\x01\n" +
+	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
+	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\"\x80\x01\n" +
+	"\x0eDerivedRefusal\x12;\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
+	"submission\x121\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"\xe3\x01\n" +
 	"\x13CoordinatorResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.cervane.v1.SubmissionResultR\aresults\x12:\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x12\x17\n" +
@@ -2526,99 +2595,103 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
 	(*CoordinatorRequest)(nil),     // 2: cervane.v1.CoordinatorRequest
-	(*CoordinatorResponse)(nil),    // 3: cervane.v1.CoordinatorResponse
-	(*SubmissionResult)(nil),       // 4: cervane.v1.SubmissionResult
-	(*FinderLeaseRequest)(nil),     // 5: cervane.v1.FinderLeaseRequest
-	(*FinderLease)(nil),            // 6: cervane.v1.FinderLease
-	(*CycleBatch)(nil),             // 7: cervane.v1.CycleBatch
-	(*DriverUpdate)(nil),           // 8: cervane.v1.DriverUpdate
-	(*AbortDecision)(nil),          // 9: cervane.v1.AbortDecision
-	(*OutcomeDecision)(nil),        // 10: cervane.v1.OutcomeDecision
-	(*OverdueDecision)(nil),        // 11: cervane.v1.OverdueDecision
-	(*CoordinatorPolicy)(nil),      // 12: cervane.v1.CoordinatorPolicy
-	(*AdmissionConditions)(nil),    // 13: cervane.v1.AdmissionConditions
-	(*LedgerCondition)(nil),        // 14: cervane.v1.LedgerCondition
-	(*CoordinatorQuery)(nil),       // 15: cervane.v1.CoordinatorQuery
-	(*CoordinatorStatusQuery)(nil), // 16: cervane.v1.CoordinatorStatusQuery
-	(*CyclesQuery)(nil),            // 17: cervane.v1.CyclesQuery
-	(*InFlightCyclesQuery)(nil),    // 18: cervane.v1.InFlightCyclesQuery
-	(*FinishedCyclesQuery)(nil),    // 19: cervane.v1.FinishedCyclesQuery
-	(*AllCyclesQuery)(nil),         // 20: cervane.v1.AllCyclesQuery
-	(*CycleListPosition)(nil),      // 21: cervane.v1.CycleListPosition
-	(*RecentCyclesQuery)(nil),      // 22: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 23: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 24: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 25: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 26: cervane.v1.CycleRecord
-	(*FinishedCycle)(nil),          // 27: cervane.v1.FinishedCycle
-	(*CoordinatorSnapshot)(nil),    // 28: cervane.v1.CoordinatorSnapshot
-	(*CycleSubmission)(nil),        // 29: cervane.v1.CycleSubmission
-	(*Error)(nil),                  // 30: cervane.v1.Error
-	(*Cycle)(nil),                  // 31: cervane.v1.Cycle
-	(RefusalReason)(0),             // 32: cervane.v1.RefusalReason
-	(CycleStatus)(0),               // 33: cervane.v1.CycleStatus
-	(*SwapTerms)(nil),              // 34: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 35: cervane.v1.Leg
+	(*DerivedRefusal)(nil),         // 3: cervane.v1.DerivedRefusal
+	(*CoordinatorResponse)(nil),    // 4: cervane.v1.CoordinatorResponse
+	(*SubmissionResult)(nil),       // 5: cervane.v1.SubmissionResult
+	(*FinderLeaseRequest)(nil),     // 6: cervane.v1.FinderLeaseRequest
+	(*FinderLease)(nil),            // 7: cervane.v1.FinderLease
+	(*CycleBatch)(nil),             // 8: cervane.v1.CycleBatch
+	(*DriverUpdate)(nil),           // 9: cervane.v1.DriverUpdate
+	(*AbortDecision)(nil),          // 10: cervane.v1.AbortDecision
+	(*OutcomeDecision)(nil),        // 11: cervane.v1.OutcomeDecision
+	(*OverdueDecision)(nil),        // 12: cervane.v1.OverdueDecision
+	(*CoordinatorPolicy)(nil),      // 13: cervane.v1.CoordinatorPolicy
+	(*AdmissionConditions)(nil),    // 14: cervane.v1.AdmissionConditions
+	(*LedgerCondition)(nil),        // 15: cervane.v1.LedgerCondition
+	(*CoordinatorQuery)(nil),       // 16: cervane.v1.CoordinatorQuery
+	(*CoordinatorStatusQuery)(nil), // 17: cervane.v1.CoordinatorStatusQuery
+	(*CyclesQuery)(nil),            // 18: cervane.v1.CyclesQuery
+	(*InFlightCyclesQuery)(nil),    // 19: cervane.v1.InFlightCyclesQuery
+	(*FinishedCyclesQuery)(nil),    // 20: cervane.v1.FinishedCyclesQuery
+	(*AllCyclesQuery)(nil),         // 21: cervane.v1.AllCyclesQuery
+	(*CycleListPosition)(nil),      // 22: cervane.v1.CycleListPosition
+	(*RecentCyclesQuery)(nil),      // 23: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 24: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 25: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 26: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 27: cervane.v1.CycleRecord
+	(*FinishedCycle)(nil),          // 28: cervane.v1.FinishedCycle
+	(*CoordinatorSnapshot)(nil),    // 29: cervane.v1.CoordinatorSnapshot
+	(*CycleSubmission)(nil),        // 30: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 31: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 32: cervane.v1.Error
+	(*Cycle)(nil),                  // 33: cervane.v1.Cycle
+	(CycleStatus)(0),               // 34: cervane.v1.CycleStatus
+	(*SwapTerms)(nil),              // 35: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 36: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
-	29, // 0: cervane.v1.CoordinatorRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	5,  // 1: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
-	8,  // 2: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
-	4,  // 3: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
-	6,  // 4: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	30, // 5: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	30, // 6: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	31, // 7: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	31, // 8: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
-	13, // 9: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
-	9,  // 10: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
-	10, // 11: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
-	11, // 12: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
-	12, // 13: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	32, // 14: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	33, // 15: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	32, // 16: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
-	0,  // 17: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
-	14, // 18: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
-	16, // 19: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	17, // 20: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	18, // 21: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	19, // 22: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	22, // 23: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	20, // 24: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	33, // 25: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 26: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 27: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 28: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	30, // 29: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	24, // 30: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	31, // 31: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	25, // 32: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	13, // 33: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	6,  // 34: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	33, // 35: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	32, // 36: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 37: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	34, // 38: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	35, // 39: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 40: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	32, // 41: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	31, // 42: cervane.v1.FinishedCycle.summary:type_name -> cervane.v1.Cycle
-	25, // 43: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	12, // 44: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	13, // 45: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	6,  // 46: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	26, // 47: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	30, // 0: cervane.v1.CoordinatorRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	6,  // 1: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
+	9,  // 2: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
+	3,  // 3: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
+	30, // 4: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	31, // 5: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	5,  // 6: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
+	7,  // 7: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
+	32, // 8: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	32, // 9: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	33, // 10: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	33, // 11: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	14, // 12: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 13: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
+	11, // 14: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
+	12, // 15: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
+	13, // 16: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
+	31, // 17: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	34, // 18: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	31, // 19: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	0,  // 20: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
+	15, // 21: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
+	17, // 22: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
+	18, // 23: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	19, // 24: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	20, // 25: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	23, // 26: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	21, // 27: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	34, // 28: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	34, // 29: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	34, // 30: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	34, // 31: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	32, // 32: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	25, // 33: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	33, // 34: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	26, // 35: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	14, // 36: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 37: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	34, // 38: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	31, // 39: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 40: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	35, // 41: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	36, // 42: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 43: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	31, // 44: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	33, // 45: cervane.v1.FinishedCycle.summary:type_name -> cervane.v1.Cycle
+	26, // 46: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	13, // 47: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	14, // 48: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 49: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	27, // 50: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2627,8 +2700,8 @@ func file_cervane_v1_coordinator_proto_init() {
 		return
 	}
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[13].OneofWrappers = []any{
+	file_cervane_v1_coordinator_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[14].OneofWrappers = []any{
 		(*CoordinatorQuery_Status)(nil),
 		(*CoordinatorQuery_Cycles)(nil),
 		(*CoordinatorQuery_InFlight)(nil),
@@ -2636,14 +2709,14 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_Recent)(nil),
 		(*CoordinatorQuery_All)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -145,6 +145,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_CancelSwap
 	//	*LedgerCommand_Relay
+	//	*LedgerCommand_Retain
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -304,6 +305,15 @@ func (x *LedgerCommand) GetRelay() *RelayCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetRetain() *RetainCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Retain); ok {
+			return x.Retain
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -363,6 +373,11 @@ type LedgerCommand_Relay struct {
 	Relay *RelayCommand `protobuf:"bytes,13,opt,name=relay,proto3,oneof"`
 }
 
+type LedgerCommand_Retain struct {
+	// From a coordinator.
+	Retain *RetainCommand `protobuf:"bytes,40,opt,name=retain,proto3,oneof"`
+}
+
 func (*LedgerCommand_Post) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Amend) isLedgerCommand_Kind() {}
@@ -388,6 +403,8 @@ func (*LedgerCommand_Claim) isLedgerCommand_Kind() {}
 func (*LedgerCommand_CancelSwap) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
 
 type LedgerResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -948,10 +965,14 @@ func (x *RevokedToken) GetExpiresAtMs() int64 {
 // AbandonCommand records a refusal marker if the ledger has never seen the submission. The ledger then refuses
 // every reservation for it, so a submission whose shard is unreachable gets a final outcome.
 type AbandonCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SubmissionId  string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// The reason of a refusal that is already final, or UNSPECIFIED for COORDINATOR_UNAVAILABLE.
+	Reason RefusalReason `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
+	// With reason: also record the marker if the ledger has seen the cycle that has this first timeout.
+	FirstTimeoutMs int64 `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AbandonCommand) Reset() {
@@ -991,6 +1012,91 @@ func (x *AbandonCommand) GetSubmissionId() string {
 	return ""
 }
 
+func (x *AbandonCommand) GetReason() RefusalReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
+func (x *AbandonCommand) GetFirstTimeoutMs() int64 {
+	if x != nil {
+		return x.FirstTimeoutMs
+	}
+	return 0
+}
+
+// RetainCommand keeps the history of a shard's unfinished cycles from expiring.
+type RetainCommand struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// No unfinished or future cycle of the shard on this ledger has an earlier first timeout.
+	FirstTimeoutMs int64 `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
+	// The expected interval from a cycle's first command to its first timeout.
+	LeadMs        int64 `protobuf:"varint,4,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainCommand) Reset() {
+	*x = RetainCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainCommand) ProtoMessage() {}
+
+func (x *RetainCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
+func (*RetainCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetainCommand) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RetainCommand) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *RetainCommand) GetFirstTimeoutMs() int64 {
+	if x != nil {
+		return x.FirstTimeoutMs
+	}
+	return 0
+}
+
+func (x *RetainCommand) GetLeadMs() int64 {
+	if x != nil {
+		return x.LeadMs
+	}
+	return 0
+}
+
 type ReserveCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Terms    *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -1006,7 +1112,7 @@ type ReserveCommand struct {
 
 func (x *ReserveCommand) Reset() {
 	*x = ReserveCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1124,7 @@ func (x *ReserveCommand) String() string {
 func (*ReserveCommand) ProtoMessage() {}
 
 func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1137,7 @@ func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCommand.ProtoReflect.Descriptor instead.
 func (*ReserveCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReserveCommand) GetTerms() *SwapTerms {
@@ -1083,7 +1189,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1201,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1214,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1155,7 +1261,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1273,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1286,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1223,7 +1329,7 @@ type CancelSwapCommand struct {
 
 func (x *CancelSwapCommand) Reset() {
 	*x = CancelSwapCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1341,7 @@ func (x *CancelSwapCommand) String() string {
 func (*CancelSwapCommand) ProtoMessage() {}
 
 func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1354,7 @@ func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSwapCommand.ProtoReflect.Descriptor instead.
 func (*CancelSwapCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelSwapCommand) GetTerms() *SwapTerms {
@@ -1276,14 +1382,17 @@ type Reveal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Secret []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	// On the source ledger's clock.
-	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// If true, secret is the hashlock of a swap that reached its first timeout on the source with every leg there
+	// locked and no refusal marker.
+	IsLockReport  bool `protobuf:"varint,3,opt,name=is_lock_report,json=isLockReport,proto3" json:"is_lock_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reveal) Reset() {
 	*x = Reveal{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1404,7 @@ func (x *Reveal) String() string {
 func (*Reveal) ProtoMessage() {}
 
 func (x *Reveal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1417,7 @@ func (x *Reveal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reveal.ProtoReflect.Descriptor instead.
 func (*Reveal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reveal) GetSecret() []byte {
@@ -1323,6 +1432,13 @@ func (x *Reveal) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Reveal) GetIsLockReport() bool {
+	if x != nil {
+		return x.IsLockReport
+	}
+	return false
 }
 
 // RelayCommand carries every reveal on source_ledger, for the receiving ledger, with from_ms <= time_ms < to_ms.
@@ -1340,7 +1456,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1468,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1481,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1413,7 +1529,7 @@ type NoticeBatch struct {
 
 func (x *NoticeBatch) Reset() {
 	*x = NoticeBatch{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1541,7 @@ func (x *NoticeBatch) String() string {
 func (*NoticeBatch) ProtoMessage() {}
 
 func (x *NoticeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1554,7 @@ func (x *NoticeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoticeBatch.ProtoReflect.Descriptor instead.
 func (*NoticeBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NoticeBatch) GetNotices() []*LegNotice {
@@ -1458,7 +1574,7 @@ type LegNotice struct {
 
 func (x *LegNotice) Reset() {
 	*x = LegNotice{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1586,7 @@ func (x *LegNotice) String() string {
 func (*LegNotice) ProtoMessage() {}
 
 func (x *LegNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1599,7 @@ func (x *LegNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegNotice.ProtoReflect.Descriptor instead.
 func (*LegNotice) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LegNotice) GetHashlock() []byte {
@@ -1520,7 +1636,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1648,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1661,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -1710,7 +1826,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1838,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1851,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type OpenStateQuery struct {
@@ -1746,7 +1862,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1874,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1887,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 type AccountsQuery struct {
@@ -1786,7 +1902,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1914,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1927,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -1852,7 +1968,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1980,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1993,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -1933,7 +2049,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2061,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2074,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -1988,7 +2104,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2116,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2129,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2056,7 +2172,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2184,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2197,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2119,7 +2235,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2247,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2260,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2185,7 +2301,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2313,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2326,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2263,13 +2379,15 @@ type LedgerQueryResult struct {
 	Relay         *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
 	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
 	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
+	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2399,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2412,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -2374,6 +2492,13 @@ func (x *LedgerQueryResult) GetStatement() *Statement {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
+	if x != nil {
+		return x.CompleteFromMs
+	}
+	return 0
+}
+
 type LedgerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -2408,7 +2533,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2545,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2558,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -2596,7 +2721,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2733,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2746,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -2646,17 +2771,21 @@ func (x *SubmissionRecord) GetRefusal() RefusalReason {
 }
 
 type SwapRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Legs          []*LegRecord           `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	Cancelled     bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	Legs      []*LegRecord           `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	Cancelled bool                   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Bit i is set if leg i, on any ledger, is known to have been locked at the first timeout with no refusal marker.
+	LockedLegs uint32 `protobuf:"varint,4,opt,name=locked_legs,json=lockedLegs,proto3" json:"locked_legs,omitempty"`
+	// True once every ledger of the cycle has been heard, so that a clear bit of locked_legs means the opposite.
+	HasAllLockReports bool `protobuf:"varint,5,opt,name=has_all_lock_reports,json=hasAllLockReports,proto3" json:"has_all_lock_reports,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2797,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2810,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -2705,6 +2834,20 @@ func (x *SwapRecord) GetCancelled() bool {
 	return false
 }
 
+func (x *SwapRecord) GetLockedLegs() uint32 {
+	if x != nil {
+		return x.LockedLegs
+	}
+	return 0
+}
+
+func (x *SwapRecord) GetHasAllLockReports() bool {
+	if x != nil {
+		return x.HasAllLockReports
+	}
+	return false
+}
+
 type LegRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Leg         *Leg                   `protobuf:"bytes,1,opt,name=leg,proto3" json:"leg,omitempty"`
@@ -2719,7 +2862,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2874,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2887,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -2793,7 +2936,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0eLedgerResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.cervane.v1.LedgerResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\x9e\x06\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\xd3\x06\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -2810,7 +2953,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x12@\n" +
 	"\vcancel_swap\x18\f \x01(\v2\x1d.cervane.v1.CancelSwapCommandH\x00R\n" +
 	"cancelSwap\x120\n" +
-	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relayB\x06\n" +
+	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
+	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retainB\x06\n" +
 	"\x04kind\"\x9c\x02\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
@@ -2864,9 +3008,17 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\t_lease_ms\"M\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"5\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x92\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
-	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\"\xb5\x01\n" +
+	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +
+	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\"\x89\x01\n" +
+	"\rRetainCommand\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12(\n" +
+	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\x12\x17\n" +
+	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\"\xb5\x01\n" +
 	"\x0eReserveCommand\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12\x1b\n" +
 	"\tleg_index\x18\x02 \x01(\rR\blegIndex\x12!\n" +
@@ -2889,10 +3041,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"9\n" +
+	"superseded\"_\n" +
 	"\x06Reveal\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xb8\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12$\n" +
+	"\x0eis_lock_report\x18\x03 \x01(\bR\fisLockReport\"\xb8\x01\n" +
 	"\fRelayCommand\x12#\n" +
 	"\rsource_ledger\x18\x01 \x01(\rR\fsourceLedger\x12,\n" +
 	"\areveals\x18\x02 \x03(\v2\x12.cervane.v1.RevealR\areveals\x12\x17\n" +
@@ -2956,7 +3109,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\fR\tpageToken\"\x9a\x04\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\"\xc4\x04\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2969,7 +3122,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\v2\x18.cervane.v1.RelayCommandR\x05relay\x12A\n" +
 	"\revent_batches\x18\n" +
 	" \x03(\v2\x1c.cervane.v1.LedgerEventBatchR\feventBatches\x123\n" +
-	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\"\xdc\a\n" +
+	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12(\n" +
+	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2999,12 +3153,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\x82\x01\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
 	"\x04legs\x18\x02 \x03(\v2\x15.cervane.v1.LegRecordR\x04legs\x12\x1c\n" +
-	"\tcancelled\x18\x03 \x01(\bR\tcancelled\"\xcc\x01\n" +
+	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12\x1f\n" +
+	"\vlocked_legs\x18\x04 \x01(\rR\n" +
+	"lockedLegs\x12/\n" +
+	"\x14has_all_lock_reports\x18\x05 \x01(\bR\x11hasAllLockReports\"\xcc\x01\n" +
 	"\tLegRecord\x12!\n" +
 	"\x03leg\x18\x01 \x01(\v2\x0f.cervane.v1.LegR\x03leg\x12-\n" +
 	"\x06status\x18\x02 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\x12\"\n" +
@@ -3027,7 +3184,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3041,40 +3198,41 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SetPausedCommand)(nil),        // 9: cervane.v1.SetPausedCommand
 	(*RevokedToken)(nil),            // 10: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 11: cervane.v1.AbandonCommand
-	(*ReserveCommand)(nil),          // 12: cervane.v1.ReserveCommand
-	(*LockCommand)(nil),             // 13: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 14: cervane.v1.ClaimCommand
-	(*CancelSwapCommand)(nil),       // 15: cervane.v1.CancelSwapCommand
-	(*Reveal)(nil),                  // 16: cervane.v1.Reveal
-	(*RelayCommand)(nil),            // 17: cervane.v1.RelayCommand
-	(*NoticeBatch)(nil),             // 18: cervane.v1.NoticeBatch
-	(*LegNotice)(nil),               // 19: cervane.v1.LegNotice
-	(*LedgerQuery)(nil),             // 20: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 21: cervane.v1.LedgerStatusQuery
-	(*OpenStateQuery)(nil),          // 22: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 23: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 24: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 25: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 26: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 27: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 28: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 29: cervane.v1.StatementQuery
-	(*LedgerQueryResult)(nil),       // 30: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 31: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 32: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 33: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 34: cervane.v1.LegRecord
-	nil,                             // 35: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 36: cervane.v1.Error
-	(*Obligation)(nil),              // 37: cervane.v1.Obligation
-	(*Account)(nil),                 // 38: cervane.v1.Account
-	(*LegStatus)(nil),               // 39: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 40: cervane.v1.RefusalReason
-	(*SwapTerms)(nil),               // 41: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 42: cervane.v1.Leg
-	(ObligationState)(0),            // 43: cervane.v1.ObligationState
-	(*LedgerEventBatch)(nil),        // 44: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 45: cervane.v1.Statement
+	(*RetainCommand)(nil),           // 12: cervane.v1.RetainCommand
+	(*ReserveCommand)(nil),          // 13: cervane.v1.ReserveCommand
+	(*LockCommand)(nil),             // 14: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 15: cervane.v1.ClaimCommand
+	(*CancelSwapCommand)(nil),       // 16: cervane.v1.CancelSwapCommand
+	(*Reveal)(nil),                  // 17: cervane.v1.Reveal
+	(*RelayCommand)(nil),            // 18: cervane.v1.RelayCommand
+	(*NoticeBatch)(nil),             // 19: cervane.v1.NoticeBatch
+	(*LegNotice)(nil),               // 20: cervane.v1.LegNotice
+	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
+	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
+	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
+	(*SubmissionsQuery)(nil),        // 26: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 27: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 28: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 29: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 30: cervane.v1.StatementQuery
+	(*LedgerQueryResult)(nil),       // 31: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 32: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 33: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 34: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 35: cervane.v1.LegRecord
+	nil,                             // 36: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 37: cervane.v1.Error
+	(*Obligation)(nil),              // 38: cervane.v1.Obligation
+	(*Account)(nil),                 // 39: cervane.v1.Account
+	(*LegStatus)(nil),               // 40: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 41: cervane.v1.RefusalReason
+	(*SwapTerms)(nil),               // 42: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 43: cervane.v1.Leg
+	(ObligationState)(0),            // 44: cervane.v1.ObligationState
+	(*LedgerEventBatch)(nil),        // 45: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 46: cervane.v1.Statement
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3087,54 +3245,56 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	9,  // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
 	10, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
 	11, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
-	12, // 10: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
-	13, // 11: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	14, // 12: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	15, // 13: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	17, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	36, // 15: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	37, // 16: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	38, // 17: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	39, // 18: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	40, // 19: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	41, // 20: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	42, // 21: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	41, // 22: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	40, // 23: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	16, // 24: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
-	19, // 25: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
-	39, // 26: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
-	21, // 27: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	23, // 28: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	24, // 29: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	25, // 30: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	26, // 31: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	27, // 32: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	22, // 33: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	28, // 34: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	29, // 35: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	43, // 36: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	36, // 37: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	31, // 38: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	38, // 39: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	37, // 40: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	32, // 41: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	17, // 42: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	44, // 43: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	45, // 44: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	35, // 45: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	10, // 46: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	33, // 47: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	40, // 48: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	41, // 49: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	34, // 50: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	42, // 51: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	39, // 52: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	13, // 10: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
+	14, // 11: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	15, // 12: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	16, // 13: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
+	18, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	12, // 15: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	37, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	38, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	39, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	40, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	41, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	41, // 21: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	42, // 22: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	43, // 23: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	42, // 24: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	41, // 25: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	17, // 26: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
+	20, // 27: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
+	40, // 28: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
+	22, // 29: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	24, // 30: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	25, // 31: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	26, // 32: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	27, // 33: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	28, // 34: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	23, // 35: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	29, // 36: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	30, // 37: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	44, // 38: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	37, // 39: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	32, // 40: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	39, // 41: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	38, // 42: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	33, // 43: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	18, // 44: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	45, // 45: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	46, // 46: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	36, // 47: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	10, // 48: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	34, // 49: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	41, // 50: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	42, // 51: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	35, // 52: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	43, // 53: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	40, // 54: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3158,10 +3318,11 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Claim)(nil),
 		(*LedgerCommand_CancelSwap)(nil),
 		(*LedgerCommand_Relay)(nil),
+		(*LedgerCommand_Retain)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -3178,7 +3339,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

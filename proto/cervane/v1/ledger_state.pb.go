@@ -101,8 +101,12 @@ type LedgerSnapshotHeader struct {
 	// Indexed by ledger ID.
 	Peers []*PeerSnapshot `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The end of a leased pause, or 0. It applies only in the cluster with cluster_id.
-	ResumeAtMs    int64  `protobuf:"varint,6,opt,name=resume_at_ms,json=resumeAtMs,proto3" json:"resume_at_ms,omitempty"`
-	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ResumeAtMs int64  `protobuf:"varint,6,opt,name=resume_at_ms,json=resumeAtMs,proto3" json:"resume_at_ms,omitempty"`
+	ClusterId  string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The latest RetainCommand.first_timeout_ms of each shard, indexed by shard - 1.
+	RetainedFirstTimeoutsMs []int64 `protobuf:"varint,40,rep,packed,name=retained_first_timeouts_ms,json=retainedFirstTimeoutsMs,proto3" json:"retained_first_timeouts_ms,omitempty"`
+	// The longest interval from a swap's first command to its first timeout.
+	MaxLeadMs     int64 `protobuf:"varint,41,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +188,20 @@ func (x *LedgerSnapshotHeader) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *LedgerSnapshotHeader) GetRetainedFirstTimeoutsMs() []int64 {
+	if x != nil {
+		return x.RetainedFirstTimeoutsMs
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetMaxLeadMs() int64 {
+	if x != nil {
+		return x.MaxLeadMs
+	}
+	return 0
 }
 
 type PeerSnapshot struct {
@@ -418,7 +436,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x127\n" +
 	"\baccounts\x18\x02 \x03(\v2\x1b.cervane.v1.AccountSnapshotR\baccounts\x128\n" +
 	"\vobligations\x18\x03 \x03(\v2\x16.cervane.v1.ObligationR\vobligations\x12>\n" +
-	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\"\xab\x02\n" +
+	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\"\x88\x03\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12\"\n" +
@@ -428,7 +446,9 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\fresume_at_ms\x18\x06 \x01(\x03R\n" +
 	"resumeAtMs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"_\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x12;\n" +
+	"\x1aretained_first_timeouts_ms\x18( \x03(\x03R\x17retainedFirstTimeoutsMs\x12\x1e\n" +
+	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\"_\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12,\n" +
 	"\areveals\x18\x02 \x03(\v2\x12.cervane.v1.RevealR\areveals\"\x8e\x01\n" +

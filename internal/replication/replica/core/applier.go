@@ -136,7 +136,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	for index, request := range logEntry.GetRequests() {
 		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
 	}
-	history.BeginEntry(entry.Index, entry.TimeMS, logEntry.GetHorizonMs())
+	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, logEntry.GetHorizonMs()))
 	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
 		history.ExpireIDs(entry.TimeMS - retentionMS)
 	}

@@ -28,6 +28,9 @@ func (r Reader) Get(key []byte) ([]byte, error) {
 	return found.value, nil
 }
 
+// GetHorizonMS implements machine.HistoryReader.
+func (r Reader) GetHorizonMS() int64 { return r.history.getAppliedHorizonMS() }
+
 func (h *History) getAppliedHorizonMS() int64 {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

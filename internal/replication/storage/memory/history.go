@@ -97,6 +97,9 @@ func (r Reader) Get(key []byte) ([]byte, error) {
 	return r.history.Get(key), nil
 }
 
+// GetHorizonMS implements machine.HistoryReader.
+func (r Reader) GetHorizonMS() int64 { return r.history.horizonMS }
+
 // Scan implements machine.HistoryReader. A nil end means no upper bound.
 func (r Reader) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	var keys []string

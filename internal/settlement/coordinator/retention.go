@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// retainIntervalMS is the period of RetainCommand. A lost one only delays expiry.
+const retainIntervalMS = 2_000
+
+// appendRetainCalls periodically tells each ledger which history the unfinished
+// cycles need. A ledger that hears nothing expires nothing newer, so the facts of
+// a cycle outlive any outage of its shard or of its other ledgers.
+//
+// The bound follows from committed state alone, so that of a deposed leader is valid too.
+func (d *Driver) appendRetainCalls(calls []*Call) []*Call {
+	committed := &d.committed
+	if committed.Policy == nil || d.nowMS < d.nextRetainMS {
+		return calls
+	}
+	d.nextRetainMS = d.nowMS + retainIntervalMS
+	firstTimeoutsMS := make([]int64, len(d.links))
+	for index, target := range d.links {
+		// Half of the first timeout is a margin for changes of the offset and of the policy.
+		offsetMS := getCondition(committed.Admission, target.ledger).GetClockOffsetMs()
+		firstTimeoutsMS[index] = committed.TimeMS + offsetMS + committed.Policy.FirstTimeoutMs/2
+	}
+	for _, tracked := range d.cycles {
+		if terms := tracked.record.Terms; !hasOutcome(tracked.record) {
+			for _, ledger := range terms.Ledgers {
+				firstTimeoutsMS[ledger-1] = min(firstTimeoutsMS[ledger-1], terms.FirstTimeoutMs)
+			}
+		}
+	}
+	for index, target := range d.links {
+		if target.health.isUnavailable || !target.health.clock.isMeasured {
+			continue
+		}
+		retain := &pb.LedgerCommand_Retain{Retain: &pb.RetainCommand{
+			Shard: uint32(committed.Shard), ShardCount: uint32(committed.ShardCount),
+			FirstTimeoutMs: firstTimeoutsMS[index],
+			LeadMs:         committed.Policy.FirstTimeoutMs + 2*committed.Policy.MaxClockSkewMs,
+		}}
+		payload := pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: retain}}})
+		calls = append(calls, &Call{Ledger: target.ledger, Kind: CallHighPriority, Payload: payload, isFinished: true})
+	}
+	return calls
+}

@@ -1,0 +1,146 @@
+package outcome
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// CheckInterval is the pause between calls of Tracker.CheckWaiters.
+	CheckInterval = 500 * time.Millisecond
+	// maxIDsPerQuery keeps the time for which one query holds a group's state lock short.
+	maxIDsPerQuery = 1000
+	// maxConcurrentChunks keeps a backlog of queries from timing each other out.
+	maxConcurrentChunks = 4
+)
+
+// CheckWaiters resolves the waiters that the shard's stream does not answer. Each group
+// is probed once, so that many chunks wait for an unreachable group only once.
+func (t *Tracker) CheckWaiters(ctx context.Context) {
+	due, hasRefusals := t.listDueWaiters()
+	if len(due) == 0 && !hasRefusals {
+		return
+	}
+	probe := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
+	if t.environment.QueryShard(ctx, t.config.Shard, probe, probeTimeout) != nil {
+		t.logRefusals()
+		due = t.checkWithShard(ctx, due)
+	} else {
+		due = slices.DeleteFunc(due, func(waiter *Waiter) bool { return t.getAge(waiter) < shardTimeout })
+	}
+	if len(due) == 0 {
+		return
+	}
+	reachable, chunks := t.listReachableLedgers(ctx), slices.Collect(slices.Chunk(due, maxIDsPerQuery))
+	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
+		t.checkWithLedgers(ctx, reachable, chunks[index])
+	})
+}
+
+func (t *Tracker) getAge(waiter *Waiter) time.Duration {
+	return t.environment.GetTime().Sub(waiter.startedAt)
+}
+
+// listDueWaiters returns the waiters in ID order, and whether a refusal is unlogged.
+func (t *Tracker) listDueWaiters() (due []*Waiter, hasRefusals bool) {
+	now, firstTimeout := t.environment.GetTime(), t.config.GetSettings().FirstTimeout
+	t.mutex.Lock()
+	isShardSilent := now.Sub(t.lastProgressAt) > shardTimeout
+	for _, waiter := range t.waiters {
+		for ; waiter != nil; waiter = waiter.next {
+			if waiter.needsCheck || isShardSilent || now.Sub(waiter.startedAt) > firstTimeout {
+				due = append(due, waiter)
+			}
+		}
+	}
+	hasRefusals = len(t.unloggedRefusals) > 0
+	t.mutex.Unlock()
+	slices.SortStableFunc(due, func(left, right *Waiter) int {
+		return strings.Compare(left.Submission.SubmissionId, right.Submission.SubmissionId)
+	})
+	return due, hasRefusals
+}
+
+// checkWithShard resubmits the cycles that the shard does not know. It returns the
+// waiters that the shard has failed for too long to admit, to answer about or to resolve.
+func (t *Tracker) checkWithShard(ctx context.Context, waiters []*Waiter) (expired []*Waiter) {
+	hasFailed := false
+	for chunk := range slices.Chunk(waiters, maxIDsPerQuery) {
+		var cycles []*pb.Cycle
+		if !hasFailed {
+			query := &pb.CyclesQuery{SubmissionIds: make([]string, len(chunk))}
+			for index, waiter := range chunk {
+				query.SubmissionIds[index] = waiter.Submission.SubmissionId
+			}
+			cycles = t.queryCycles(ctx, t.config.Shard, query, queryTimeout)
+			hasFailed = cycles == nil
+		}
+		var unknown []*Waiter
+		for index, waiter := range chunk {
+			switch isRecent := t.getAge(waiter) < 2*shardTimeout; {
+			case index < len(cycles) && isKnown(cycles[index]):
+				// The gateway may reach a ledger that the shard cannot.
+				if !t.updateWaiter(waiter, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
+					expired = append(expired, waiter)
+				}
+			case isRecent:
+				unknown = append(unknown, waiter)
+			default:
+				expired = append(expired, waiter)
+			}
+		}
+		t.submitToShard(unknown, false)
+	}
+	return expired
+}
+
+func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiters []*Waiter) {
+	derivations := make([]*derivation, len(waiters))
+	for index, waiter := range waiters {
+		submission := waiter.Submission
+		derivations[index] = &derivation{
+			submissionID: submission.SubmissionId, ledgers: listLedgers(submission), mayAbandon: true,
+		}
+	}
+	t.deriveCycles(ctx, ledgers, derivations)
+	for index, waiter := range waiters {
+		cycle := derivations[index].describeSubmission(waiter.Submission)
+		if cycle.Status.IsFinal() {
+			t.config.OnDerived()
+			t.rememberRefusal(waiter.Submission, cycle)
+		}
+		t.updateWaiter(waiter, cycle)
+	}
+}
+
+// updateWaiter answers a waiter if its cycle is final, is another client's, or
+// has reached the outcome bound, and reports whether the waiter has its answer.
+func (t *Tracker) updateWaiter(waiter *Waiter, cycle *pb.Cycle) bool {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case cycle.Status.IsFinal() || !matchesSubmission(cycle, waiter.Submission):
+		t.answerCycleLocked(waiter, cycle, now)
+	case now.Sub(waiter.startedAt) > t.getAnswerBound(waiter.Submission, cycle):
+		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
+		t.answerLocked(waiter, cycle, nil, now)
+	default:
+		waiter.needsCheck = true
+	}
+	return waiter.isAnswered
+}
+
+// getAnswerBound returns the time from a submission to its cycle's final timeout
+// plus the release bound, with an allowance for a late admission.
+func (t *Tracker) getAnswerBound(submission *pb.CycleSubmission, cycle *pb.Cycle) time.Duration {
+	settings := t.config.GetSettings()
+	stagger := max(time.Duration(cycle.StaggerMs)*time.Millisecond, settings.Stagger)
+	finalTimeout := settings.FirstTimeout + time.Duration(len(submission.Legs)-1)*stagger
+	return 2*shardTimeout + finalTimeout + time.Duration(swap.ReleaseBoundMS)*time.Millisecond
+}

@@ -1,0 +1,179 @@
+package outcome
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxMarkerRounds lets one derivation write a marker, and then copy it to the other ledgers.
+const maxMarkerRounds = 2
+
+// ledgerViews holds the answer of each reachable ledger about one submission.
+type ledgerViews = map[uint32]swap.LedgerView
+
+// derivation is the search for one submission's state on the ledgers.
+type derivation struct {
+	submissionID string
+	// ledgers holds the cycle's ledgers, if the caller knows them.
+	ledgers []uint32
+	// mayAbandon permits the refusal of a cycle that one of ledgers has not seen.
+	mayAbandon bool
+
+	// cycle is nil if no reachable ledger has a trace of the submission.
+	cycle *pb.Cycle
+	views ledgerViews
+}
+
+// readSubmissions returns one element for each submission ID of query, then one
+// for its hashlock if that is set.
+func (r *Resolver) readSubmissions(ctx context.Context, ledgers []uint32, query *pb.SubmissionsQuery) []ledgerViews {
+	results := r.queryLedgers(ctx, ledgers, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	views := make([]ledgerViews, len(query.SubmissionIds)+min(len(query.Hashlock), 1))
+	for index := range views {
+		views[index] = make(ledgerViews, len(ledgers))
+		for ledgerIndex, result := range results {
+			if len(result.GetSubmissions()) == len(views) {
+				views[index][ledgers[ledgerIndex]] = swap.LedgerView{
+					TimeMS: result.TimeMs, Record: result.Submissions[index], CompleteFromMS: result.CompleteFromMs,
+				}
+			}
+		}
+	}
+	return views
+}
+
+// deriveCycles fills each of pending from ledgers (S6). It first copies a refusal to
+// each reachable ledger of its cycle, so that a later reader of any one of them, the
+// shard included, finds the same reason.
+func (r *Resolver) deriveCycles(ctx context.Context, ledgers []uint32, pending []*derivation) {
+	pending = slices.Clone(pending)
+	for round := 0; len(pending) > 0; round++ {
+		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(pending))}
+		for index, next := range pending {
+			query.SubmissionIds[index] = next.submissionID
+		}
+		for index, views := range r.readSubmissions(ctx, ledgers, query) {
+			pending[index].observeViews(views)
+		}
+		if round == maxMarkerRounds {
+			return
+		}
+		commands := map[uint32][]*pb.LedgerCommand{}
+		pending = slices.DeleteFunc(pending, func(next *derivation) bool { return !next.addMarkerCommands(commands) })
+		targets := slices.Sorted(maps.Keys(commands))
+		r.environment.RunConcurrently(len(targets), len(targets), func(index int) {
+			r.environment.ExecuteOnLedger(ctx, targets[index], commands[targets[index]], probeTimeout)
+		})
+	}
+}
+
+func (d *derivation) observeViews(views ledgerViews) {
+	cycle := swap.DeriveCycle(d.submissionID, views)
+	if isKnownByMarkerOnly(cycle) && d.ledgers != nil {
+		// A marker on another ledger is of a different cycle that reused the ID, and does not stop this one.
+		ownViews := maps.Clone(views)
+		maps.DeleteFunc(ownViews, func(ledger uint32, _ swap.LedgerView) bool { return !slices.Contains(d.ledgers, ledger) })
+		cycle = swap.DeriveCycle(d.submissionID, ownViews)
+	}
+	if cycle.GetStatus().IsFinal() || !d.cycle.GetStatus().IsFinal() {
+		d.cycle, d.views = cycle, views
+	}
+}
+
+// addMarkerCommands adds the markers that the ledgers lack, and reports whether there is one.
+// On a ledger that has not seen the cycle, a marker makes REFUSED final even if the shard returns.
+func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
+	abandon, ledgers := &pb.AbandonCommand{SubmissionId: d.submissionID}, d.ledgers
+	switch status := d.cycle.GetStatus(); {
+	case status == pb.CycleStatus_CYCLE_STATUS_REFUSED:
+		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
+		if !isKnownByMarkerOnly(d.cycle) {
+			ledgers = listLedgers(d.cycle)
+		}
+	case !d.mayAbandon || status.IsFinal() || d.cycle != nil && !isKnown(d.cycle):
+		return false
+	}
+	for _, ledger := range ledgers {
+		view, hasAnswered := d.views[ledger]
+		isMarked := view.Record.GetRefusal() != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+		if hasAnswered && !isMarked && (d.cycle.GetStatus().IsFinal() || len(view.Record.GetSwaps()) == 0) {
+			commands[ledger] = append(commands[ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}})
+			hasAdded = true
+		}
+	}
+	return hasAdded
+}
+
+// describeSubmission returns the derived cycle, completed by the content of submission.
+func (d *derivation) describeSubmission(submission *pb.CycleSubmission) *pb.Cycle {
+	cycle := d.cycle
+	if !isKnown(cycle) {
+		cycle = &pb.Cycle{
+			SubmissionId:   submission.SubmissionId,
+			Status:         pb.CycleStatus_CYCLE_STATUS_PENDING,
+			AwaitedLedgers: listSilentLedgers(listLedgers(submission), d.views),
+		}
+	}
+	if len(cycle.Legs) == 0 {
+		cycle.Amount, cycle.Legs, cycle.HopCount = submission.Amount, submission.Legs, uint32(len(submission.Legs))
+	}
+	return cycle
+}
+
+// listLedgers returns the distinct ledgers of the legs of a cycle or submission, in ascending order.
+func listLedgers(cycle interface{ GetLegs() []*pb.Leg }) []uint32 {
+	var ledgers []uint32
+	for _, leg := range cycle.GetLegs() {
+		ledgers = append(ledgers, leg.Ledger)
+	}
+	slices.Sort(ledgers)
+	return slices.Compact(ledgers)
+}
+
+// listSilentLedgers returns those of ledgers that have no view.
+func listSilentLedgers(ledgers []uint32, views ledgerViews) []uint32 {
+	return slices.DeleteFunc(ledgers, func(ledger uint32) bool {
+		_, hasAnswered := views[ledger]
+		return hasAnswered
+	})
+}
+
+// isKnownByMarkerOnly reports whether a derived cycle rests on an Abandon
+// command alone, which does not tell the ledgers of the cycle that it was for.
+func isKnownByMarkerOnly(cycle *pb.Cycle) bool { return cycle != nil && len(cycle.Legs) == 0 }
+
+// matchesSubmission reports whether cycle, of which some legs may be unknown,
+// can be a rotation of submission.
+func matchesSubmission(cycle *pb.Cycle, submission *pb.CycleSubmission) bool {
+	legCount := len(submission.Legs)
+	if len(cycle.Legs) == 0 {
+		return true
+	}
+	if cycle.Amount != submission.Amount || len(cycle.Legs) != legCount {
+		return false
+	}
+	for rotation := range legCount {
+		matchCount := 0
+		for matchCount < legCount && matchesLeg(cycle.Legs[matchCount], submission.Legs[(matchCount+rotation)%legCount]) {
+			matchCount++
+		}
+		if matchCount == legCount {
+			return true
+		}
+	}
+	return false
+}
+
+func matchesLeg(known, submitted *pb.Leg) bool {
+	if known.Ledger != submitted.Ledger {
+		return false
+	}
+	return known.Payer == "" || known.Payer == submitted.Payer && known.Payee == submitted.Payee &&
+		slices.EqualFunc(known.Allocations, submitted.Allocations, func(left, right *pb.Allocation) bool {
+			return left.ObligationId == right.ObligationId && left.Amount == right.Amount
+		})
+}

@@ -1,0 +1,104 @@
+package outcome
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// FindBySubmissionID returns nil for an unknown cycle. isConclusive is then true only
+// if the shard and every ledger said so: a ledger alone may hold a refusal.
+func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool) {
+	shards := []int{swap.GetShard(submissionID, len(r.shards))}
+	cycle, hasShardAnswered := r.findInShards(ctx, shards, &pb.CyclesQuery{SubmissionIds: []string{submissionID}})
+	if cycle != nil {
+		return r.addLegStatuses(ctx, cycle), true
+	}
+	return r.findInLedgers(ctx, submissionID, hasShardAnswered)
+}
+
+// FindByHashlock is FindBySubmissionID for the ID of an attempt, which only a shard issues.
+func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *pb.Cycle, isConclusive bool) {
+	cycle, isConclusive = r.findInShards(ctx, r.shards, &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock)})
+	if cycle != nil {
+		return r.addLegStatuses(ctx, cycle), isConclusive
+	}
+	if isConclusive {
+		return nil, true
+	}
+	views := r.readSubmissions(ctx, r.ledgers, &pb.SubmissionsQuery{Hashlock: hashlock})[0]
+	for _, ledger := range r.ledgers {
+		if submissionID := views[ledger].Record.GetSubmissionId(); submissionID != "" {
+			return r.findInLedgers(ctx, submissionID, false)
+		}
+	}
+	return nil, false
+}
+
+func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnknownToShard bool) (*pb.Cycle, bool) {
+	found := &derivation{submissionID: submissionID}
+	r.deriveCycles(ctx, r.ledgers, []*derivation{found})
+	haveAllAnswered := len(found.views) == len(r.ledgers)
+	// An earlier cycle with the ID of a marker may have settled on the unreachable ledgers.
+	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && !isUnknownToShard && !haveAllAnswered {
+		return nil, isUnknownToShard && haveAllAnswered
+	}
+	return found.cycle, isUnknownToShard && haveAllAnswered
+}
+
+// findInShards returns the one cycle that query names, or nil.
+func (r *Resolver) findInShards(
+	ctx context.Context, shards []int, query *pb.CyclesQuery,
+) (cycle *pb.Cycle, haveAllAnswered bool) {
+	results := make([][]*pb.Cycle, len(shards))
+	r.environment.RunConcurrently(len(shards), len(shards), func(index int) {
+		results[index] = r.queryCycles(ctx, shards[index], query, probeTimeout)
+	})
+	haveAllAnswered = true
+	for _, cycles := range results {
+		if len(cycles) == 0 {
+			haveAllAnswered = false
+		} else if isKnown(cycles[0]) {
+			cycle = cycles[0]
+		}
+	}
+	return cycle, haveAllAnswered
+}
+
+// addLegStatuses completes a shard's view of a cycle with that of its ledgers.
+// They may already prove the outcome, which some gateway may have reported.
+func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycle {
+	if cycle.CycleId == "" || len(cycle.Legs) == 0 {
+		return cycle
+	}
+	found := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
+	if cycle.Status.IsFinal() {
+		query := &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}}
+		found.observeViews(r.readSubmissions(ctx, found.ledgers, query)[0])
+	} else {
+		r.deriveCycles(ctx, found.ledgers, []*derivation{found})
+	}
+	derived := found.cycle
+	if derived.GetCycleId() == cycle.CycleId {
+		cycle.LegStatuses = derived.LegStatuses
+	} else if derived.GetStatus().IsFinal() && derived.CycleId != "" && !cycle.Status.IsFinal() {
+		// A later attempt has ended since the shard answered.
+		cycle.CycleId, cycle.SupersededCycleIds = derived.CycleId, derived.SupersededCycleIds
+		cycle.LegStatuses = derived.LegStatuses
+	}
+	switch {
+	case cycle.Status.IsFinal():
+	case derived.GetStatus().IsFinal():
+		cycle.Status, cycle.Reason = derived.Status, derived.Reason
+		cycle.FinishedAtMs, cycle.AwaitedLedgers = derived.FinishedAtMs, nil
+	default:
+		silent := listSilentLedgers(listLedgers(cycle), found.views)
+		awaited := slices.Concat(cycle.AwaitedLedgers, derived.GetAwaitedLedgers(), silent)
+		if slices.Sort(awaited); len(awaited) > 0 {
+			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
+		}
+	}
+	return cycle
+}

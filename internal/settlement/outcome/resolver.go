@@ -1,0 +1,83 @@
+// Package outcome is the gateway's logic for the state of a cycle: it follows each
+// submission to its outcome, and derives that from the ledgers if the shard cannot tell.
+// It performs no I/O of its own, so the simulation runs it unchanged.
+package outcome
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// probeTimeout is for reads that can do without a group.
+	probeTimeout = time.Second
+	// queryTimeout covers a leader election.
+	queryTimeout = 5 * time.Second
+)
+
+// Environment supplies time, concurrency and the calls to the groups. Ledgers and
+// shards are numbered from 1. No method that blocks is called with a lock held.
+type Environment interface {
+	GetTime() time.Time
+	// RunConcurrently calls run for each index below taskCount, at most limit at a time, and waits for all.
+	RunConcurrently(taskCount, limit int, run func(index int))
+	// QueryLedger and QueryShard are linearizable reads. They return nil without an answer within timeout.
+	QueryLedger(ctx context.Context, ledger uint32, query *pb.LedgerQuery, timeout time.Duration) *pb.LedgerQueryResult
+	QueryShard(ctx context.Context, shard int, query *pb.CoordinatorQuery, timeout time.Duration) *pb.CoordinatorQueryResult
+	// ExecuteOnLedger sends commands with high priority, and waits up to timeout for their commit.
+	ExecuteOnLedger(ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration)
+	// SubmitToShard does not block. It calls done once, with a response whose Error is set if none arrived.
+	SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse))
+}
+
+// Resolver finds the state of cycles. It is safe for concurrent use.
+type Resolver struct {
+	environment Environment
+	// ledgers and shards hold every group's number.
+	ledgers []uint32
+	shards  []int
+}
+
+// NewResolver returns the Resolver of a cluster.
+func NewResolver(environment Environment, ledgerCount, shardCount int) *Resolver {
+	r := &Resolver{environment: environment}
+	for index := range ledgerCount {
+		r.ledgers = append(r.ledgers, uint32(index+1))
+	}
+	for index := range shardCount {
+		r.shards = append(r.shards, index+1)
+	}
+	return r
+}
+
+// queryLedgers returns each ledger's result, or nil for one that does not answer within probeTimeout.
+func (r *Resolver) queryLedgers(ctx context.Context, ledgers []uint32, query *pb.LedgerQuery) []*pb.LedgerQueryResult {
+	results := make([]*pb.LedgerQueryResult, len(ledgers))
+	r.environment.RunConcurrently(len(ledgers), len(ledgers), func(index int) {
+		results[index] = r.environment.QueryLedger(ctx, ledgers[index], query, probeTimeout)
+	})
+	return results
+}
+
+func (r *Resolver) listReachableLedgers(ctx context.Context) (reachable []uint32) {
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
+	for index, result := range r.queryLedgers(ctx, r.ledgers, query) {
+		if result != nil {
+			reachable = append(reachable, r.ledgers[index])
+		}
+	}
+	return reachable
+}
+
+// queryCycles returns nil if shard does not answer within timeout.
+func (r *Resolver) queryCycles(ctx context.Context, shard int, query *pb.CyclesQuery, timeout time.Duration) []*pb.Cycle {
+	wrapped := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}
+	return r.environment.QueryShard(ctx, shard, wrapped, timeout).GetCycles()
+}
+
+// isKnown is false for an unknown cycle, and for one whose facts have expired.
+func isKnown(cycle *pb.Cycle) bool {
+	return cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED
+}

@@ -1,0 +1,263 @@
+package outcome
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// waiterLimitPercent of a shard's max_in_flight_cycles may wait for an answer (S10).
+	// The shard logs each refusal, at nearly the cost of a cycle, so under
+	// overload the gateway must refuse first. See journal/overload.md.
+	waiterLimitPercent = 75
+	// maxSubmissionsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
+	maxSubmissionsPerRequest = 100
+	// shardTimeout is how long a shard may be unreachable before its submissions
+	// are resolved without it. It is several times the duration of a failover.
+	shardTimeout = 5 * time.Second
+
+	fieldBatchCycles       = 1
+	fieldCycleSubmissionID = 1
+
+	codeUnavailable = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+)
+
+// Receiver takes the answers to submissions. AddResult must not block.
+type Receiver interface {
+	AddResult(result *pb.SubmitResult)
+}
+
+// Waiter is one submission whose client waits for an answer.
+type Waiter struct {
+	Submission *pb.CycleSubmission
+	// Index is copied to the result.
+	Index    uint64
+	Receiver Receiver
+
+	// The tracker's mutex guards the other fields.
+
+	startedAt time.Time
+	// isAccepted is true once the shard has confirmed that the ID stands for this content.
+	isAccepted bool
+	// needsCheck is true if the shard's stream may never carry the outcome.
+	needsCheck bool
+	isAnswered bool
+	// next is another waiter with the same submission ID.
+	next *Waiter
+}
+
+// Settings are the cluster's settings that a Tracker depends on.
+type Settings struct {
+	FirstTimeout, Stagger time.Duration
+	MaxInFlightCycles     int
+}
+
+// TrackerConfig connects a Tracker to its gateway. Every function is required, and none may block.
+type TrackerConfig struct {
+	Shard       int
+	GetSettings func() Settings
+	// OnRegistered takes the number of new waiters, and OnAnswered the time for which one has waited.
+	OnRegistered func(waiterCount int)
+	OnAnswered   func(duration time.Duration)
+	// OnDerived is called for each outcome that comes from the ledgers.
+	OnDerived func()
+}
+
+// Tracker answers the submissions of one shard. Outcomes normally come from the
+// shard's stream, with no work per cycle beyond a map entry; CheckWaiters covers
+// every other case. It is safe for concurrent use.
+type Tracker struct {
+	*Resolver
+	config TrackerConfig
+
+	mutex       sync.Mutex
+	waiters     map[string]*Waiter
+	waiterCount int
+	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
+	unloggedRefusals map[string]*pb.DerivedRefusal
+	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
+	lastProgressAt time.Time
+	// streamTimeMS is the time of the stream's last record, or 0 before its first.
+	streamTimeMS int64
+}
+
+// NewTracker returns the Tracker of config.Shard.
+func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
+	return &Tracker{
+		Resolver: r, config: config,
+		waiters: map[string]*Waiter{}, unloggedRefusals: map[string]*pb.DerivedRefusal{},
+	}
+}
+
+// TrackSubmissions submits the waiters' cycles. Each waiter gets exactly one answer. It is
+// registered first, so its outcome is either in the shard's reply or later in the stream.
+func (t *Tracker) TrackSubmissions(waiters []*Waiter) {
+	admittedCount := t.registerWaiters(waiters)
+	t.submitToShard(waiters[:admittedCount], true)
+	if admittedCount == len(waiters) {
+		return
+	}
+	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+		"shard=%d has its maximum of %d unanswered submissions on this gateway", t.config.Shard, t.getWaiterLimit())
+	for _, waiter := range waiters[admittedCount:] {
+		waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err})
+	}
+}
+
+func (t *Tracker) getWaiterLimit() int {
+	return max(t.config.GetSettings().MaxInFlightCycles*waiterLimitPercent/100, 1)
+}
+
+// registerWaiters registers as many waiters as the limit allows, and returns their number.
+func (t *Tracker) registerWaiters(waiters []*Waiter) int {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiterCount, 0))]
+	for _, waiter := range waiters {
+		id := waiter.Submission.SubmissionId
+		waiter.startedAt, waiter.next = now, t.waiters[id]
+		t.waiters[id] = waiter
+	}
+	t.waiterCount += len(waiters)
+	t.config.OnRegistered(len(waiters))
+	return len(waiters)
+}
+
+func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
+	for chunk := range slices.Chunk(waiters, maxSubmissionsPerRequest) {
+		request := &pb.CoordinatorRequest{Submissions: make([]*pb.CycleSubmission, len(chunk))}
+		for index, waiter := range chunk {
+			request.Submissions[index] = waiter.Submission
+		}
+		if t.attachRefusals(request); len(request.Refusals) > 0 && len(chunk) > maxSubmissionsPerRequest/2 {
+			// The refusals double the size of the request.
+			t.submitToShard(chunk[:len(chunk)/2], isFirstAttempt)
+			t.submitToShard(chunk[len(chunk)/2:], isFirstAttempt)
+			continue
+		}
+		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
+			t.handleReply(chunk, response.Results, response.Error, isFirstAttempt)
+		})
+	}
+}
+
+func (t *Tracker) handleReply(waiters []*Waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool) {
+	if err == nil && len(results) != len(waiters) {
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL,
+			"shard=%d returned %d results, expected %d", t.config.Shard, len(results), len(waiters))
+	}
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, waiter := range waiters {
+		switch {
+		case err != nil && (err.Code == codeUnavailable || !isFirstAttempt):
+			waiter.needsCheck = true
+		case err != nil:
+			t.answerLocked(waiter, nil, err, now)
+		case results[index].Error.GetCode() == codeUnavailable:
+			waiter.needsCheck = true
+		case results[index].Error != nil || results[index].Cycle != nil:
+			t.answerLocked(waiter, results[index].Cycle, results[index].Error, now)
+		default:
+			waiter.isAccepted = true
+		}
+	}
+}
+
+// RestartStream precedes each subscription to the tip of the shard's event stream.
+func (t *Tracker) RestartStream() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.streamTimeMS = 0
+}
+
+// HandleRecord takes a record of the shard's event stream, or an empty one as a heartbeat. It
+// passes the cycles on in their encoded form: see journal/gateway-data-path.md.
+func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.recordProgressLocked(timeMS, now); t.waiterCount == 0 {
+		return nil
+	}
+	return pb.VisitFields(record, func(field protowire.Number, encoded []byte) error {
+		if field != fieldBatchCycles {
+			return nil
+		}
+		return pb.VisitFields(encoded, func(field protowire.Number, id []byte) error {
+			if field != fieldCycleSubmissionID {
+				return nil
+			}
+			return t.answerWaitersLocked(id, encoded, now)
+		})
+	})
+}
+
+func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
+	if timeMS > t.streamTimeMS {
+		t.lastProgressAt = now
+	}
+	if t.streamTimeMS == 0 {
+		// An earlier waiter's outcome may precede the start of the stream.
+		for _, waiter := range t.waiters {
+			for ; waiter != nil; waiter = waiter.next {
+				waiter.needsCheck = true
+			}
+		}
+	}
+	t.streamTimeMS = timeMS
+}
+
+func (t *Tracker) answerWaitersLocked(submissionID, encodedCycle []byte, now time.Time) error {
+	for waiter := t.waiters[string(submissionID)]; waiter != nil; waiter = t.waiters[string(submissionID)] {
+		cycle := &pb.Cycle{}
+		if waiter.isAccepted {
+			cycle.ProtoReflect().SetUnknown(encodedCycle)
+		} else if err := cycle.UnmarshalVT(encodedCycle); err != nil {
+			return err
+		}
+		t.answerCycleLocked(waiter, cycle, now)
+	}
+	return nil
+}
+
+// answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.
+func (t *Tracker) answerCycleLocked(waiter *Waiter, cycle *pb.Cycle, now time.Time) {
+	if waiter.isAccepted || matchesSubmission(cycle, waiter.Submission) {
+		t.answerLocked(waiter, cycle, nil, now)
+		return
+	}
+	conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		"submission_id=%q was used with other fields", cycle.SubmissionId)
+	t.answerLocked(waiter, nil, conflict, now)
+}
+
+// answerLocked delivers a waiter's first answer and removes the waiter.
+func (t *Tracker) answerLocked(waiter *Waiter, cycle *pb.Cycle, err *pb.Error, now time.Time) {
+	if waiter.isAnswered {
+		return
+	}
+	waiter.isAnswered = true
+	id := waiter.Submission.SubmissionId
+	switch previous := t.waiters[id]; {
+	case previous != waiter:
+		for previous.next != waiter {
+			previous = previous.next
+		}
+		previous.next = waiter.next
+	case waiter.next != nil:
+		t.waiters[id] = waiter.next
+	default:
+		delete(t.waiters, id)
+	}
+	t.waiterCount--
+	t.config.OnAnswered(now.Sub(waiter.startedAt))
+	waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err, Cycle: cycle})
+}
