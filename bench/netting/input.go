@@ -64,7 +64,7 @@ func (o *inputOptions) loadDay() (*day, error) {
 }
 
 func (o *inputOptions) loadFile() (*day, error) {
-	book, err := dayfile.NewStandardFormat().LoadObligations(o.file)
+	book, err := dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{}).LoadObligations(o.file)
 	if err != nil {
 		return nil, err
 	}

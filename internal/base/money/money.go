@@ -21,15 +21,52 @@ var (
 // groupSeparators can only group digits: apostrophes, and plain, no-break and narrow spaces.
 const groupSeparators = "'’ \u00a0\u202f"
 
+// DecimalMark is the character before a number's fraction.
+type DecimalMark byte
+
+// The decimal marks.
+const (
+	MarkUnknown DecimalMark = 0
+	MarkPoint   DecimalMark = '.'
+	MarkComma   DecimalMark = ','
+)
+
 // Parse returns the minor units of text in a currency with decimalPlaces. It
 // accepts a decimal point or comma and grouped digits ("1,234.50", "1.234,50",
-// "1 234"). It never rounds, and refuses text with two readings ("1,234").
+// "1 234"). It never rounds, and refuses text with two readings ("1,234"),
+// except that "1.234" is a fraction with 3 or more decimalPlaces, as Format writes it.
 func Parse(text string, decimalPlaces int) (int64, error) {
-	unsigned, isNegative := strings.CutPrefix(text, "-")
-	if !isNegative {
-		unsigned = strings.TrimPrefix(text, "+")
+	if decimalPlaces >= 3 && !strings.Contains(text, ",") {
+		return ParseWithMark(text, decimalPlaces, MarkPoint)
 	}
-	whole, fraction, err := splitNumber(unsigned, decimalPlaces)
+	return ParseWithMark(text, decimalPlaces, MarkUnknown)
+}
+
+// DetectMark returns the decimal mark that text proves, by using it or by grouping digits with the other one.
+func DetectMark(text string) DecimalMark {
+	unsigned, _ := cutSign(text)
+	index := strings.LastIndexAny(unsigned, ".,")
+	if _, _, err := splitNumber(unsigned, 1, MarkUnknown); err != nil || index < 0 {
+		return MarkUnknown
+	}
+	if isRepeated := strings.IndexByte(unsigned, unsigned[index]) < index; isRepeated == (unsigned[index] == '.') {
+		return MarkComma
+	}
+	return MarkPoint
+}
+
+func cutSign(text string) (unsigned string, isNegative bool) {
+	if unsigned, isNegative = strings.CutPrefix(text, "-"); isNegative {
+		return unsigned, true
+	}
+	return strings.TrimPrefix(text, "+"), false
+}
+
+// ParseWithMark is Parse, where mark decides how text with two readings is read.
+// With MarkUnknown, such text is refused unless decimalPlaces is 0.
+func ParseWithMark(text string, decimalPlaces int, mark DecimalMark) (int64, error) {
+	unsigned, isNegative := cutSign(text)
+	whole, fraction, err := splitNumber(unsigned, decimalPlaces, mark)
 	if err != nil {
 		return 0, err
 	}
@@ -56,16 +93,20 @@ func Parse(text string, decimalPlaces int) (int64, error) {
 }
 
 // splitNumber returns the digits before and after the decimal separator of text.
-func splitNumber(text string, decimalPlaces int) (whole, fraction string, err error) {
+func splitNumber(text string, decimalPlaces int, mark DecimalMark) (whole, fraction string, err error) {
 	whole = text
 	// A separator that repeats groups digits; otherwise the last one marks decimals.
 	index := strings.LastIndexAny(text, ".,")
 	if index >= 0 && strings.IndexByte(text, text[index]) == index {
 		whole, fraction = text[:index], text[index+1:]
-		isExactDecimal := text[index] == '.' && decimalPlaces >= 3
-		if !isExactDecimal && len(fraction) == 3 && isDigits(fraction) && isLeadingGroup(whole) {
-			return "", "", fmt.Errorf("%w; write %s%s, or use at most %d decimal places",
-				ErrAmbiguous, whole, fraction, decimalPlaces)
+		hasTwoReadings := len(fraction) == 3 && isDigits(fraction) && isLeadingGroup(whole)
+		switch {
+		case !hasTwoReadings || DecimalMark(text[index]) == mark:
+		case mark != MarkUnknown || decimalPlaces == 0:
+			return whole + fraction, "", nil
+		default:
+			return "", "", fmt.Errorf("%w; write %s%s, or a fraction that does not have 3 digits",
+				ErrAmbiguous, whole, fraction)
 		}
 	}
 	if !isDigits(whole) {

@@ -26,6 +26,7 @@ func TestParse(t *testing.T) {
 		{text: "12,34,567.00", decimalPlaces: 2, expected: 123456700},
 		{text: "1\u202f234,56", decimalPlaces: 2, expected: 123456},
 		{text: "1'234", decimalPlaces: 0, expected: 1234},
+		{text: "125,000", decimalPlaces: 0, expected: 125000},
 		{text: "1.234", decimalPlaces: 3, expected: 1234},
 		{text: "92233720368547758.07", decimalPlaces: 2, expected: math.MaxInt64},
 		{text: "92233720368547758.08", decimalPlaces: 2, expectedError: ErrOverflow},
@@ -47,6 +48,18 @@ func TestParse(t *testing.T) {
 		if actual != testCase.expected || !errors.Is(err, testCase.expectedError) {
 			t.Errorf("Parse(%q, %d) = %d, %v; expected %d, %v",
 				testCase.text, testCase.decimalPlaces, actual, err, testCase.expected, testCase.expectedError)
+		}
+	}
+}
+
+func TestDetectMark(t *testing.T) {
+	for text, expected := range map[string]DecimalMark{
+		"1.5": MarkPoint, "0.250": MarkPoint, "1250.000": MarkPoint, "1,234.500": MarkPoint, "1,234,567": MarkPoint,
+		"-12,50": MarkComma, "1.250,500": MarkComma, "1.234.567": MarkComma, "1 250,500": MarkComma,
+		"3.000": MarkUnknown, "3,000": MarkUnknown, "7": MarkUnknown, "1.2.3": MarkUnknown, "n.a": MarkUnknown,
+	} {
+		if actual := DetectMark(text); actual != expected {
+			t.Errorf("DetectMark(%q) = %q, expected %q", text, actual, expected)
 		}
 	}
 }

@@ -54,7 +54,7 @@ type Day struct {
 // NewFormat returns the file format for a cluster's ledgers.
 func NewFormat(settings config.Settings) (format dayfile.Format) {
 	for _, ledger := range settings.GetLedgers() {
-		format.DecimalPlaces = append(format.DecimalPlaces, ledger.Decimals)
+		format.AddLedger(ledger.Currency, ledger.Decimals)
 	}
 	return format
 }
@@ -80,13 +80,13 @@ func NewSubmissionDay(pool *workload.CyclePool, concurrency int, length time.Dur
 
 // LoadDay reads and checks every input file in directory.
 func LoadDay(directory string, settings config.Settings) (*Day, error) {
-	format := NewFormat(settings)
+	reader := NewFormat(settings).NewReader(dayfile.ReadOptions{})
 	obligationsPath := filepath.Join(directory, dayfile.ObligationsFile)
-	book, err := format.LoadObligations(obligationsPath)
+	book, err := reader.LoadObligations(obligationsPath)
 	if err != nil {
 		return nil, err
 	}
-	accounts, err := format.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
+	accounts, err := reader.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		if accounts, err = dayfile.FundGrossDebts(book.Obligations); err != nil {
 			err = fmt.Errorf("%s: %w", obligationsPath, err)
@@ -95,7 +95,7 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, err := format.LoadChanges(filepath.Join(directory, dayfile.ChangesFile))
+	changes, err := reader.LoadChanges(filepath.Join(directory, dayfile.ChangesFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

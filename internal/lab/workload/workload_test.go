@@ -114,19 +114,19 @@ func TestBacklogHasNoCycle(t *testing.T) {
 }
 
 func TestWrittenFilesLoadWithGrossFunding(t *testing.T) {
-	directory, format := t.TempDir(), dayfile.NewStandardFormat()
+	directory, reader := t.TempDir(), dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{})
 	summary, err := createGenerator(t, func(p *Parameters) { p.CyclesPerSecond, p.BacklogCount = 100, 500 }).WriteFiles(t.Context(), directory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	book, err := format.LoadObligations(filepath.Join(directory, dayfile.ObligationsFile))
+	book, err := reader.LoadObligations(filepath.Join(directory, dayfile.ObligationsFile))
 	if err != nil || len(book.Obligations) != summary.ObligationCount {
 		t.Fatalf("LoadObligations: %v, expected %d rows", err, summary.ObligationCount)
 	}
-	if changes, err := format.LoadChanges(filepath.Join(directory, dayfile.ChangesFile)); err != nil || len(changes) != summary.ChangeCount {
+	if changes, err := reader.LoadChanges(filepath.Join(directory, dayfile.ChangesFile)); err != nil || len(changes) != summary.ChangeCount {
 		t.Errorf("LoadChanges = %d rows, %v; expected %d", len(changes), err, summary.ChangeCount)
 	}
-	accounts, err := format.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
+	accounts, err := reader.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
 	if err != nil {
 		t.Fatal(err)
 	}

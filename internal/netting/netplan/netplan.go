@@ -25,6 +25,7 @@ type Options struct {
 	AccountsFile    string
 	OutputDirectory string
 	Settings        config.Settings
+	ReadOptions     dayfile.ReadOptions
 }
 
 // batchPaymentCount makes the cost of handing over a batch negligible.
@@ -38,10 +39,11 @@ type cycleBatch struct {
 }
 
 type run struct {
-	options Options
-	format  dayfile.Format
-	offline *finder.Offline
-	tally   *tally
+	options       Options
+	format        dayfile.Format
+	offline       *finder.Offline
+	tally         *tally
+	unusedColumns []string
 	// Cycles reach the goroutine that tallies and writes them in batches.
 	batch   *cycleBatch
 	batches chan *cycleBatch
@@ -52,7 +54,7 @@ type run struct {
 func Run(ctx context.Context, options Options) (*Report, error) {
 	r := &run{options: options, tally: newTally(options.Settings.GetLedgers())}
 	for _, ledger := range options.Settings.GetLedgers() {
-		r.format.DecimalPlaces = append(r.format.DecimalPlaces, ledger.Decimals)
+		r.format.AddLedger(ledger.Currency, ledger.Decimals)
 	}
 	r.offline = finder.NewOffline(options.Settings.BuildFinderConfig(""), r.copyCycle)
 	if err := r.loadFiles(); err != nil {
@@ -66,12 +68,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	report := r.tally.buildReport(r.offline.GetParticipants())
+	report.UnusedColumns = r.unusedColumns
 	report.PlanningSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()
 	return report, dayfile.WriteJSON(filepath.Join(options.OutputDirectory, dayfile.ReportFile), report)
 }
 
 func (r *run) loadFiles() error {
-	book, err := r.format.LoadObligations(r.options.ObligationsFile)
+	r.options.ReadOptions.IsOffline = true
+	reader := r.format.NewReader(r.options.ReadOptions)
+	book, err := reader.LoadObligations(r.options.ObligationsFile)
 	if err != nil {
 		return err
 	}
@@ -79,7 +84,7 @@ func (r *run) loadFiles() error {
 	if r.options.AccountsFile == "" {
 		accounts, err = dayfile.FundGrossDebts(book.Obligations)
 	} else {
-		accounts, err = r.format.LoadAccounts(r.options.AccountsFile)
+		accounts, err = reader.LoadAccounts(r.options.AccountsFile)
 	}
 	if err != nil {
 		return err
@@ -89,7 +94,7 @@ func (r *run) loadFiles() error {
 	for _, row := range book.Obligations {
 		r.tally.addObligation(row.Ledger, r.offline.FindParticipant(row.Debtor), r.offline.FindParticipant(row.Creditor), row.Amount)
 	}
-	r.tally.repeatedRowCount = book.RepeatedRowCount
+	r.tally.repeatedRowCount, r.unusedColumns = book.RepeatedRowCount, reader.UnusedColumns
 	return nil
 }
 

@@ -20,6 +20,8 @@ type Report struct {
 	CycleCount                int     `json:"cycle_count"`
 	LegCount                  int     `json:"leg_count"`
 	PlanningSeconds           float64 `json:"planning_seconds"`
+	// UnusedColumns names the columns of the input files that had no effect.
+	UnusedColumns []string `json:"unused_columns"`
 	// The figures at the top level are in the currency of ledger 1.
 	CurrencyReport
 	OtherCurrencies []CurrencyReport `json:"other_currencies,omitempty"`

@@ -15,28 +15,34 @@ import (
 func newNetCommand() *cobra.Command {
 	var options netplan.Options
 	var overrides []string
+	var flags *fileFlags
 	command := &cobra.Command{
 		Use:   "net OBLIGATIONS_CSV --output OUTPUT_DIRECTORY",
 		Short: "Plan the netting of a file of obligations, without a cluster",
 		Long: "Run the finder on all the obligations of a file at once. Write the planned cycles to legs.csv, and the value\n" +
-			"cleared, its upper bound, the cash used and each participant's residual position to report.json.",
+			"cleared, its upper bound, the cash used and each participant's residual position to report.json.\n" +
+			"The file needs the columns debtor, creditor and amount; id and ledger are optional.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.ObligationsFile = arguments[0]
 			if options.Settings, err = config.NewSettings(overrides...); err != nil {
 				return err
 			}
+			if options.ReadOptions, err = flags.getReadOptions(); err != nil {
+				return err
+			}
 			finder.TuneCollector()
 			compact.AdviseHugePages()
 			report, err := netplan.Run(command.Context(), options)
 			if err != nil {
-				return err
+				return explainFileError(err)
 			}
 			return printResult(command, report, func(writer io.Writer) { writeNetSummary(writer, report, options.OutputDirectory) })
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for legs.csv and report.json")
 	command.Flags().StringVar(&options.AccountsFile, "accounts", "", "CSV `file` of balances (default: each debtor holds its gross debts)")
+	flags = addFileFlags(command)
 	addOverrideFlag(command, &overrides)
 	// Marking fails only for an unknown flag.
 	_ = command.MarkFlagRequired("output")
@@ -55,5 +61,6 @@ func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory s
 		fmt.Fprintf(writer, "Value cleared\t%s %s (%.2f%% of the bound)\n", figures.ValueCleared, figures.Currency, 100*figures.ClearedShare)
 		fmt.Fprintf(writer, "Cash used\t%s %s\n", figures.CashUsed, figures.Currency)
 	}
+	writeUnusedColumns(writer, report.UnusedColumns)
 	fmt.Fprintf(writer, "Output\t%s\n", outputDirectory)
 }

@@ -42,6 +42,7 @@ type importSummary struct {
 	AlreadyPostedCount int               `json:"already_posted_count"`
 	ErrorCount         int               `json:"error_count"`
 	Errors             []importError     `json:"errors"`
+	UnusedColumns      []string          `json:"unused_columns"`
 }
 
 type importError struct {
@@ -51,7 +52,7 @@ type importError struct {
 
 func (s *importSummary) addError(rowError *dayfile.RowError) {
 	if s.ErrorCount++; s.ErrorCount <= maxListedRowErrors {
-		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: rowError.Error()})
+		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: explainFileError(rowError).Error()})
 	}
 }
 
@@ -60,16 +61,18 @@ func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Post the debts in a CSV file",
 		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
+A currency column must match the ledger, and a value_date column must not be in the future.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
 Posting is idempotent, so an import that was interrupted can simply be repeated.`,
 		Args: cobra.ExactArgs(1),
 	}
+	flags := addFileFlags(command)
 	var dryRun bool
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and print its totals, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
 		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
-		obligations, err := job.loadFile()
+		obligations, err := job.loadFile(flags)
 		if err != nil {
 			return err
 		}
@@ -90,19 +93,25 @@ type importJob struct {
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
-func (j *importJob) loadFile() ([]dayfile.Obligation, error) {
-	book, err := j.getFileFormat().LoadObligations(j.path)
-	if firstError, isRowError := errors.AsType[*dayfile.RowError](err); isRowError {
-		if j.listInvalidRows(); j.summary.ErrorCount == 0 {
-			j.summary.addError(firstError) // Two rows conflict, or the file is a pipe.
-		}
-		return nil, nil
-	} else if err != nil {
+func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
+	options, err := flags.getReadOptions()
+	if err != nil {
 		return nil, err
 	}
 	identity, err := j.api.GetIdentity(j.ctx, &pb.GetIdentityRequest{})
 	if err != nil {
 		return nil, err
+	}
+	options.OnRowError = j.summary.addError
+	// Look-alikes that format 1 stored remain members. A participant can neither
+	// look them up nor create one, so the gateway decides for each of its rows.
+	options.IsMember = func(name string) bool {
+		return identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT || j.hasAccount(name)
+	}
+	reader := j.getFileFormat().NewReader(options)
+	book, err := reader.LoadObligations(j.path)
+	if j.summary.UnusedColumns = reader.UnusedColumns; err != nil || j.summary.ErrorCount > 0 {
+		return nil, explainFileError(err)
 	}
 	totals := map[string]*money.Total{}
 	for _, ledger := range j.network.Ledgers {
@@ -126,21 +135,9 @@ func (j *importJob) loadFile() ([]dayfile.Obligation, error) {
 	return book.Obligations, nil
 }
 
-// listInvalidRows reads a regular file again, because loading stops at its first error.
-func (j *importJob) listInvalidRows() {
-	if info, err := os.Stat(j.path); err != nil || !info.Mode().IsRegular() {
-		return
-	}
-	file, err := os.Open(j.path)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	for _, err := range j.getFileFormat().ScanObligations(j.path, file) {
-		if rowError, isRowError := errors.AsType[*dayfile.RowError](err); isRowError {
-			j.summary.addError(rowError)
-		}
-	}
+// hasAccount reports whether participant has an account on a reachable ledger.
+func (j *importJob) hasAccount(participant string) bool {
+	return requireParticipant(j.session, participant) == nil
 }
 
 // postAll sends the rows in rounds, for as long as some get a final result: a
@@ -226,6 +223,7 @@ func (j *importJob) printSummary() error {
 		if unlistedCount := summary.ErrorCount - len(summary.Errors); unlistedCount > 0 {
 			fmt.Fprintf(j.command.ErrOrStderr(), "and %d more rows\n", unlistedCount)
 		}
+		writeUnusedColumns(writer, summary.UnusedColumns)
 		if summary.RowCount == 0 && summary.ErrorCount > 0 {
 			return
 		}

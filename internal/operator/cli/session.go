@@ -70,7 +70,7 @@ func (s *session) listLedgers() (ledgers []uint32) {
 func (s *session) getFileFormat() dayfile.Format {
 	var format dayfile.Format
 	for _, ledger := range s.network.Ledgers {
-		format.DecimalPlaces = append(format.DecimalPlaces, int(ledger.DecimalPlaces))
+		format.AddLedger(ledger.Currency, int(ledger.DecimalPlaces))
 	}
 	return format
 }

@@ -2,13 +2,16 @@ package dayfile
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-var accountSchema = schema{columns: []string{"participant", "ledger", "balance"}, requiredCount: 3}
+var accountSchema = schema{
+	columns:         []string{"participant", "ledger", "balance", "currency"},
+	requiredColumns: []string{"participant", "ledger", "balance"},
+	numberColumn:    "balance",
+}
 
 type accountKey struct {
 	participant string
@@ -17,20 +20,18 @@ type accountKey struct {
 
 // LoadAccounts reads and checks the accounts file at path. It refuses an
 // account that is listed twice, and balances that a ledger's issuer cannot fund.
-func (f Format) LoadAccounts(path string) ([]Account, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+func (r *Reader) LoadAccounts(path string) ([]Account, error) {
+	layout := accountSchema
+	if r.options.IsOffline {
+		layout.requiredColumns = []string{"participant", "balance"}
 	}
-	defer file.Close()
-	names := nameTable{}
 	rowNumbers := map[accountKey]int{}
-	totals := make([]int64, len(f.DecimalPlaces))
+	totals := make([]int64, len(r.format.DecimalPlaces))
 	parse := func(r *row) (account Account) {
-		account.Participant = names.internName(r.getName("participant", swap.ValidateParticipant))
-		account.Ledger = r.getLedger(f)
-		decimalPlaces := f.GetDecimalPlaces(account.Ledger)
-		account.Balance = r.getNumber("balance", decimalPlaces, 0, swap.Supply)
+		account.Participant = r.getParticipant("participant")
+		account.Ledger = r.getLedger()
+		decimalPlaces := r.source.format.GetDecimalPlaces(account.Ledger)
+		account.Balance = r.getMoney(account.Ledger, 0, swap.Supply)
 		key := accountKey{account.Participant, account.Ledger}
 		if firstRow, found := rowNumbers[key]; found {
 			r.rejectColumn("participant", fmt.Errorf("row %d already lists this account on ledger %d", firstRow, account.Ledger))
@@ -43,7 +44,7 @@ func (f Format) LoadAccounts(path string) ([]Account, error) {
 		totals[account.Ledger-1] += account.Balance
 		return account
 	}
-	return collectRows(scanRows(path, file, accountSchema, parse))
+	return collectRows(scanRows(r, path, layout, parse))
 }
 
 // FundGrossDebts returns the accounts of a day without an accounts file: each

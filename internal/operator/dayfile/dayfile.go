@@ -27,11 +27,18 @@ const MaxAtMS = 31 * 24 * 60 * 60 * 1000
 type Format struct {
 	// DecimalPlaces holds the precision of ledger n's currency at index n-1.
 	DecimalPlaces []int
+	// Currencies has the same indexes. Only reading needs it.
+	Currencies []string
+}
+
+// AddLedger appends the next ledger.
+func (f *Format) AddLedger(currency string, decimalPlaces int) {
+	f.Currencies, f.DecimalPlaces = append(f.Currencies, currency), append(f.DecimalPlaces, decimalPlaces)
 }
 
 // NewStandardFormat returns the format of the standard profile.
 func NewStandardFormat() Format {
-	return Format{DecimalPlaces: slices.Repeat([]int{2}, 14)}
+	return Format{DecimalPlaces: slices.Repeat([]int{2}, 14), Currencies: slices.Repeat([]string{"USD"}, 14)}
 }
 
 // GetDecimalPlaces returns the precision of ledger, which is numbered from 1.

@@ -25,6 +25,8 @@ func writeFile(t testing.TB, content string) string {
 	return path
 }
 
+func newStandardReader(options ReadOptions) *Reader { return NewStandardFormat().NewReader(options) }
+
 func requireErrorContaining(t *testing.T, err error, expected string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
@@ -52,7 +54,7 @@ func TestLoadObligationsAcceptsFilesAsSaved(t *testing.T) {
 		"concatenated twice":    clean + clean,
 	} {
 		t.Run(name, func(t *testing.T) {
-			book, err := NewStandardFormat().LoadObligations(writeFile(t, content))
+			book, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, content))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -75,7 +77,7 @@ func TestLoadObligationsNamesTheInvalidCell(t *testing.T) {
 		"2,A,B,1,-5,0":                   `row 3, column amount, value "-5"`,
 		"2,A,B,1,99999999999999999999,0": "does not fit in 64 bits",
 		"2,A,B,1,0.001,0":                "too many decimal places",
-		`2,A,B,1,"1,234",0`:              `value "1,234": the separator is ambiguous`,
+		`2,A,B,1,1.234,0`:                `value "1.234": the separator is ambiguous`,
 		"2,A,B,1,1,234.50,0":             "row 3: has 7 cells",
 		"2,A,B,15,5,0":                   `column ledger, value "15": expected a whole number from 1 to 14`,
 		"2,A,A,1,5,0":                    `column creditor, value "A": a participant cannot owe`,
@@ -86,7 +88,7 @@ func TestLoadObligationsNamesTheInvalidCell(t *testing.T) {
 		"1,A,B,1,6,0":                    `row 3, column id, value "1": debtor "A" uses this ID on ledger 1 in row 2`,
 		`2,"A,B,1,5,0`:                   "row 3: extraneous or missing",
 	} {
-		_, err := NewStandardFormat().LoadObligations(writeFile(t, obligationHeader+"1,A,B,1,5,0\n"+rowText+"\n"))
+		_, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, obligationHeader+"1,A,B,1,5,0\n"+rowText+"\n"))
 		requireErrorContaining(t, err, expected)
 		requireErrorContaining(t, err, "input.csv")
 	}
@@ -99,27 +101,24 @@ func TestLoadObligationsRefusesInvalidHeaders(t *testing.T) {
 		"Amount," + obligationHeader:   "column amount twice",
 		"id,debtor\r1,A\r2,B\r3,C\r\r": "bare carriage return",
 	} {
-		_, err := NewStandardFormat().LoadObligations(writeFile(t, content))
+		_, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, content))
 		requireErrorContaining(t, err, expected)
 	}
 }
 
-func TestScanObligationsContinuesAfterAnInvalidRow(t *testing.T) {
-	var validRows []int
-	for obligation, err := range NewStandardFormat().ScanObligations("input", strings.NewReader(obligationHeader+"1,A,B,1,x\n2,A,B,1,5\n")) {
-		if err == nil {
-			validRows = append(validRows, obligation.Row)
-		}
-	}
-	if !slices.Equal(validRows, []int{3}) {
-		t.Errorf("valid rows = %v, expected [3]", validRows)
+func TestLoadObligationsContinuesAfterAnInvalidRow(t *testing.T) {
+	var invalidRows []int
+	reader := newStandardReader(ReadOptions{OnRowError: func(err *RowError) { invalidRows = append(invalidRows, err.Row) }})
+	book, err := reader.LoadObligations(writeFile(t, obligationHeader+"1,A,B,1,x\n2,A,B,1,5\n2,A,B,1,6\n"))
+	if err != nil || len(book.Obligations) != 1 || book.Obligations[0].Row != 3 || !slices.Equal(invalidRows, []int{2, 4}) {
+		t.Errorf("book = %+v, %v with invalid rows %v; expected row 3, and invalid rows [2 4]", book, err, invalidRows)
 	}
 }
 
 func TestLoadAccounts(t *testing.T) {
 	const header = "participant,ledger,balance\n"
 	format := Format{DecimalPlaces: []int{2, 0}}
-	accounts, err := format.LoadAccounts(writeFile(t, header+"A,1,0\nA,2,7\n"))
+	accounts, err := format.NewReader(ReadOptions{}).LoadAccounts(writeFile(t, header+"A,1,0\nA,2,7\n"))
 	if expected := []Account{{"A", 1, 0}, {"A", 2, 7}}; err != nil || !slices.Equal(accounts, expected) {
 		t.Errorf("LoadAccounts = %v, %v; expected %v", accounts, err, expected)
 	}
@@ -128,7 +127,7 @@ func TestLoadAccounts(t *testing.T) {
 		"A,1,-1\n":                         `column balance, value "-1"`,
 		"A,2,4611686018427387904\nB,2,1\n": "exceed its supply",
 	} {
-		_, err := format.LoadAccounts(writeFile(t, header+rows))
+		_, err := format.NewReader(ReadOptions{}).LoadAccounts(writeFile(t, header+rows))
 		requireErrorContaining(t, err, expected)
 	}
 }
@@ -146,7 +145,7 @@ func TestFundGrossDebtsSumsByDebtorAndLedger(t *testing.T) {
 
 func TestLoadChanges(t *testing.T) {
 	const header = "at_ms,action,id,participant,counterparty,ledger,amount\n"
-	changes, err := NewStandardFormat().LoadChanges(writeFile(t, header+"9,Vanish,,A\n5,amend,x,A,,3,2.5\n5,cancel,x,A,,3,\n7,transfer,,A,B,1,1\n"))
+	changes, err := newStandardReader(ReadOptions{}).LoadChanges(writeFile(t, header+"9,Vanish,,A\n5,amend,x,A,,3,2.5\n5,cancel,x,A,,3,\n7,transfer,,A,B,1,1\n"))
 	expected := []Event{
 		{AtMS: 5, Action: ActionAmend, ID: "x", Participant: "A", Ledger: 3, Amount: 250},
 		{AtMS: 5, Action: ActionCancel, ID: "x", Participant: "A", Ledger: 3},
@@ -156,7 +155,7 @@ func TestLoadChanges(t *testing.T) {
 	if err != nil || !slices.Equal(changes, expected) {
 		t.Errorf("LoadChanges = %+v, %v; expected %+v", changes, err, expected)
 	}
-	_, err = NewStandardFormat().LoadChanges(writeFile(t, header+"0,post,x,A,B,1,1\n"))
+	_, err = newStandardReader(ReadOptions{}).LoadChanges(writeFile(t, header+"0,post,x,A,B,1,1\n"))
 	requireErrorContaining(t, err, `row 2, column action, value "post"`)
 }
 
@@ -177,15 +176,16 @@ func FuzzScanRows(f *testing.F) {
 	f.Add(obligationHeader + "1,A,B,1,5.00,0\n")
 	f.Add("title\nID;Debtor;Creditor;Ledger;Amount\n\"1\";A;B;14;1.234,5\n")
 	f.Add("at_ms,action,id,participant,counterparty,ledger,amount\n5,amend,x,A,,3,2.5\n")
-	format := NewStandardFormat()
+	f.Add("id,debtor,creditor,amount,ledger,currency,value_date,\n1,A,B,\"1,250\",1,USD,1/2/2020,,\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		for obligation, err := range format.ScanObligations("input", strings.NewReader(content)) {
+		reader, path := newStandardReader(ReadOptions{OnRowError: func(*RowError) {}}), writeFile(t, content)
+		for obligation, err := range scanRows(reader, path, reader.getObligationSchema(), parseObligation) {
 			if err == nil && (swap.ValidateDebt(obligation.Debtor, obligation.Creditor, obligation.Amount) != nil ||
 				swap.ValidateLedger(obligation.Ledger, 14) != nil || obligation.AtMS < 0) {
 				t.Errorf("accepted the invalid obligation %+v", obligation)
 			}
 		}
-		for change, err := range scanRows("input", strings.NewReader(content), changeSchema, format.parseChange) {
+		for change, err := range scanRows(reader, path, changeSchema, parseChange) {
 			if err == nil && (swap.ValidateParticipant("participant", change.Participant) != nil || change.Amount < 0 || change.Ledger > 14) {
 				t.Errorf("accepted the invalid change %+v", change)
 			}
@@ -201,7 +201,7 @@ func BenchmarkLoadObligations(b *testing.B) {
 	}
 	path := writeFile(b, string(content))
 	for b.Loop() {
-		if _, err := NewStandardFormat().LoadObligations(path); err != nil {
+		if _, err := newStandardReader(ReadOptions{}).LoadObligations(path); err != nil {
 			b.Fatal(err)
 		}
 	}

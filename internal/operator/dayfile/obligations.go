@@ -4,30 +4,43 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
-	"io"
-	"iter"
-	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-var obligationSchema = schema{columns: []string{"id", "debtor", "creditor", "ledger", "amount", "at_ms"}, requiredCount: 5}
-
-// ScanObligations streams the rows of an obligations file. It yields a
-// *RowError for an invalid row and continues; any other error is the last item.
-func (f Format) ScanObligations(fileName string, input io.Reader) iter.Seq2[Obligation, error] {
-	return scanRows(fileName, input, obligationSchema, func(r *row) Obligation {
-		obligation := Obligation{Row: r.number}
-		obligation.ID = r.getName("id", swap.ValidateID)
-		obligation.Debtor = r.getName("debtor", swap.ValidateParticipant)
-		obligation.Creditor = r.getCounterparty("creditor", obligation.Debtor)
-		obligation.Ledger = r.getLedger(f)
-		obligation.Amount = r.getAmount(f, obligation.Ledger)
-		obligation.AtMS = r.getAtMS()
-		return obligation
+// getObligationSchema returns the columns of an obligations file under the reader's options.
+func (r *Reader) getObligationSchema() schema {
+	layout := schema{
+		columns:         []string{"id", "debtor", "creditor", "ledger", "amount", "at_ms", "currency", "value_date"},
+		requiredColumns: []string{"id", "debtor", "creditor", "ledger", "amount"},
+		headerNames:     r.options.HeaderNames,
+		numberColumn:    "amount",
+	}
+	layout.requiredColumns = slices.DeleteFunc(layout.requiredColumns, func(column string) bool {
+		return (r.options.IsOffline && column == "id") ||
+			((r.options.IsOffline || r.options.Ledger != 0) && column == "ledger")
 	})
+	return layout
+}
+
+func parseObligation(r *row) Obligation {
+	obligation := Obligation{Row: r.number}
+	if r.hasColumn("id") {
+		// A cell shares its memory with its whole line.
+		obligation.ID = strings.Clone(r.getName("id", swap.ValidateNewID))
+	} else {
+		obligation.ID = "row-" + strconv.Itoa(r.number)
+	}
+	obligation.Debtor = r.getParticipant("debtor")
+	obligation.Creditor = r.getCounterparty("creditor", obligation.Debtor)
+	obligation.Ledger = r.getLedger()
+	obligation.Amount = r.getMoney(obligation.Ledger, 1, swap.MaxAmount)
+	obligation.AtMS = r.getAtMS()
+	r.checkValueDate()
+	return obligation
 }
 
 // Book is a whole obligations file.
@@ -46,24 +59,15 @@ type Book struct {
 
 // LoadObligations reads and checks the whole file at path. It refuses an ID
 // that one debtor uses twice on one ledger with another creditor or amount.
-func (f Format) LoadObligations(path string) (*Book, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+func (r *Reader) LoadObligations(path string) (*Book, error) {
 	// Growing one slice to millions of rows would copy it five times over, which took 60% of the time.
 	const chunkSize = 1 << 12
 	var chunks [][]Obligation
 	var chunk []Obligation
-	names := nameTable{}
-	for obligation, err := range f.ScanObligations(path, file) {
+	for obligation, err := range scanRows(r, path, r.getObligationSchema(), parseObligation) {
 		if err != nil {
 			return nil, err
 		}
-		// A cell shares its memory with its whole line.
-		obligation.ID = strings.Clone(obligation.ID)
-		obligation.Debtor, obligation.Creditor = names.internName(obligation.Debtor), names.internName(obligation.Creditor)
 		if chunk = append(chunk, obligation); len(chunk) == chunkSize {
 			chunks, chunk = append(chunks, chunk), make([]Obligation, 0, chunkSize)
 		}
@@ -72,10 +76,10 @@ func (f Format) LoadObligations(path string) (*Book, error) {
 	slices.SortFunc(obligations, func(a, b Obligation) int {
 		return cmp.Or(cmp.Compare(a.AtMS, b.AtMS), cmp.Compare(a.Row, b.Row))
 	})
-	return indexObligations(path, obligations)
+	return r.indexObligations(path, obligations)
 }
 
-func indexObligations(path string, obligations []Obligation) (*Book, error) {
+func (r *Reader) indexObligations(path string, obligations []Obligation) (*Book, error) {
 	book := &Book{Obligations: obligations[:0], seed: maphash.MakeSeed(), slots: make([]uint32, 2*len(obligations)+1)}
 	for _, obligation := range obligations {
 		slot := book.findSlot(obligation.Ledger, obligation.Debtor, obligation.ID)
@@ -85,11 +89,16 @@ func indexObligations(path string, obligations []Obligation) (*Book, error) {
 			continue
 		}
 		first := book.Obligations[*slot-1]
-		if first.Creditor != obligation.Creditor || first.Amount != obligation.Amount {
-			return nil, &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: fmt.Errorf(
-				"debtor %q uses this ID on ledger %d in row %d with another creditor or amount", first.Debtor, first.Ledger, first.Row)}
+		if first.Creditor == obligation.Creditor && first.Amount == obligation.Amount {
+			book.RepeatedRowCount++
+			continue
 		}
-		book.RepeatedRowCount++
+		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d with another creditor or amount",
+			first.Debtor, first.Ledger, first.Row)
+		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
+		if err := r.reportRowError(conflict); err != nil {
+			return nil, err
+		}
 	}
 	return book, nil
 }
@@ -118,16 +127,4 @@ func (b *Book) findSlot(ledger uint32, debtor, id string) *uint32 {
 			return slot
 		}
 	}
-}
-
-// nameTable keeps one copy of each participant's name.
-type nameTable map[string]string
-
-func (t nameTable) internName(name string) string {
-	shared, found := t[name]
-	if !found {
-		shared = strings.Clone(name)
-		t[shared] = shared
-	}
-	return shared
 }

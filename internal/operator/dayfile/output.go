@@ -69,7 +69,7 @@ func (f Format) CreateBalanceFile(directory string) (*File[BalanceRow], error) {
 
 // CreateAccountFile creates accounts.csv in directory.
 func (f Format) CreateAccountFile(directory string) (*File[Account], error) {
-	return createFile(filepath.Join(directory, AccountsFile), accountSchema.columns, f.encodeAccount)
+	return createFile(filepath.Join(directory, AccountsFile), accountSchema.requiredColumns, f.encodeAccount)
 }
 
 func (f Format) encodeAccount(w *Writer, account Account) {
@@ -78,7 +78,8 @@ func (f Format) encodeAccount(w *Writer, account Account) {
 
 // CreateObligationFile creates obligations.csv in directory, for events with ActionPost.
 func (f Format) CreateObligationFile(directory string) (*File[Event], error) {
-	return createFile(filepath.Join(directory, ObligationsFile), obligationSchema.columns, func(w *Writer, post Event) {
+	columns := []string{"id", "debtor", "creditor", "ledger", "amount", "at_ms"}
+	return createFile(filepath.Join(directory, ObligationsFile), columns, func(w *Writer, post Event) {
 		w.AddText(post.ID).AddText(post.Participant).AddText(post.Counterparty).AddInteger(int64(post.Ledger))
 		w.AddAmount(post.Amount, f.GetDecimalPlaces(post.Ledger)).AddInteger(post.AtMS)
 	})
@@ -86,7 +87,8 @@ func (f Format) CreateObligationFile(directory string) (*File[Event], error) {
 
 // CreateChangeFile creates changes.csv in directory, for events with any other action.
 func (f Format) CreateChangeFile(directory string) (*File[Event], error) {
-	return createFile(filepath.Join(directory, ChangesFile), changeSchema.columns, func(w *Writer, change Event) {
+	columns := []string{"at_ms", "action", "id", "participant", "counterparty", "ledger", "amount"}
+	return createFile(filepath.Join(directory, ChangesFile), columns, func(w *Writer, change Event) {
 		w.AddInteger(change.AtMS).AddText(string(change.Action)).AddText(change.ID).AddText(change.Participant).AddText(change.Counterparty)
 		w.AddOptionalInteger(int64(change.Ledger))
 		if change.Amount == 0 {

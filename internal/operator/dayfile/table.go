@@ -1,15 +1,16 @@
 package dayfile
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/cervane/cervane/internal/base/money"
 )
 
 const (
@@ -18,100 +19,127 @@ const (
 	separators       = ",;\t|"
 )
 
-// schema lists a file's columns. The first requiredCount must be in the header.
+// columnAliases lists other header names of the columns that restrict a row, which must not go unnoticed.
+var columnAliases = map[string][]string{"currency": {"ccy", "currency_code"}, "value_date": {"due_date"}}
+
+// schema lists a file's columns.
 type schema struct {
-	columns       []string
-	requiredCount int
+	columns, requiredColumns []string
+	// headerNames is ReadOptions.HeaderNames.
+	headerNames map[string]string
+	// numberColumn is the column that holds money.
+	numberColumn string
 }
 
-// table reads the rows of a CSV file by column name.
+// listHeaderNames returns the names that column may have in the header, in order of preference.
+func (s schema) listHeaderNames(column string) []string {
+	if name, isMapped := s.headerNames[column]; isMapped {
+		return slices.DeleteFunc([]string{name}, func(name string) bool { return name == "" })
+	}
+	return append([]string{column}, columnAliases[column]...)
+}
+
+// table is a CSV file whose header has been found.
 type table struct {
-	fileName string
-	schema   schema
-	reader   *csv.Reader
-	header   []string
-	// cellIndexes holds each schema column's position in a record, or -1.
+	fileName  string
+	schema    schema
+	separator rune
+	header    []string
+	// cellIndexes holds each schema column's index in a record, or -1.
 	cellIndexes []int
-	// headerRow is the number of lines that precede the input of reader.
+	// headerRow is the number of lines that precede body.
 	headerRow int
+	body      []byte
+	// getSurvey reads every row on its first call. Only ambiguous cells need it.
+	getSurvey func() survey
+	// decimalMark is ReadOptions.DecimalMark.
+	decimalMark money.DecimalMark
 }
 
-// scanRows yields parse's result for each row of input. It continues after a
-// *RowError and stops after any other error.
-func scanRows[T any](fileName string, input io.Reader, layout schema, parse func(*row) T) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		var zero T
-		source, err := openTable(fileName, input, layout)
-		if err != nil {
-			yield(zero, err)
-			return
+func openTable(path string, layout schema, options ReadOptions) (*table, error) {
+	for _, column := range slices.Sorted(maps.Keys(layout.headerNames)) {
+		if !slices.Contains(layout.columns, column) {
+			return nil, fmt.Errorf("--column %s: expected one of %s", column, strings.Join(layout.columns, ", "))
 		}
-		current := row{table: source}
-		for {
-			if err := source.readRow(&current); err != nil {
-				if !errors.Is(err, io.EOF) {
-					yield(zero, err)
-				}
-				return
-			}
-			if value := parse(&current); !yield(value, current.err) {
-				return
-			}
+		if layout.headerNames[column] == "" && slices.Contains(layout.requiredColumns, column) {
+			return nil, fmt.Errorf("--column %s=: the column is required", column)
 		}
 	}
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	// These signatures begin a ZIP archive (.xlsx, .ods) and an OLE container (.xls).
+	if bytes.HasPrefix(text, []byte("PK\x03\x04")) || bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")) {
+		return nil, fmt.Errorf("%s is a spreadsheet workbook or another archive, expected CSV; save the sheet as CSV", path)
+	}
+	input := &table{fileName: path, schema: layout, decimalMark: options.DecimalMark}
+	input.getSurvey = sync.OnceValue(input.surveyRows)
+	return input, input.findHeader(text)
 }
 
-// openTable finds the header: the first line that names every required column.
-func openTable(fileName string, input io.Reader, layout schema) (*table, error) {
-	text := bufio.NewReaderSize(decodeText(input), maxPreambleBytes)
-	preamble, err := text.Peek(maxPreambleBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read %s: %w", fileName, err)
-	}
-	source := &table{fileName: fileName, schema: layout}
-	fewestMissing := layout.columns[:layout.requiredCount]
+// findHeader finds the first line that names every required or mapped column.
+func (t *table) findHeader(text []byte) error {
+	fewestMissing := t.matchHeader(nil, ',')
 	headerEnd := 0
-	for line := range bytes.Lines(preamble) {
-		source.headerRow++
+	for line := range bytes.Lines(text[:min(len(text), maxPreambleBytes)]) {
+		t.headerRow++
 		headerEnd += len(line)
 		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
-			return nil, fmt.Errorf("%s: lines end in a bare carriage return; save the file with LF or CRLF line endings", fileName)
+			return fmt.Errorf("%s: lines end in a bare carriage return; save the file with LF or CRLF line endings", t.fileName)
 		}
 		for _, separator := range separators {
-			missing := source.matchHeader(line, separator)
+			missing := t.matchHeader(line, separator)
 			if len(missing) == 0 {
-				_, _ = text.Discard(headerEnd) // Cannot fail: the bytes are buffered.
-				source.reader = newCSVReader(text, separator)
-				return source, source.checkHeader()
+				t.body, t.separator = text[headerEnd:], separator
+				return t.checkHeader()
 			}
 			if len(missing) < len(fewestMissing) {
 				fewestMissing = missing
 			}
 		}
 	}
-	return nil, fmt.Errorf("%s: no header row has the column %s; expected CSV with the header %s",
-		fileName, strings.Join(fewestMissing, ", "), strings.Join(layout.columns, ","))
+	return &MissingColumnsError{File: t.fileName, Columns: fewestMissing, RequiredColumns: t.schema.requiredColumns}
 }
 
-func newCSVReader(input io.Reader, separator rune) *csv.Reader {
-	reader := csv.NewReader(input)
+// MissingColumnsError reports a file without a header row.
+type MissingColumnsError struct {
+	File string
+	// Columns is what the most complete line lacks.
+	Columns, RequiredColumns []string
+}
+
+func (e *MissingColumnsError) Error() string {
+	return fmt.Sprintf("%s: no header row has the column %s; expected CSV with the columns %s",
+		e.File, strings.Join(e.Columns, ", "), strings.Join(e.RequiredColumns, ","))
+}
+
+func newCSVReader(input []byte, separator rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(input))
 	reader.Comma = separator
 	reader.FieldsPerRecord = -1
 	reader.ReuseRecord = true
-	// Trimming would swallow the empty cells of a tab-separated row.
+	// Trimming would drop the empty cells of a tab-separated row.
 	reader.TrimLeadingSpace = separator != '\t'
 	return reader
 }
 
-// matchHeader takes line as the header and returns the required columns that it lacks.
+// matchHeader takes line as the header and returns the required or mapped columns that it lacks.
 func (t *table) matchHeader(line []byte, separator rune) (missing []string) {
 	// A title that is not valid CSV has no cells, so it lacks every column.
-	t.header, _ = newCSVReader(bytes.NewReader(line), separator).Read()
+	t.header, _ = newCSVReader(line, separator).Read()
 	t.cellIndexes = t.cellIndexes[:0]
-	for columnIndex, column := range t.schema.columns {
-		cellIndex := slices.IndexFunc(t.header, func(cell string) bool { return isSameName(cell, column) })
+	for _, column := range t.schema.columns {
+		cellIndex := -1
+		for _, name := range t.schema.listHeaderNames(column) {
+			if cellIndex < 0 {
+				cellIndex = slices.IndexFunc(t.header, func(cell string) bool { return isSameName(cell, name) })
+			}
+		}
 		t.cellIndexes = append(t.cellIndexes, cellIndex)
-		if cellIndex < 0 && columnIndex < t.schema.requiredCount {
+		if mappedName := t.schema.headerNames[column]; cellIndex < 0 && mappedName != "" {
+			missing = append(missing, fmt.Sprintf("%q", mappedName))
+		} else if cellIndex < 0 && slices.Contains(t.schema.requiredColumns, column) {
 			missing = append(missing, column)
 		}
 	}
@@ -119,11 +147,17 @@ func (t *table) matchHeader(line []byte, separator rune) (missing []string) {
 }
 
 func (t *table) checkHeader() error {
-	for columnIndex, column := range t.schema.columns {
-		for _, cell := range t.header[t.cellIndexes[columnIndex]+1:] {
-			if isSameName(cell, column) {
-				return fmt.Errorf("%s: row %d: the header has column %s twice", t.fileName, t.headerRow, column)
-			}
+	for columnIndex, cellIndex := range t.cellIndexes {
+		if cellIndex < 0 {
+			continue
+		}
+		column, name := t.schema.columns[columnIndex], t.header[cellIndex]
+		if slices.ContainsFunc(t.header[cellIndex+1:], func(cell string) bool { return isSameName(cell, name) }) {
+			return fmt.Errorf("%s: row %d: the header has column %s twice", t.fileName, t.headerRow, column)
+		}
+		if otherIndex := slices.Index(t.cellIndexes, cellIndex); otherIndex != columnIndex {
+			return fmt.Errorf("%s: row %d: column %q is mapped to both %s and %s",
+				t.fileName, t.headerRow, name, t.schema.columns[otherIndex], column)
 		}
 	}
 	return nil
@@ -136,47 +170,67 @@ func isSameName(cell, column string) bool {
 	return strings.EqualFold(nameSeparatorRemover.Replace(strings.TrimSpace(cell)), nameSeparatorRemover.Replace(column))
 }
 
-// readRow loads the next record that is neither empty nor a repeated header.
-func (t *table) readRow(next *row) error {
+// getCellIndex returns the index of column in a record, or -1.
+func (t *table) getCellIndex(column string) int {
+	if columnIndex := slices.Index(t.schema.columns, column); columnIndex >= 0 {
+		return t.cellIndexes[columnIndex]
+	}
+	return -1
+}
+
+// getCell returns the cell of column, or "" if the header or cells lacks it.
+func (t *table) getCell(cells []string, column string) string {
+	if cellIndex := t.getCellIndex(column); cellIndex >= 0 && cellIndex < len(cells) {
+		return cells[cellIndex]
+	}
+	return ""
+}
+
+// listUnusedColumns includes a column without a name only if it has a value.
+func (t *table) listUnusedColumns() (names []string) {
+	for cellIndex, name := range t.header {
+		switch name = strings.TrimSpace(name); {
+		case slices.Contains(t.cellIndexes, cellIndex):
+		case name != "":
+			names = append(names, name)
+		case t.getSurvey().hasValues[cellIndex]:
+			names = append(names, fmt.Sprintf("unnamed column %d", cellIndex+1))
+		}
+	}
+	return names
+}
+
+// recordReader is one pass over the rows of a table.
+type recordReader struct {
+	table  *table
+	reader *csv.Reader
+}
+
+func (t *table) newRecordReader() recordReader {
+	return recordReader{table: t, reader: newCSVReader(t.body, t.separator)}
+}
+
+// readRecord returns the trimmed cells of the next row that is neither empty nor
+// a repeated header, or io.EOF. The next call reuses cells.
+func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 	for {
-		cells, err := t.reader.Read()
-		if err != nil {
-			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-				return fmt.Errorf("%s: row %d: %w", t.fileName, t.headerRow+parseError.StartLine, parseError.Err)
-			}
-			return fmt.Errorf("read %s: %w", t.fileName, err)
+		cells, err := r.reader.Read()
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, 0, fmt.Errorf("%s: row %d: %w", r.table.fileName, r.table.headerRow+parseError.StartLine, parseError.Err)
+		} else if err != nil {
+			return nil, 0, err
 		}
-		if slices.Equal(cells, t.header) {
+		if slices.Equal(cells, r.table.header) {
 			continue
 		}
-		cellCount := 0
 		for index, cell := range cells {
-			if cells[index] = strings.TrimSpace(cell); cells[index] != "" {
-				cellCount = index + 1
-			}
+			cells[index] = strings.TrimSpace(cell)
 		}
-		if cellCount == 0 {
-			continue
+		if slices.ContainsFunc(cells, isNotEmpty) {
+			line, _ := r.reader.FieldPos(0)
+			return cells, r.table.headerRow + line, nil
 		}
-		line, _ := t.reader.FieldPos(0)
-		*next = row{table: t, cells: cells, number: t.headerRow + line}
-		if cellCount > len(t.header) {
-			next.err = &RowError{File: t.fileName, Row: next.number, Cause: fmt.Errorf(
-				"has %d cells, expected at most the header's %d; quote a value that contains the separator %q",
-				cellCount, len(t.header), t.reader.Comma)}
-		}
-		return nil
 	}
 }
 
-// collectRows returns every row, or the first error.
-func collectRows[T any](rows iter.Seq2[T, error]) ([]T, error) {
-	var values []T
-	for value, err := range rows {
-		if err != nil {
-			return nil, err
-		}
-		values = append(values, value)
-	}
-	return values, nil
-}
+func isNotEmpty(cell string) bool { return cell != "" }

@@ -1,0 +1,123 @@
+package dayfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// ReadOptions says how input files differ from the specified ones. The zero value reads those.
+type ReadOptions struct {
+	// HeaderNames maps a column of an obligations file to its name in the header, or to "" to leave it unused.
+	HeaderNames map[string]string
+	// Ledger, if not 0, is the ledger of every row.
+	Ledger uint32
+	// DecimalMark, if known, decides how a number such as 1,234 is read.
+	DecimalMark money.DecimalMark
+	// IsOffline makes the columns id and ledger optional. An ID is then "row-N",
+	// and a row's ledger is the first one with its currency.
+	IsOffline bool
+	// Now decides which value dates are in the future. The default is the present, in the local time zone.
+	Now time.Time
+	// IsMember, if not nil, permits names that look alike if it is true for both.
+	IsMember func(name string) bool
+	// OnRowError, if not nil, receives each invalid row, which is then skipped instead of ending the read.
+	OnRowError func(*RowError)
+}
+
+// Reader reads the input files of one day, which share their participants' names.
+type Reader struct {
+	// UnusedColumns names the columns, of the files read so far, that had no effect.
+	UnusedColumns []string
+
+	format  Format
+	options ReadOptions
+	// names keeps one copy of each accepted name, and firstNames the first name with each look-alike key.
+	names, firstNames map[string]string
+}
+
+// NewReader returns a reader of files in format f.
+func (f Format) NewReader(options ReadOptions) *Reader {
+	if options.Now.IsZero() {
+		options.Now = time.Now()
+	}
+	return &Reader{
+		UnusedColumns: []string{}, format: f, options: options,
+		names: map[string]string{}, firstNames: map[string]string{},
+	}
+}
+
+// addName returns the shared copy of a new name. It refuses a look-alike of an earlier one, which would split a firm.
+func (r *Reader) addName(name string) (string, error) {
+	name = strings.Clone(name)
+	key := swap.GetLookalikeKey(name)
+	first, found := r.firstNames[key]
+	if !found {
+		r.firstNames[key] = name
+	} else if isMember := r.options.IsMember; isMember == nil || !isMember(first) || !isMember(name) {
+		return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
+	}
+	r.names[name] = name
+	return name, nil
+}
+
+// reportRowError returns nil if reading continues after rowError.
+func (r *Reader) reportRowError(rowError *RowError) error {
+	if r.options.OnRowError == nil {
+		return rowError
+	}
+	r.options.OnRowError(rowError)
+	return nil
+}
+
+// scanRows yields parse's result for each valid row of the file at path. An error is the last item.
+func scanRows[T any](source *Reader, path string, layout schema, parse func(*row) T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		var zero T
+		if ledger, count := source.options.Ledger, len(source.format.DecimalPlaces); int64(ledger) > int64(count) {
+			yield(zero, fmt.Errorf("--ledger %d: expected 1 to %d", ledger, count))
+			return
+		}
+		input, err := openTable(path, layout, source.options)
+		if err != nil {
+			yield(zero, err)
+			return
+		}
+		records, current := input.newRecordReader(), row{source: source, table: input}
+		for err == nil {
+			if current.cells, current.number, err = records.readRecord(); err != nil {
+				break
+			}
+			current.err = nil
+			current.checkCellCount()
+			if value := parse(&current); current.err != nil {
+				err = source.reportRowError(current.explainError())
+			} else if !yield(value, nil) {
+				return
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(zero, err)
+			return
+		}
+		source.UnusedColumns = append(source.UnusedColumns, input.listUnusedColumns()...)
+	}
+}
+
+// collectRows returns every row, or the first error.
+func collectRows[T any](rows iter.Seq2[T, error]) ([]T, error) {
+	var values []T
+	for value, err := range rows {
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}

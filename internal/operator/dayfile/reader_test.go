@@ -1,0 +1,154 @@
+package dayfile
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/money"
+)
+
+// mixedFormat has ledgers with 2, 0 and 3 decimal places.
+var mixedFormat = Format{DecimalPlaces: []int{2, 0, 3}, Currencies: []string{"USD", "JPY", "KWD"}}
+
+var testNow = time.Date(2027, time.March, 10, 23, 0, 0, 0, time.UTC)
+
+const (
+	commaHeader     = "id,debtor,creditor,ledger,amount"
+	semicolonHeader = "id;debtor;creditor;ledger;amount\n"
+)
+
+func TestLoadObligationsReadsAmountsByColumn(t *testing.T) {
+	testCases := []struct {
+		name, content string
+		mark          money.DecimalMark
+		expected      []int64
+	}{
+		{name: "later decimal comma", content: semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;1.250,500\n", expected: []int64{3000_000, 1250_500}},
+		{name: "decimal point", content: semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0.5\n", expected: []int64{3_000, 500}},
+		{name: "comma fraction", content: semicolonHeader + "1;a;b;3;3,125\n2;a;b;3;0,5\n", expected: []int64{3_125, 500}},
+		{name: "grouped by points", content: semicolonHeader + "1;a;b;1;125.000\n2;a;b;1;9,50\n", expected: []int64{125000_00, 9_50}},
+		{name: "no decimal places", content: semicolonHeader + "1;a;b;2;125,000\n", expected: []int64{125000}},
+		{name: "fixed-point export", content: commaHeader + "\n1,a,b,2,125.000\n2,a,b,2,4000.000\n", expected: []int64{125, 4000}},
+		{name: "comma-separated", content: commaHeader + "\n1,a,b,1,\"125,000\"\n", expected: []int64{125000_00}},
+		{name: "as written by Format", content: commaHeader + "\n1,a,b,3,3.000\n", expected: []int64{3_000}},
+		{name: "stated mark", content: semicolonHeader + "1;a;b;3;3.000\n", mark: money.MarkComma, expected: []int64{3000_000}},
+		{name: "trailing separators", content: commaHeader + ",note\n1,a,b,1,5.50,paid,\n2,a,b,1,7,,\n", expected: []int64{5_50, 7_00}},
+		{name: "numeric neighbour", content: commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7,\n", expected: []int64{5_00, 7_00}},
+		{name: "matching currency", content: commaHeader + ",Ccy\n1,a,b,2,100000,jpy\n", expected: []int64{100000}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			reader := mixedFormat.NewReader(ReadOptions{DecimalMark: testCase.mark})
+			book, err := reader.LoadObligations(writeFile(t, testCase.content))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var actual []int64
+			for _, obligation := range book.Obligations {
+				actual = append(actual, obligation.Amount)
+			}
+			if !slices.Equal(actual, testCase.expected) {
+				t.Errorf("amounts = %v, expected %v", actual, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
+	for content, expected := range map[string]string{
+		commaHeader + ",currency\n2,a,b,1,100000,JPY\n":               `row 2, column currency, value "JPY": ledger 1 is in USD`,
+		commaHeader + ",Due date\n1,a,b,1,5,2027-04-10\n":             `row 2, column value_date, value "2027-04-10": the date is after today`,
+		commaHeader + ",note\n1,a,b,1,1,250.50,\n":                    "row 2: has 7 cells, expected the header's 6",
+		commaHeader + ",note\n1,a,b,1,12,50,\n":                       "row 2: has 7 cells",
+		commaHeader + ",note\n1,a,b,1,1,250.50\n2,a,b,1,7\n":          `row 2, column amount, value "1": the number may continue`,
+		"id,ledger,amount,debtor,creditor,note\n1,1,5,Acme, Inc,b,\n": "row 2: has 7 cells",
+		semicolonHeader + "1;a;b;3;3.000\n":                           `value "3.000": the separator is ambiguous`,
+		semicolonHeader + "1;a;b;1;125,000\n":                         `value "125,000": the separator is ambiguous`,
+		semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0,5\n3;a;b;3;0.5\n": `value "3.000": the separator is ambiguous`,
+		semicolonHeader + "1;a;b;1;1,234\n2;a;b;1;0,5\n":              `value "1,234": too many decimal places`,
+		commaHeader + "\n1,a,b,1,5\nTotal,,,,5\n":                     "row 3: is a totals row",
+		commaHeader + "\n1,a,b,1,5\n,,,,5\n":                          "row 3: is a totals row",
+		commaHeader + "\n,Total SA,b,1,5\n":                           `row 2, column id, value "": a value is required`,
+		commaHeader + "\n1,acme,b,1,5\n2,b,Acme,1,5\n":                `row 3, column creditor, value "Acme": "Acme" is a look-alike of "acme"`,
+		commaHeader + "\n1\u200b,a,b,1,5\n":                           "invisible character",
+		"PK\x03\x04\x14\x00[Content_Types].xml":                       "is a spreadsheet workbook",
+		"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1":                            "is a spreadsheet workbook",
+	} {
+		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
+		requireErrorContaining(t, err, expected)
+	}
+}
+
+func TestLoadObligationsChecksValueDates(t *testing.T) {
+	const future, ambiguous = "is after today (2027-03-10)", "ambiguous; write 2027-04-02 or 2027-02-04"
+	testCases := []struct{ date, otherDate, expectedError string }{
+		{date: "2027-03-10"}, {date: "2027/3/10"}, {date: "20270310"}, {date: "10.03.2027"}, {date: "10-MAR-27"},
+		{date: "March 10th, 2027"}, {date: "Wed, 10 Mar 2027"}, {date: "2027-03-10T08:00:00Z"}, {date: "1/2/2027 9:30 AM"},
+		{date: "02/04/2027", otherDate: "01/31/2027"},
+		{date: "02/04/2027", otherDate: "31/01/2027", expectedError: future},
+		{date: "02/04/2027", expectedError: ambiguous},
+		{date: "02.04.27", expectedError: future},
+		{date: "11 Mar 2027", expectedError: future},
+		{date: "2027-02-30", expectedError: "expected a date"},
+		{date: "46456", expectedError: "expected a date"},
+	}
+	for _, testCase := range testCases {
+		content := fmt.Sprintf("%s,value_date\n1,a,b,1,5,%q\n2,a,b,1,5,%s\n", commaHeader, testCase.date, testCase.otherDate)
+		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
+		if testCase.expectedError != "" {
+			requireErrorContaining(t, err, testCase.expectedError)
+		} else if err != nil {
+			t.Errorf("value_date=%q: %v, expected no error", testCase.date, err)
+		}
+	}
+}
+
+func TestLoadObligationsMapsColumns(t *testing.T) {
+	path := writeFile(t, "Payer,Payee,Debtor,Sum,Currency,Due date,,\na,b,x,700,JPY,2999-01-01,y,\na,b,x,700,JPY,,,\n")
+	headerNames := map[string]string{"debtor": "payer", "creditor": "Payee", "amount": "Sum", "value_date": ""}
+	reader := mixedFormat.NewReader(ReadOptions{HeaderNames: headerNames, IsOffline: true})
+	book, err := reader.LoadObligations(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []Obligation{
+		{ID: "row-2", Debtor: "a", Creditor: "b", Ledger: 2, Amount: 700, Row: 2},
+		{ID: "row-3", Debtor: "a", Creditor: "b", Ledger: 2, Amount: 700, Row: 3},
+	}
+	if !slices.Equal(book.Obligations, expected) {
+		t.Errorf("obligations = %+v, expected %+v", book.Obligations, expected)
+	}
+	if expected := []string{"Debtor", "Due date", "unnamed column 7"}; !slices.Equal(reader.UnusedColumns, expected) {
+		t.Errorf("unused columns = %q, expected %q", reader.UnusedColumns, expected)
+	}
+}
+
+func TestLoadObligationsRefusesConflictingOptions(t *testing.T) {
+	path := writeFile(t, commaHeader+"\n1,a,b,1,5\n")
+	for expected, options := range map[string]ReadOptions{
+		"differs from --ledger 2":                  {Ledger: 2},
+		"--ledger 4: expected 1 to 3":              {Ledger: 4},
+		"--column payer: expected one of":          {HeaderNames: map[string]string{"payer": "debtor"}},
+		"--column amount=: the column is required": {HeaderNames: map[string]string{"amount": ""}},
+		`no header row has the column "Valuta"`:    {HeaderNames: map[string]string{"value_date": "Valuta"}},
+		"mapped to both id and amount":             {HeaderNames: map[string]string{"amount": "id"}},
+	} {
+		_, err := mixedFormat.NewReader(options).LoadObligations(path)
+		requireErrorContaining(t, err, expected)
+	}
+}
+
+func TestReaderChecksAccountsAndChanges(t *testing.T) {
+	reader := mixedFormat.NewReader(ReadOptions{IsMember: func(name string) bool { return name != "ACME" }})
+	if _, err := reader.LoadObligations(writeFile(t, commaHeader+"\n1,acme,Acme,1,5\n")); err != nil {
+		t.Fatalf("look-alikes that are both members: %v, expected no error", err)
+	}
+	_, err := reader.LoadAccounts(writeFile(t, "participant,ledger,balance\nACME,1,5\n"))
+	requireErrorContaining(t, err, `"ACME" is a look-alike of "acme"`)
+	_, err = reader.LoadAccounts(writeFile(t, "participant,ledger,balance,currency\nacme,1,5,JPY\n"))
+	requireErrorContaining(t, err, "ledger 1 is in USD")
+	_, err = reader.LoadChanges(writeFile(t, "at_ms,action,id,participant,ledger,amount,currency\n0,amend,1,acme,1,5,JPY\n"))
+	requireErrorContaining(t, err, "ledger 1 is in USD")
+}
