@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -8,10 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// These bound the wait of "token issue" for a cluster that may be stopped.
+const (
+	memberRetryTimeout = 200 * time.Millisecond
+	memberCallTimeout  = 5 * time.Second
 )
 
 func newTokenCommand() *cobra.Command {
@@ -26,7 +34,8 @@ func newTokenIssueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue {--participant ID | --operator NAME}",
 		Short: "Sign a token with the cluster's key",
-		Long: `Print a token for the public API. The cluster need not be running.
+		Long: `Print a token for the public API. A new participant becomes a member of the network.
+The cluster need not be running: the name is then checked and registered at the token's first write.
 
 A participant's token covers only its own accounts, debts and legs.
 The token's ID, which "token revoke" needs, goes to standard error.`,
@@ -50,6 +59,9 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 			return err
 		}
 		token, claims, err := access.IssueToken(scope, subject, lifetime)
+		if err == nil && scope == auth.ScopeParticipant {
+			err = registerTokenSubject(command, access, subject)
+		}
 		if err != nil {
 			return err
 		}
@@ -63,6 +75,29 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 		})
 	})
 	return command
+}
+
+// registerTokenSubject makes participant a member if the cluster is reachable.
+func registerTokenSubject(command *cobra.Command, access *cluster.Access, participant string) error {
+	clientConfig, err := access.NewClientConfig()
+	if err != nil {
+		return err
+	}
+	clientConfig.RetryTimeout = memberRetryTimeout
+	api, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), memberCallTimeout)
+	defer cancel()
+	_, err = api.AddMember(ctx, &pb.AddMemberRequest{Participant: participant})
+	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+		return err
+	} else if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "participant=%q becomes a member at its first write, not now: %v\n", participant, err)
+	}
+	return nil
 }
 
 func newTokenRevokeCommand() *cobra.Command {

@@ -19,6 +19,9 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 			return nil, err
 		}
 	}
+	if err := g.members.registerMember(ctx, "participant", request.Participant); err != nil {
+		return nil, err
+	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: &pb.ConfigureAccountCommand{
 		RequestId: request.RequestId, Participant: request.Participant,
 		SelfLocking: request.SelfLocking, Suspended: request.Suspended, EscrowCap: request.EscrowCap,

@@ -198,6 +198,7 @@ func testMembership(t *testing.T, f *fixture) {
 }
 
 func testStreamErrors(t *testing.T, f *fixture) {
+	f.addMembers(t, "bob")
 	ctx, writer := newTestContext(t), f.newParticipantClient("streamer").NewWriter(client.PipelineOptions{})
 	defer writer.Close()
 	expectedCodes := map[*pb.Write]pb.ErrorCode{

@@ -56,6 +56,7 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 	ctx, operator := newTestContext(t), f.newClientWithoutRetries(t)
 	submission := f.prepareCycle(t, "stuck", 5, 1, 2)
 	f.withdrawMandate(t, "stuck-0")
+	f.addMembers(t, "a", "b")
 	outcomes := make(chan *pb.SubmitResult, 1)
 	submitter := f.operator.NewSubmitter(client.PipelineOptions{})
 	defer submitter.Close()

@@ -54,6 +54,7 @@ type Gateway struct {
 	shards      []*shardGroup
 	trackers    []*outcomeTracker
 	tokens      *tokenRegistry
+	members     *memberDirectory
 	quotas      *quotaTable
 	tokenCipher cipher.AEAD
 	metrics     *metrics
@@ -82,6 +83,7 @@ func New(config Config) (*Gateway, error) {
 		shard := &shardGroup{group: newGroup("shard", index, client)}
 		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))
 	}
+	g.members = newMemberDirectory(config.Cluster.ID, g.shards, g.ledgers)
 	return g, nil
 }
 
@@ -89,6 +91,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.pollRevocations(ctx) })
+	tasks.Go(func() { g.members.pollMembers(ctx) })
 	for _, tracker := range g.trackers {
 		tasks.Go(func() { tracker.followOutcomes(ctx) })
 		tasks.Go(func() { tracker.checkPeriodically(ctx) })

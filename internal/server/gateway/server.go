@@ -112,11 +112,11 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 	return mux
 }
 
-// CheckReadiness returns nil once the gateway can authenticate clients.
+// CheckReadiness returns nil once the gateway can authenticate clients, and has tried to reach the registry.
 func (g *Gateway) CheckReadiness() error {
 	select {
 	case <-g.tokens.loaded:
-		return nil
+		return g.members.checkStarted()
 	default:
 		return errRevocationsUnknown
 	}

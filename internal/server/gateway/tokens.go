@@ -58,6 +58,11 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if !g.tokens.isFresh(maxRevocationAge) {
 		return nil, errRevocationsUnknown
 	}
+	if scope == auth.ScopeParticipant {
+		if err := g.members.registerMember(ctx, "subject", request.Subject); err != nil {
+			return nil, err
+		}
+	}
 	token, claims, err := g.config.TokenIssuer.IssueToken(scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond)
 	if err != nil {
 		return nil, pb.NewError(codeInternal, "sign the token: %v", err)

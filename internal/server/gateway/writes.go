@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -55,7 +56,7 @@ func (g *Gateway) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest)
 
 // WriteStream implements ClearingService.
 func (g *Gateway) WriteStream(ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse]) error {
-	client := getCaller(ctx)
+	client, deferredWrites := getCaller(ctx), semaphore.NewWeighted(maxDeferredWrites)
 	start := func(request *pb.WriteBatchRequest, firstIndex uint64, queue *resultQueue[*pb.WriteResult]) (int, *pb.Error) {
 		if err := validateBatchSize("writes", len(request.Writes)); err != nil {
 			return 0, err
@@ -72,6 +73,7 @@ func (g *Gateway) WriteStream(ctx context.Context, stream *connect.BidiStream[pb
 			}
 		}
 		plan.submitWrites(queue)
+		plan.submitDeferredWrites(ctx, deferredWrites, queue)
 		return len(request.Writes), nil
 	}
 	return serveItemStream(ctx, stream, start, func(results []*pb.WriteResult) *pb.WriteBatchResponse {
@@ -92,6 +94,7 @@ func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.W
 		return nil, err
 	}
 	client, plan := getCaller(ctx), g.newWritePlan()
+	plan.isOrdered = true
 	if err := g.quotas.chargeItems(client.quota, len(writes)); err != nil {
 		return nil, err
 	}
@@ -113,6 +116,10 @@ type writePlan struct {
 	gateway *Gateway
 	// parts is indexed by ledger - 1.
 	parts []writePart
+	// deferred holds the writes that wait for the member registry.
+	deferred []deferredWrite
+	// isOrdered makes every write after a deferred one wait too.
+	isOrdered bool
 }
 
 type writePart struct {
@@ -121,22 +128,31 @@ type writePart struct {
 	indexes []uint64
 }
 
-func (g *Gateway) newWritePlan() writePlan {
-	return writePlan{gateway: g, parts: make([]writePart, len(g.ledgers))}
+func (g *Gateway) newWritePlan() *writePlan {
+	return &writePlan{gateway: g, parts: make([]writePart, len(g.ledgers))}
 }
 
-func (p writePlan) addWrite(client *caller, index uint64, write *pb.Write) *pb.Error {
+func (p *writePlan) addWrite(client *caller, index uint64, write *pb.Write) *pb.Error {
 	routed, err := p.gateway.routeWrite(client, write)
 	if err != nil {
 		return err
 	}
-	part := &p.parts[routed.ledger-1]
-	part.commands, part.indexes = append(part.commands, routed.command), append(part.indexes, index)
+	references := getMemberReferences(client, routed.command)
+	if (p.isOrdered && len(p.deferred) > 0) || !p.gateway.members.cache.hasNames(references[0].name, references[1].name) {
+		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
+	} else {
+		p.addCommand(index, routed)
+	}
 	return nil
 }
 
+func (p *writePlan) addCommand(index uint64, routed routedCommand) {
+	part := &p.parts[routed.ledger-1]
+	part.commands, part.indexes = append(part.commands, routed.command), append(part.indexes, index)
+}
+
 // submitWrites sends the plan's writes, each of which later adds one result to queue.
-func (p writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
+func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 	metrics := p.gateway.metrics
 	for ledgerIndex, part := range p.parts {
 		if len(part.commands) == 0 {
@@ -159,8 +175,9 @@ func (p writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 	}
 }
 
-func (p writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
+func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
 	queue := newResultQueue[*pb.WriteResult]()
+	p.resolveDeferredWrites(ctx, queue)
 	p.submitWrites(queue)
 	return collectResults(ctx, queue, writeCount)
 }

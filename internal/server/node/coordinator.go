@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/registry"
 )
 
 // driverBatchWindow is the minimum interval between the driver's steps, so
@@ -35,7 +36,7 @@ func startCoordinator(environment *Environment) error {
 	}
 	hooks := replica.Hooks{OnApplied: func(*machine.Entry) { role.wakeDriver() }, OnLeadership: role.setLeadership}
 	var err error
-	if role.member, err = environment.StartReplica(role.state, hooks); err != nil {
+	if role.member, err = environment.StartReplica(registry.NewHost(role.state), hooks); err != nil {
 		return err
 	}
 	environment.Go("driver", role.runDriver)

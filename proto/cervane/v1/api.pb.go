@@ -3275,6 +3275,86 @@ func (x *ClusterStatus) GetFinders() []*FinderInfo {
 	return nil
 }
 
+type AddMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMemberRequest) Reset() {
+	*x = AddMemberRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMemberRequest) ProtoMessage() {}
+
+func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
+func (*AddMemberRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *AddMemberRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+type AddMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMemberResponse) Reset() {
+	*x = AddMemberResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMemberResponse) ProtoMessage() {}
+
+func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
+func (*AddMemberResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+}
+
 // ConfigureParticipantRequest changes the settings that are present. With none, it only opens the accounts.
 type ConfigureParticipantRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3295,7 +3375,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3387,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3400,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -3381,7 +3461,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3473,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3486,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -3432,7 +3512,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3524,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3537,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -3503,7 +3583,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3595,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3608,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type IssueTokenRequest struct {
@@ -3544,7 +3624,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3636,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3649,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -3603,7 +3683,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3695,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3708,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -3656,7 +3736,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3748,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3761,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -3709,7 +3789,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3801,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3814,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -3766,7 +3846,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3858,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3871,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -3837,7 +3917,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3929,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3942,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -4110,7 +4190,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\aledgers\x18\x02 \x03(\v2\x16.cervane.v1.LedgerInfoR\aledgers\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cervane.v1.ShardInfoR\x06shards\x120\n" +
-	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"\xb1\x02\n" +
+	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"4\n" +
+	"\x10AddMemberRequest\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x13\n" +
+	"\x11AddMemberResponse\"\xb1\x02\n" +
 	"\x1bConfigureParticipantRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -4166,7 +4249,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
-	"\x13TOKEN_ROLE_OPERATOR\x10\x022\xe7\x17\n" +
+	"\x13TOKEN_ROLE_OPERATOR\x10\x022\xb6\x18\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12S\n" +
@@ -4204,7 +4287,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\vGetIdentity\x12\x1e.cervane.v1.GetIdentityRequest\x1a\x14.cervane.v1.Identity\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
 	"GetNetwork\x12\x1d.cervane.v1.GetNetworkRequest\x1a\x13.cervane.v1.Network\"\x03\x90\x02\x01\x12W\n" +
-	"\x10GetClusterStatus\x12#.cervane.v1.GetClusterStatusRequest\x1a\x19.cervane.v1.ClusterStatus\"\x03\x90\x02\x01\x12n\n" +
+	"\x10GetClusterStatus\x12#.cervane.v1.GetClusterStatusRequest\x1a\x19.cervane.v1.ClusterStatus\"\x03\x90\x02\x01\x12M\n" +
+	"\tAddMember\x12\x1c.cervane.v1.AddMemberRequest\x1a\x1d.cervane.v1.AddMemberResponse\"\x03\x90\x02\x02\x12n\n" +
 	"\x14ConfigureParticipant\x12'.cervane.v1.ConfigureParticipantRequest\x1a(.cervane.v1.ConfigureParticipantResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vPauseLedger\x12\x1e.cervane.v1.PauseLedgerRequest\x1a\x1f.cervane.v1.PauseLedgerResponse\"\x03\x90\x02\x02\x12K\n" +
 	"\n" +
@@ -4228,7 +4312,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -4278,33 +4362,35 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ShardInfo)(nil),                      // 45: cervane.v1.ShardInfo
 	(*FinderInfo)(nil),                     // 46: cervane.v1.FinderInfo
 	(*ClusterStatus)(nil),                  // 47: cervane.v1.ClusterStatus
-	(*ConfigureParticipantRequest)(nil),    // 48: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 49: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 50: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 51: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 52: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 53: cervane.v1.IssueTokenResponse
-	(*RevokeTokenRequest)(nil),             // 54: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 55: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 56: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 57: cervane.v1.InjectFaultResponse
-	nil,                                    // 58: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 59: cervane.v1.Error
-	(*Obligation)(nil),                     // 60: cervane.v1.Obligation
-	(*Account)(nil),                        // 61: cervane.v1.Account
-	(*CycleSubmission)(nil),                // 62: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 63: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 64: cervane.v1.CycleStatus
-	(ObligationState)(0),                   // 65: cervane.v1.ObligationState
-	(*ObligationExplanation)(nil),          // 66: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 67: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 68: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 69: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 70: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 71: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 72: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 73: cervane.v1.FinderStatus
-	(*LedgerEventBatch)(nil),               // 74: cervane.v1.LedgerEventBatch
+	(*AddMemberRequest)(nil),               // 48: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 49: cervane.v1.AddMemberResponse
+	(*ConfigureParticipantRequest)(nil),    // 50: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 51: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 52: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 53: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 54: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 55: cervane.v1.IssueTokenResponse
+	(*RevokeTokenRequest)(nil),             // 56: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 57: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 58: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 59: cervane.v1.InjectFaultResponse
+	nil,                                    // 60: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 61: cervane.v1.Error
+	(*Obligation)(nil),                     // 62: cervane.v1.Obligation
+	(*Account)(nil),                        // 63: cervane.v1.Account
+	(*CycleSubmission)(nil),                // 64: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 65: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 66: cervane.v1.CycleStatus
+	(ObligationState)(0),                   // 67: cervane.v1.ObligationState
+	(*ObligationExplanation)(nil),          // 68: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 69: cervane.v1.Statement
+	(*SwapTerms)(nil),                      // 70: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 71: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 72: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 73: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 74: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 75: cervane.v1.FinderStatus
+	(*LedgerEventBatch)(nil),               // 76: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -4314,43 +4400,43 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	6,  // 4: cervane.v1.Write.transfer:type_name -> cervane.v1.TransferRequest
 	7,  // 5: cervane.v1.Write.deposit:type_name -> cervane.v1.FundsRequest
 	7,  // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
-	59, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	60, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	61, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	61, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	62, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	63, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
 	8,  // 10: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	9,  // 11: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	62, // 12: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	59, // 13: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	63, // 14: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	64, // 12: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	61, // 13: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	65, // 14: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	13, // 15: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	64, // 16: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	66, // 16: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,  // 17: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	63, // 18: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	65, // 19: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	60, // 20: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	60, // 21: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	66, // 22: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	61, // 23: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	67, // 24: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	68, // 25: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	69, // 26: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	70, // 27: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	65, // 18: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	67, // 19: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	62, // 20: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	62, // 21: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	68, // 22: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	63, // 23: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	69, // 24: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	70, // 25: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	71, // 26: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	72, // 27: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
 	28, // 28: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	70, // 29: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	58, // 30: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	63, // 31: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	72, // 29: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	60, // 30: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	65, // 31: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,  // 32: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	40, // 33: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
 	40, // 34: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
 	43, // 35: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	71, // 36: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	73, // 36: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
 	43, // 37: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	72, // 38: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	73, // 39: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	74, // 38: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	75, // 39: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
 	44, // 40: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
 	45, // 41: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
 	46, // 42: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	61, // 43: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	63, // 43: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
 	1,  // 44: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
 	38, // 45: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
 	2,  // 46: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
@@ -4362,7 +4448,7 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	7,  // 52: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
 	10, // 53: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
 	10, // 54: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	62, // 55: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	64, // 55: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
 	12, // 56: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
 	12, // 57: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
 	15, // 58: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
@@ -4385,50 +4471,52 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	37, // 75: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
 	39, // 76: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
 	42, // 77: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	48, // 78: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	50, // 79: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	52, // 80: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	54, // 81: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	56, // 82: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	9,  // 83: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	11, // 84: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	9,  // 85: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	9,  // 86: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	9,  // 87: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	9,  // 88: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	9,  // 89: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11, // 90: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	11, // 91: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	63, // 92: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	14, // 93: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	14, // 94: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	63, // 95: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	17, // 96: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	63, // 97: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	60, // 98: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	20, // 99: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	60, // 100: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	21, // 101: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	61, // 102: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	24, // 103: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	61, // 104: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	26, // 105: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	29, // 106: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	32, // 107: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	32, // 108: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	74, // 109: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	74, // 110: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	36, // 111: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	38, // 112: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	41, // 113: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	47, // 114: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	49, // 115: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	51, // 116: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	53, // 117: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	55, // 118: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	57, // 119: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	83, // [83:120] is the sub-list for method output_type
-	46, // [46:83] is the sub-list for method input_type
+	48, // 78: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	50, // 79: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	52, // 80: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	54, // 81: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	56, // 82: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	58, // 83: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	9,  // 84: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	11, // 85: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	9,  // 86: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	9,  // 87: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	9,  // 88: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	9,  // 89: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	9,  // 90: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11, // 91: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	11, // 92: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	65, // 93: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	14, // 94: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	14, // 95: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	65, // 96: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	17, // 97: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	65, // 98: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	62, // 99: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	20, // 100: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	62, // 101: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	21, // 102: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	63, // 103: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	24, // 104: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	63, // 105: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	26, // 106: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	29, // 107: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	32, // 108: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	32, // 109: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	76, // 110: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	76, // 111: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	36, // 112: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	38, // 113: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	41, // 114: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	47, // 115: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	49, // 116: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	51, // 117: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	53, // 118: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	55, // 119: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	57, // 120: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	59, // 121: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	84, // [84:122] is the sub-list for method output_type
+	46, // [46:84] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -4452,15 +4540,15 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Deposit)(nil),
 		(*Write_Withdraw)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

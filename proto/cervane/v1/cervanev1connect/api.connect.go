@@ -130,6 +130,9 @@ const (
 	// ClearingServiceGetClusterStatusProcedure is the fully-qualified name of the ClearingService's
 	// GetClusterStatus RPC.
 	ClearingServiceGetClusterStatusProcedure = "/cervane.v1.ClearingService/GetClusterStatus"
+	// ClearingServiceAddMemberProcedure is the fully-qualified name of the ClearingService's AddMember
+	// RPC.
+	ClearingServiceAddMemberProcedure = "/cervane.v1.ClearingService/AddMember"
 	// ClearingServiceConfigureParticipantProcedure is the fully-qualified name of the ClearingService's
 	// ConfigureParticipant RPC.
 	ClearingServiceConfigureParticipantProcedure = "/cervane.v1.ClearingService/ConfigureParticipant"
@@ -214,6 +217,8 @@ type ClearingServiceClient interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
 	// Returns the state of every part of the cluster that answers within one second. Operators only.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
+	// Makes a name a member of the network, without opening an account. Operators only.
+	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
@@ -453,6 +458,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		addMember: connect.NewClient[v1.AddMemberRequest, v1.AddMemberResponse](
+			httpClient,
+			baseURL+ClearingServiceAddMemberProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("AddMember")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		configureParticipant: connect.NewClient[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse](
 			httpClient,
 			baseURL+ClearingServiceConfigureParticipantProcedure,
@@ -523,6 +535,7 @@ type clearingServiceClient struct {
 	getIdentity             *connect.Client[v1.GetIdentityRequest, v1.Identity]
 	getNetwork              *connect.Client[v1.GetNetworkRequest, v1.Network]
 	getClusterStatus        *connect.Client[v1.GetClusterStatusRequest, v1.ClusterStatus]
+	addMember               *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
 	configureParticipant    *connect.Client[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse]
 	pauseLedger             *connect.Client[v1.PauseLedgerRequest, v1.PauseLedgerResponse]
 	issueToken              *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
@@ -786,6 +799,15 @@ func (c *clearingServiceClient) GetClusterStatus(ctx context.Context, req *v1.Ge
 	return nil, err
 }
 
+// AddMember calls cervane.v1.ClearingService.AddMember.
+func (c *clearingServiceClient) AddMember(ctx context.Context, req *v1.AddMemberRequest) (*v1.AddMemberResponse, error) {
+	response, err := c.addMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConfigureParticipant calls cervane.v1.ClearingService.ConfigureParticipant.
 func (c *clearingServiceClient) ConfigureParticipant(ctx context.Context, req *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error) {
 	response, err := c.configureParticipant.CallUnary(ctx, connect.NewRequest(req))
@@ -898,6 +920,8 @@ type ClearingServiceHandler interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
 	// Returns the state of every part of the cluster that answers within one second. Operators only.
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
+	// Makes a name a member of the network, without opening an account. Operators only.
+	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
@@ -1133,6 +1157,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceAddMemberHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceAddMemberProcedure,
+		svc.AddMember,
+		connect.WithSchema(clearingServiceMethods.ByName("AddMember")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceConfigureParticipantHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceConfigureParticipantProcedure,
 		svc.ConfigureParticipant,
@@ -1232,6 +1263,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceGetNetworkHandler.ServeHTTP(w, r)
 		case ClearingServiceGetClusterStatusProcedure:
 			clearingServiceGetClusterStatusHandler.ServeHTTP(w, r)
+		case ClearingServiceAddMemberProcedure:
+			clearingServiceAddMemberHandler.ServeHTTP(w, r)
 		case ClearingServiceConfigureParticipantProcedure:
 			clearingServiceConfigureParticipantHandler.ServeHTTP(w, r)
 		case ClearingServicePauseLedgerProcedure:
@@ -1377,6 +1410,10 @@ func (UnimplementedClearingServiceHandler) GetNetwork(context.Context, *v1.GetNe
 
 func (UnimplementedClearingServiceHandler) GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetClusterStatus is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.AddMember is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error) {

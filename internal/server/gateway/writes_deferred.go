@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxDeferredWrites is the number of deferred writes at which the gateway stops reading from their stream.
+const maxDeferredWrites = 50_000
+
+// deferredWrite is a write with a name that the gateway has not cached as a member's.
+type deferredWrite struct {
+	routedCommand
+	index      uint64
+	references [2]memberReference
+}
+
+// getMemberReferences returns the names for which command can open an account. Unused elements are zero.
+func getMemberReferences(client *caller, command *pb.LedgerCommand) (references [2]memberReference) {
+	if post := command.GetPost(); post != nil {
+		references[0] = memberReference{field: "debtor", name: post.Debtor, mayRegister: true}
+		references[1] = memberReference{field: "creditor", name: post.Creditor, mayRegister: client.isOperator()}
+	} else if transfer := command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
+		references[0] = memberReference{field: "participant", name: transfer.Payee, mayRegister: true}
+	}
+	return references
+}
+
+// resolveDeferredWrites waits for the registry. It then adds each deferred write to the plan, or its error to queue.
+func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueue[*pb.WriteResult]) {
+	if len(p.deferred) == 0 {
+		return
+	}
+	references := make([]memberReference, 0, 2*len(p.deferred))
+	for index := range p.deferred {
+		references = append(references, p.deferred[index].references[:]...)
+	}
+	checkMember := p.gateway.members.resolveMembers(ctx, references)
+	for _, write := range p.deferred {
+		if err := getFirstError(checkMember(write.references[0]), checkMember(write.references[1])); err != nil {
+			p.gateway.metrics.countWrite(err)
+			queue.addResults(&pb.WriteResult{Index: write.index, Error: err})
+		} else {
+			p.addCommand(write.index, write.routedCommand)
+		}
+	}
+}
+
+// submitDeferredWrites resolves and submits the deferred writes in the
+// background, so that they delay no other write of their stream.
+func (p *writePlan) submitDeferredWrites(
+	ctx context.Context, capacity *semaphore.Weighted, queue *resultQueue[*pb.WriteResult],
+) {
+	writeCount := int64(len(p.deferred))
+	// Acquire fails only when the stream has ended.
+	if writeCount == 0 || capacity.Acquire(ctx, writeCount) != nil {
+		return
+	}
+	background := p.gateway.newWritePlan()
+	background.deferred = p.deferred
+	go func() {
+		defer capacity.Release(writeCount)
+		background.resolveDeferredWrites(ctx, queue)
+		background.submitWrites(queue)
+	}()
+}
