@@ -19,7 +19,8 @@ func newStatementCommand() *cobra.Command {
 		Use:   "statement [PARTICIPANT] --ledger N",
 		Short: "Print an account's entries for a period, as a table, CSV or JSON",
 		Long: `The opening balance plus the entries' balance changes equals the closing balance.
-The period is in ledger time. It includes --from and excludes --until; a date means midnight UTC.`,
+The period is in ledger time. It includes --from and excludes --until; a date means midnight UTC.
+A statement is final, so a period that has not ended is refused.`,
 		Example: "  cervane statement alice --ledger 2 --from 2027-01-01 --until 2027-01-02 --csv > alice.csv",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -54,7 +55,7 @@ The period is in ledger time. It includes --from and excludes --until; a date me
 		if asCSV {
 			return writeStatementCSV(s, statement)
 		}
-		return printResult(command, statement, func(writer io.Writer) { writeStatementTable(s, writer, statement) })
+		return printResult(command, statement, func(writer io.Writer) { writeStatementTable(s, writer, statement, request.UntilMs) })
 	})
 	return command
 }
@@ -73,7 +74,7 @@ func parseTimeFlag(flagName, text string) (int64, error) {
 }
 
 // readStatement joins every page, so that a statement is printed only if it is
-// complete and adds up.
+// complete and adds up. It sets request.UntilMs to the end of the period.
 func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, error) {
 	var statement *pb.Statement
 	for statement == nil || request.PageToken != "" {
@@ -86,7 +87,7 @@ func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, 
 		} else {
 			statement.Entries, statement.ClosingBalance = append(statement.Entries, page.Entries...), page.ClosingBalance
 		}
-		request.PageToken = response.NextPageToken
+		request.PageToken, request.UntilMs = response.NextPageToken, response.UntilMs
 	}
 	balance := statement.OpeningBalance
 	for _, entry := range statement.Entries {
@@ -119,7 +120,7 @@ func writeStatementCSV(s *session, statement *pb.Statement) error {
 	return writer.Flush()
 }
 
-func writeStatementTable(s *session, writer io.Writer, statement *pb.Statement) {
+func writeStatementTable(s *session, writer io.Writer, statement *pb.Statement, untilMS int64) {
 	ledger := statement.Ledger
 	fmt.Fprintf(writer, "%s on ledger %d, in %s\nOpening balance: %s\n\n",
 		statement.Participant, ledger, s.getCurrency(ledger), s.formatAmount(ledger, statement.OpeningBalance))
@@ -129,5 +130,5 @@ func writeStatementTable(s *session, writer io.Writer, statement *pb.Statement) 
 			s.formatAmount(ledger, entry.Amount), s.formatAmount(ledger, entry.BalanceChange), s.formatAmount(ledger, entry.Balance),
 			cmp.Or(entry.ObligationId, "-"), cmp.Or(entry.CycleId, entry.RequestId))
 	}
-	fmt.Fprintf(writer, "\nClosing balance: %s\n", s.formatAmount(ledger, statement.ClosingBalance))
+	fmt.Fprintf(writer, "\nClosing balance: %s\nFinal until: %s\n", s.formatAmount(ledger, statement.ClosingBalance), formatTime(untilMS))
 }
