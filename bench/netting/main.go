@@ -13,11 +13,12 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/operator/netplan"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -57,7 +58,7 @@ func parseFlags() options {
 func run(parsed options) error {
 	// A backlog is planned as in "cervane net", and a stream as in a finder node.
 	if !parsed.isStream {
-		compact.AdviseHugePages()
+		heap.RequestHugePages()
 	}
 	loaded, err := parsed.input.loadDay()
 	if err != nil {
@@ -124,7 +125,7 @@ func measureFinder(parsed options, finderConfig finder.Config, loaded *day) (*me
 	ctx, result := context.Background(), &measurement{}
 	var nowMS int64
 	offline := finder.NewOffline(finderConfig, func(cycle *finder.SettledCycle) { result.addCycle(cycle, nowMS) })
-	offline.SetBalances(loaded.accounts)
+	offline.SetBalances(netplan.ConvertAccounts(loaded.accounts))
 	backlogCount := len(loaded.debts)
 	if parsed.isStream {
 		backlogCount = loaded.backlogCount
@@ -140,10 +141,10 @@ func measureFinder(parsed options, finderConfig finder.Config, loaded *day) (*me
 	}
 	defer stopProfile()
 	startTime := time.Now()
-	offline.AddBacklog(loaded.debts[:backlogCount])
+	offline.AddBacklog(netplan.ConvertObligations(loaded.debts[:backlogCount]))
 	for ; len(stream) > 0; nowMS += tickMS {
 		dueCount := sort.Search(len(stream), func(index int) bool { return getArrivalMS(stream[index]) > nowMS })
-		offline.Post(stream[:dueCount])
+		offline.Post(netplan.ConvertObligations(stream[:dueCount]))
 		stream = stream[dueCount:]
 		if err := offline.Advance(ctx, nowMS); err != nil {
 			return nil, err

@@ -24,7 +24,7 @@ func Configure() {
 		ballast = make([]byte, ballastBytes)
 		runtime.KeepAlive(ballast)
 	}
-	requestHugePages()
+	RequestHugePages()
 }
 
 // LimitGrowth suits a heap with almost no pointers, such as a finder's, whose

@@ -18,14 +18,14 @@ const (
 	strictOvercommitMode = "2\n"
 )
 
-// requestHugePages asks for transparent huge pages, which many distributions
+// RequestHugePages asks for transparent huge pages, which many distributions
 // give only on request. They save address translations and page faults: about
 // 6% of a cluster's CPU time (journal/cluster-throughput.md). Each failure here
 // costs only that.
 //
 // It grows the heap by one untouched allocation, advises its range and frees it.
 // The runtime never unmaps its heap, so the advice applies to what follows.
-func requestHugePages() {
+func RequestHugePages() {
 	var machine unix.Sysinfo_t
 	overcommitMode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	if err != nil || string(overcommitMode) == strictOvercommitMode || unix.Sysinfo(&machine) != nil {

@@ -2,4 +2,5 @@
 
 package heap
 
-func requestHugePages() {}
+// RequestHugePages does nothing: only Linux has transparent huge pages on request.
+func RequestHugePages() {}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/netting/finder"
-	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -119,9 +118,9 @@ func TestNewDebtsDoNotWaitForRunningJob(t *testing.T) {
 
 // Two hubs with 60,000 edges each put the cycle beyond the first scan limit.
 func TestCycleBehindHubsIsFoundByExhaustiveSearch(t *testing.T) {
-	var backlog []dayfile.Obligation
+	var backlog []finder.Obligation
 	addDebt := func(debtor, creditor string, amount int64) {
-		backlog = append(backlog, dayfile.Obligation{ID: fmt.Sprint(len(backlog)), Ledger: 1, Debtor: debtor, Creditor: creditor, Amount: amount})
+		backlog = append(backlog, finder.Obligation{ID: fmt.Sprint(len(backlog)), Ledger: 1, Debtor: debtor, Creditor: creditor, Amount: amount})
 	}
 	for index := range 60_000 {
 		addDebt("b", fmt.Sprint("lender", index), 1000)
@@ -131,9 +130,9 @@ func TestCycleBehindHubsIsFoundByExhaustiveSearch(t *testing.T) {
 	addDebt("c", "a", 6)
 	var amounts []int64
 	offline := finder.NewOffline(newConfig(), func(cycle *finder.SettledCycle) { amounts = append(amounts, cycle.Amount) })
-	offline.AddBacklog(backlog)
+	offline.AddBacklog(slices.Values(backlog))
 	backlogErr := offline.Finish(t.Context())
-	offline.Post([]dayfile.Obligation{{ID: "last", Ledger: 1, Debtor: "a", Creditor: "b", Amount: 7}})
+	offline.Post(slices.Values([]finder.Obligation{{ID: "last", Ledger: 1, Debtor: "a", Creditor: "b", Amount: 7}}))
 	if err := errors.Join(backlogErr, offline.Finish(t.Context())); err != nil || !slices.Equal(amounts, []int64{5}) {
 		t.Errorf("amounts=%v err=%v, expected one cycle of 5", amounts, err)
 	}
@@ -141,10 +140,10 @@ func TestCycleBehindHubsIsFoundByExhaustiveSearch(t *testing.T) {
 
 func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var backlog []dayfile.Obligation
+	var backlog []finder.Obligation
 	for index := range 20_000 {
 		debtor := random.IntN(2000)
-		backlog = append(backlog, dayfile.Obligation{
+		backlog = append(backlog, finder.Obligation{
 			ID: fmt.Sprint(index), Ledger: 1, Debtor: fmt.Sprint(debtor), Creditor: fmt.Sprint((debtor + 1 + random.IntN(1999)) % 2000),
 			Amount: 1 + random.Int64N(1_000_000),
 		})
@@ -154,7 +153,7 @@ func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
 		config := newConfig()
 		config.WorkerCount = workerCount
 		offline := finder.NewOffline(config, func(cycle *finder.SettledCycle) { amounts[variant] = append(amounts[variant], cycle.Amount) })
-		offline.AddBacklog(backlog)
+		offline.AddBacklog(slices.Values(backlog))
 		if err := offline.Finish(t.Context()); err != nil {
 			t.Fatal(err)
 		}

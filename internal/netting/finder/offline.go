@@ -2,13 +2,13 @@ package finder
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
-	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
 // jobResultCapacity lets a job run ahead of settlement by about half a million cycles.
@@ -21,6 +21,20 @@ type Offline struct {
 	nextSequence uint64
 	visitCycle   func(*SettledCycle)
 	settled      SettledCycle
+}
+
+// Obligation is a debt that an Offline nets.
+type Obligation struct {
+	ID, Debtor, Creditor string
+	Ledger               uint32
+	Amount               int64
+}
+
+// Account is the opening balance of one participant on one ledger.
+type Account struct {
+	Participant string
+	Ledger      uint32
+	Balance     int64
 }
 
 // SettledCycle is a cycle that an Offline has settled.
@@ -64,7 +78,7 @@ func (o *Offline) GetParticipants() []string {
 }
 
 // SetBalances sets the balance of each of accounts.
-func (o *Offline) SetBalances(accounts []dayfile.Account) {
+func (o *Offline) SetBalances(accounts []Account) {
 	for batch := range slices.Chunk(accounts, maxOpenStateEventCount) {
 		input := newInput(1, 0)
 		for _, row := range batch {
@@ -77,24 +91,29 @@ func (o *Offline) SetBalances(accounts []dayfile.Account) {
 
 // AddBacklog adds obligations that are planned together with the rest of the
 // backlog. Each ID must be new for its debtor and ledger.
-func (o *Offline) AddBacklog(obligations []dayfile.Obligation) {
+func (o *Offline) AddBacklog(obligations iter.Seq[Obligation]) {
 	o.addObligations(kindBacklog, obligations)
 }
 
 // Post adds obligations as if their ledgers had reported them at the time of the last Advance.
-func (o *Offline) Post(obligations []dayfile.Obligation) {
+func (o *Offline) Post(obligations iter.Seq[Obligation]) {
 	o.addObligations(kindObligation, obligations)
 }
 
-func (o *Offline) addObligations(kind eventKind, obligations []dayfile.Obligation) {
-	for batch := range slices.Chunk(obligations, maxOpenStateEventCount) {
-		input := newInput(1, 0)
-		for _, row := range batch {
-			input.ledger = getLedger(row.Ledger)
-			o.nextSequence++
-			input.addObligationEvent(event{kind: kind, payer: key{text: row.Debtor}, payee: key{text: row.Creditor}, sequence: o.nextSequence},
-				obligationState{id: key{text: row.ID}, amount: row.Amount})
+func (o *Offline) addObligations(kind eventKind, obligations iter.Seq[Obligation]) {
+	input, eventCount := newInput(1, 0), 0
+	for obligation := range obligations {
+		input.ledger = getLedger(obligation.Ledger)
+		o.nextSequence++
+		payer, payee := key{text: obligation.Debtor}, key{text: obligation.Creditor}
+		input.addObligationEvent(event{kind: kind, payer: payer, payee: payee, sequence: o.nextSequence},
+			obligationState{id: key{text: obligation.ID}, amount: obligation.Amount})
+		if eventCount++; eventCount == maxOpenStateEventCount {
+			o.finder.Apply(input)
+			input, eventCount = newInput(1, 0), 0
 		}
+	}
+	if eventCount > 0 {
 		o.finder.Apply(input)
 	}
 }

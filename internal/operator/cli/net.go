@@ -6,9 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/netting/finder"
-	"github.com/cervane/cervane/internal/netting/netplan"
+	"github.com/cervane/cervane/internal/base/heap"
+	"github.com/cervane/cervane/internal/operator/netplan"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -31,8 +30,8 @@ func newNetCommand() *cobra.Command {
 			if options.ReadOptions, err = flags.getReadOptions(); err != nil {
 				return err
 			}
-			finder.TuneCollector()
-			compact.AdviseHugePages()
+			heap.LimitGrowth()
+			heap.RequestHugePages()
 			report, err := netplan.Run(command.Context(), options)
 			if err != nil {
 				return explainFileError(err)

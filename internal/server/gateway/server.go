@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -112,11 +113,12 @@ func (g *Gateway) newAnonymousHandler(options connect.HandlerOption) http.Handle
 	return mux
 }
 
-// CheckReadiness returns nil once the gateway can authenticate clients, and has tried to reach the registry.
+// CheckReadiness returns nil once the gateway can authenticate clients, has the
+// stored settings in its cluster file, and has tried to reach the registry.
 func (g *Gateway) CheckReadiness() error {
 	select {
 	case <-g.tokens.loaded:
-		return g.members.checkStarted()
+		return cmp.Or(g.config.CheckSettings(), g.members.checkStarted())
 	default:
 		return errRevocationsUnknown
 	}

@@ -89,8 +89,8 @@ func (r *run) loadFiles() error {
 	if err != nil {
 		return err
 	}
-	r.offline.SetBalances(accounts)
-	r.offline.AddBacklog(book.Obligations)
+	r.offline.SetBalances(ConvertAccounts(accounts))
+	r.offline.AddBacklog(ConvertObligations(book.Obligations))
 	for _, row := range book.Obligations {
 		r.tally.addObligation(row.Ledger, r.offline.FindParticipant(row.Debtor), r.offline.FindParticipant(row.Creditor), row.Amount)
 	}
