@@ -25,6 +25,8 @@ type Day struct {
 	// Accounts are funded, and then Backlog is posted, before at_ms = 0.
 	Accounts iter.Seq[dayfile.Account]
 	Backlog  iter.Seq[dayfile.Event]
+	// Participants become members, with or without an account, so that no post of the day needs the registry.
+	Participants []string
 	// Events is in at_ms order.
 	Events iter.Seq[dayfile.Event]
 	Faults []fault.Fault
@@ -62,10 +64,11 @@ func NewFormat(settings config.Settings) (format dayfile.Format) {
 // NewGeneratedDay returns the day of generator, without any file.
 func NewGeneratedDay(generator *workload.Generator) *Day {
 	return &Day{
-		Accounts: generator.GenerateAccounts(),
-		Backlog:  generator.GenerateBacklog(),
-		Events:   generator.GenerateEvents(),
-		Length:   generator.GetParameters().Duration,
+		Participants: generator.GetNames(),
+		Accounts:     generator.GenerateAccounts(),
+		Backlog:      generator.GenerateBacklog(),
+		Events:       generator.GenerateEvents(),
+		Length:       generator.GetParameters().Duration,
 	}
 }
 
@@ -104,6 +107,7 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 		return nil, err
 	}
 	day := &Day{
+		Participants:     reader.ListNames(),
 		Accounts:         slices.Values(appendTransferPayees(accounts, changes)),
 		Backlog:          slices.Values([]dayfile.Event{}),
 		Events:           listPostings(book.Obligations),

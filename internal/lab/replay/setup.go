@@ -61,7 +61,9 @@ func (r *run) checkCluster(ctx context.Context) error {
 func (r *run) fundAccounts(ctx context.Context) error {
 	// A deposit must be positive, so empty accounts are opened by participant.
 	emptyAccounts := map[string][]uint32{}
+	hasAccount := map[string]bool{}
 	for account := range r.day.Accounts {
+		hasAccount[account.Participant] = true
 		if account.Balance == 0 {
 			emptyAccounts[account.Participant] = append(emptyAccounts[account.Participant], account.Ledger)
 		} else if err := r.writer.sendDeposit(ctx, account); err != nil {
@@ -75,6 +77,17 @@ func (r *run) fundAccounts(ctx context.Context) error {
 			request := &pb.ConfigureParticipantRequest{RequestId: r.writer.createRequestID(), Participant: participant, Ledgers: ledgers}
 			if _, err := r.client.ConfigureParticipant(ctx, request); err != nil {
 				return fmt.Errorf("open the accounts of participant %q: %w", participant, err)
+			}
+			return nil
+		})
+	}
+	for _, participant := range r.day.Participants {
+		if hasAccount[participant] {
+			continue
+		}
+		group.Go(func() error {
+			if _, err := r.client.AddMember(ctx, &pb.AddMemberRequest{Participant: participant}); err != nil {
+				return fmt.Errorf("add member %q: %w", participant, err)
 			}
 			return nil
 		})

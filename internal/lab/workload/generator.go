@@ -180,6 +180,9 @@ func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
 	}
 }
 
+// GetNames returns every participant's name. The caller must not modify the result.
+func (g *Generator) GetNames() []string { return g.names }
+
 // debtTable sums the gross debts of each participant on each ledger.
 type debtTable struct {
 	generator *Generator

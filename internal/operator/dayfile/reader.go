@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +54,9 @@ func (f Format) NewReader(options ReadOptions) *Reader {
 		names: map[string]string{}, firstNames: map[string]string{},
 	}
 }
+
+// ListNames returns the participants of the files read so far, in ascending order.
+func (r *Reader) ListNames() []string { return slices.Sorted(maps.Keys(r.names)) }
 
 // addName returns the shared copy of a new name. It refuses a look-alike of an earlier one, which would split a firm.
 func (r *Reader) addName(name string) (string, error) {

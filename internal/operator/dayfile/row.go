@@ -39,7 +39,8 @@ var totalsLabel = regexp.MustCompile(`(?i)^((grand |sub-? ?)?totals?|sum|summe|g
 // explainError returns the row's error, or says that it is a totals row.
 func (r *row) explainError() *RowError {
 	number := r.getCell(r.table.schema.numberColumn)
-	hasOnlyNumber := !slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number })
+	hasOnlyNumber := strings.ContainsAny(number, "0123456789") &&
+		!slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number })
 	isIncomplete := slices.ContainsFunc(r.table.schema.requiredColumns, func(name string) bool { return r.getCell(name) == "" })
 	// A label in a party's column may be a firm's name, such as "Total SA", so one of the parties must be missing.
 	hasBothParties := r.getCell("debtor") != "" && r.getCell("creditor") != ""
