@@ -49,6 +49,11 @@ func waitForNotReadyReason(t *testing.T, started *clustertest.Cluster, id config
 	})
 }
 
+func submitNewCycle(t *testing.T, api *client.Client) (*pb.Cycle, error) {
+	id := fmt.Sprint(time.Now().UnixNano())
+	return api.SubmitCycle(t.Context(), &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: buildRing(0)})
+}
+
 // requireFirstTimeout checks the value that the gateway reports and the one that the shard uses.
 func requireFirstTimeout(t *testing.T, api *client.Client, expected time.Duration) {
 	t.Helper()
@@ -57,8 +62,7 @@ func requireFirstTimeout(t *testing.T, api *client.Client, expected time.Duratio
 		t.Fatalf("GetNetwork = %v, %v; expected first_timeout=%s", network, err, expected)
 	}
 	clustertest.WaitUntil(t, func() error {
-		submission := &pb.CycleSubmission{SubmissionId: fmt.Sprint(time.Now().UnixNano()), Amount: 1, Legs: buildRing(0)}
-		cycle, err := api.SubmitCycle(t.Context(), submission)
+		cycle, err := submitNewCycle(t, api)
 		if err != nil || cycle.Status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return fmt.Errorf("cycle = %v, expected SETTLED: %w", cycle, err)
 		}
@@ -81,7 +85,8 @@ func TestNodeWithDifferentFileIsUnreadyAndUsesStoredSettings(t *testing.T) {
 	requireFirstTimeout(t, api, 30*time.Second)
 
 	for _, id := range started.Config.Settings.ListNodeIDs() {
-		if err := started.Config.Save(filepath.Join(filepath.Dir(started.GetLogPath(id)), config.ClusterFileName)); err != nil {
+		ownFile := filepath.Join(filepath.Dir(started.GetLogPath(id)), config.ClusterFileName)
+		if err := started.Config.Save(ownFile); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -164,4 +169,21 @@ func TestOperatorToolsUseStoredSettings(t *testing.T) {
 	}
 	_, err := cluster.OpenRunning(t.Context(), started.ClusterFile)
 	requireErrorContaining(t, err, "decimals cannot change from 2 to 4")
+}
+
+func TestLedgerOneDayAheadIsRefused(t *testing.T) {
+	started := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	startLoad(t, api).stop()
+	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/3", ValueMS: 24 * 3_600_000})
+	clustertest.WaitUntil(t, func() error {
+		cycle, err := submitNewCycle(t, api)
+		if cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {
+			return fmt.Errorf("cycle = %v, expected LEDGER_UNAVAILABLE: %w", cycle, err)
+		}
+		if ledger := cycle.Legs[cycle.GetBlockingLegIndex()].Ledger; ledger != 3 {
+			t.Errorf("the blocking leg is on ledger %d, expected 3", ledger)
+		}
+		return nil
+	})
 }

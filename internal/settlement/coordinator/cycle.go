@@ -8,17 +8,6 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	stateUnknown  = pb.LegState_LEG_STATE_UNSPECIFIED
-	stateQueued   = pb.LegState_LEG_STATE_QUEUED
-	stateReserved = pb.LegState_LEG_STATE_RESERVED
-	stateLocked   = pb.LegState_LEG_STATE_LOCKED
-	stateClaimed  = pb.LegState_LEG_STATE_CLAIMED
-	stateRefunded = pb.LegState_LEG_STATE_REFUNDED
-	stateReleased = pb.LegState_LEG_STATE_RELEASED
-	stateRefused  = pb.LegState_LEG_STATE_REFUSED
-)
-
 // legSet has bit i set if it contains leg i.
 type legSet uint8
 
@@ -102,7 +91,7 @@ func (c *cycle) selectLegs(first, last pb.LegState) legSet {
 func (c *cycle) selectLegsAwaitingPayer() legSet {
 	var selected legSet
 	for index, leg := range c.getLegs() {
-		if leg.state == stateReserved && leg.awaitsPayer {
+		if leg.state == pb.LegReserved && leg.awaitsPayer {
 			selected |= selectLeg(index)
 		}
 	}
@@ -125,11 +114,11 @@ func (c *cycle) observeLeg(status *pb.LegStatus) {
 	if status == nil || int(status.LegIndex) >= len(c.record.Legs) {
 		return
 	}
-	if leg := &c.legs[status.LegIndex]; leg.state <= stateLocked && leg.state < status.State {
+	if leg := &c.legs[status.LegIndex]; leg.state <= pb.LegLocked && leg.state < status.State {
 		*leg = legView{state: status.State, reason: status.Reason, awaitsPayer: status.AwaitsPayer}
 		c.pollDeadline = deadline{}
 	}
-	if status.State == stateRefused && status.Reason == swap.ReasonAbandoned {
+	if status.State == pb.LegRefused && status.Reason == swap.ReasonAbandoned {
 		c.refusalMarker = swap.ReasonAbandoned
 	}
 	for _, ledger := range status.AwaitedLedgers {
@@ -142,14 +131,14 @@ func (c *cycle) observeLeg(status *pb.LegStatus) {
 // findBlockingLeg returns the leg that the cycle waits for, or nil.
 func (c *cycle) findBlockingLeg() *uint32 {
 	candidates := []legSet{
-		c.selectLegs(stateQueued, stateQueued),
+		c.selectLegs(pb.LegQueued, pb.LegQueued),
 		c.selectLegsAwaitingPayer(),
 		c.requested[taskReserve] &^ c.answered[taskReserve],
 		c.requested[taskLock] &^ c.answered[taskLock],
 		c.requested[taskReveal] &^ c.answered[taskReveal],
 	}
 	if c.record.Phase == pb.CyclePhase_CYCLE_PHASE_REVEALED {
-		candidates = append(candidates[len(candidates)-1:], c.selectLegs(stateUnknown, stateLocked))
+		candidates = append(candidates[len(candidates)-1:], c.selectLegs(pb.LegUnknown, pb.LegLocked))
 	}
 	for _, legs := range candidates {
 		if legs != 0 {

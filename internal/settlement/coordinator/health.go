@@ -93,7 +93,7 @@ func (h *health) addSilence(elapsedMS, commitDelayMS int64) {
 	h.isUnavailable = h.isUnavailable || h.silenceMS >= unavailableAfterMS+commitDelayMS
 }
 
-// HandleQuorumLoss takes the news that most members of ledger refuse
+// HandleQuorumLoss records that most members of ledger refuse
 // connections. No election can succeed then, so its cycles are refused sooner.
 func (d *Driver) HandleQuorumLoss(ledger uint32) {
 	h := &d.links[ledger-1].health

@@ -34,7 +34,7 @@ func (c *cycle) mayWait(index int) bool {
 func (d *Driver) advanceUndecided(c *cycle) {
 	// Only a shard whose every replica has lost its latest entries finds a claim
 	// without a REVEAL. The secret is public then, and ABORT would split the cycle.
-	if c.selectLegs(stateClaimed, stateClaimed) != 0 {
+	if c.selectLegs(pb.LegClaimed, pb.LegClaimed) != 0 {
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 		return
 	}
@@ -43,14 +43,14 @@ func (d *Driver) advanceUndecided(c *cycle) {
 		return
 	}
 	switch allLegs := c.getAllLegs(); {
-	case c.selectLegs(stateLocked, stateLocked) == allLegs:
+	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):
 		// The cycle would otherwise wait while it holds legs out of order (S1).
 	case c.isOptimistic() && c.selectLegsAwaitingPayer() != 0:
 		// A silent payer must not tie up the escrows that this attempt has locked.
 		d.proposeDecision(c, proposal{kind: proposalSupersede})
-	case c.selectLegs(stateReserved, stateLocked) == allLegs:
+	case c.selectLegs(pb.LegReserved, pb.LegLocked) == allLegs:
 		d.lockLegs(c)
 	case !c.isOptimistic():
 		d.reserveNextLeg(c)
@@ -82,7 +82,7 @@ func (d *Driver) findAbortCause(c *cycle) proposal {
 		return proposal{}
 	}
 	reason := pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	if c.selectLegs(stateQueued, stateQueued) != 0 {
+	if c.selectLegs(pb.LegQueued, pb.LegQueued) != 0 {
 		reason = reasonContention
 	} else if c.lockDeadline.isStarted && c.selectLegsAwaitingPayer() != 0 {
 		reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
@@ -94,7 +94,7 @@ func (d *Driver) findAbortCause(c *cycle) proposal {
 // reasonNone. It prefers any reason to contention, which another attempt could overcome.
 func (c *cycle) findFailedLeg() (failedIndex int, reason pb.RefusalReason) {
 	for index, leg := range c.getLegs() {
-		if leg.state >= stateRefunded && (reason == reasonNone || reason == reasonContention) {
+		if leg.state >= pb.LegRefunded && (reason == reasonNone || reason == reasonContention) {
 			failedIndex, reason = index, leg.reason
 			if reason == reasonNone {
 				reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
@@ -133,9 +133,9 @@ func (d *Driver) reserveNextLeg(c *cycle) {
 // acquireLeg requests one leg, follows it through its ledger's queue, and reports whether the cycle holds it.
 func (d *Driver) acquireLeg(c *cycle, index int) bool {
 	switch c.legs[index].state {
-	case stateUnknown:
+	case pb.LegUnknown:
 		d.requestOnLegs(c, taskReserve, selectLeg(index))
-	case stateQueued:
+	case pb.LegQueued:
 		d.pollLegs(c, selectLeg(index))
 	default:
 		return true
@@ -147,7 +147,7 @@ func (d *Driver) acquireLeg(c *cycle, index int) bool {
 func (d *Driver) lockLegs(c *cycle) {
 	switch awaited := c.selectLegsAwaitingPayer(); {
 	case awaited == 0:
-		d.requestOnLegs(c, taskLock, c.selectLegs(stateReserved, stateReserved))
+		d.requestOnLegs(c, taskLock, c.selectLegs(pb.LegReserved, pb.LegReserved))
 	case c.lockDeadline.hasPassed(d.nowMS, d.config.LockTimeout.Milliseconds()):
 		d.proposeDecision(c, proposal{
 			kind:        proposalAbort,

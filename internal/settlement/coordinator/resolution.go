@@ -16,7 +16,7 @@ const pollIntervalMS = 1_000
 
 // advanceRevealed claims the legs, and reports the outcome once each has ended (S6).
 func (d *Driver) advanceRevealed(c *cycle) {
-	open, claimed := c.selectLegs(stateUnknown, stateLocked), c.selectLegs(stateClaimed, stateClaimed)
+	open, claimed := c.selectLegs(pb.LegUnknown, pb.LegLocked), c.selectLegs(pb.LegClaimed, pb.LegClaimed)
 	switch {
 	case claimed == c.getAllLegs():
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
@@ -39,7 +39,7 @@ func (d *Driver) advanceRevealed(c *cycle) {
 
 // isRefundFinal lets a cycle end without the refunds of its unreachable ledgers.
 func (d *Driver) isRefundFinal(c *cycle, open legSet) bool {
-	refundedCount := bits.OnesCount8(uint8(c.selectLegs(stateRefunded, stateRefunded)))
+	refundedCount := bits.OnesCount8(uint8(c.selectLegs(pb.LegRefunded, pb.LegRefunded)))
 	return refundedCount > 0 && open&^d.selectUnavailableLegs(c) == 0 &&
 		swap.IsRefundFinal(c.record.Terms, refundedCount, d.estimateLatestTimeMS(c))
 }
@@ -78,7 +78,7 @@ func (d *Driver) advanceAborted(c *cycle) {
 // mayMissAbandonment reports whether a reachable ledger that the cycle has not
 // heard from may hold a gateway's marker, whose reason a client may have been told.
 func (d *Driver) mayMissAbandonment(c *cycle) bool {
-	unheard := c.selectLegs(stateUnknown, stateUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
+	unheard := c.selectLegs(pb.LegUnknown, pb.LegUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
 	return unheard != 0 && c.refusalMarker != swap.ReasonAbandoned &&
 		!strings.HasPrefix(c.record.Terms.SubmissionId, swap.FinderPrefix)
 }

@@ -133,7 +133,7 @@ func (t task) applyResult(result *pb.LedgerResult) {
 	if (t.kind == taskReserve || t.kind == taskLock) && len(result.Legs) == 0 {
 		c.observeLeg(&pb.LegStatus{
 			LegIndex: uint32(t.legs.getFirst()),
-			State:    stateRefused,
+			State:    pb.LegRefused,
 			Reason:   pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
 		})
 	}
