@@ -67,7 +67,11 @@ func (s *service) startQuery(ctx context.Context, request machine.Request) (mach
 }
 
 // runContinuation runs continuation until it returns, ctx ends or maxQueryDuration has passed.
-func runContinuation(ctx context.Context, continuation machine.Continuation, history machine.HistoryReader) ([]byte, error) {
+func runContinuation(
+	ctx context.Context,
+	continuation machine.Continuation,
+	history machine.HistoryReader,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
 	reader := &boundedReader{ctx: ctx, history: history}

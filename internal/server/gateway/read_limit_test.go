@@ -20,7 +20,10 @@ func TestScansWaitOnlyForTheSameParticipant(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			release, err := limits.admitQuery(context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Subject: subject}}), query)
+			release, err := limits.admitQuery(
+				context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Subject: subject}}),
+				query,
+			)
 			if !errors.Is(err, expected) {
 				t.Fatalf("query={%v} of %q returned %v, expected %v", query, subject, err, expected)
 			}

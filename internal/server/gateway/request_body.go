@@ -36,7 +36,11 @@ func limitBody(handler http.Handler, getLimits func(*http.Request) bodyLimits) h
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		body := &limitedBody{ReadCloser: request.Body, limits: getLimits(request), controller: http.NewResponseController(writer)}
+		body := &limitedBody{
+			ReadCloser: request.Body,
+			limits:     getLimits(request),
+			controller: http.NewResponseController(writer),
+		}
 		if !body.limits.isStream {
 			body.ReadCloser = http.MaxBytesReader(writer, request.Body, body.limits.maxBytes+envelopeBytes)
 			body.extendDeadline()

@@ -25,7 +25,11 @@ type stallDetectingWriter struct {
 }
 
 // detectResponseStall returns a context that ends when a write to the returned writer blocks for timeout.
-func detectResponseStall(ctx context.Context, writer http.ResponseWriter, timeout time.Duration) (context.Context, http.ResponseWriter) {
+func detectResponseStall(
+	ctx context.Context,
+	writer http.ResponseWriter,
+	timeout time.Duration,
+) (context.Context, http.ResponseWriter) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() {
 		cancel(pb.NewError(codeUnavailable, "the client has not read the response for %s", timeout))

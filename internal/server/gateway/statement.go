@@ -22,7 +22,11 @@ const (
 func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequest) (*pb.GetStatementResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(tokenError, err, getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
+	if err := getFirstError(
+		tokenError,
+		err,
+		getCaller(ctx).resolveOwner("participant", &request.Participant),
+	); err != nil {
 		return nil, err
 	}
 	query := &pb.StatementQuery{
@@ -50,7 +54,10 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 
 // readEndedPeriod executes query once the ledger's clock has passed its period.
 // It replaces an UntilMs of 0 with the time that it stands for.
-func (l *ledgerGroup) readEndedPeriod(ctx context.Context, query *pb.StatementQuery) (*pb.LedgerQueryResult, *pb.Error) {
+func (l *ledgerGroup) readEndedPeriod(
+	ctx context.Context,
+	query *pb.StatementQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
 	for {
 		result, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: query}})
 		// A result without a time is not the ledger's own answer.

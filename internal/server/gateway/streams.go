@@ -12,27 +12,43 @@ import (
 )
 
 // StreamLedgerEvents implements ClearingService.
-func (g *Gateway) StreamLedgerEvents(ctx context.Context, request *pb.StreamLedgerEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch]) error {
+func (g *Gateway) StreamLedgerEvents(
+	ctx context.Context,
+	request *pb.StreamLedgerEventsRequest,
+	stream *connect.ServerStream[pb.LedgerEventBatch],
+) error {
 	ledger, err := g.getLedger(request.Ledger)
 	if err != nil {
 		return err
 	}
-	return ledger.forwardRecords(ctx, request, func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
-		batch := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}
-		return sendRecord(stream, batch, &batch.Cursor, &batch.Events, position, record)
-	})
+	return ledger.forwardRecords(
+		ctx,
+		request,
+		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
+			batch := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}
+			return sendRecord(stream, batch, &batch.Cursor, &batch.Events, position, record)
+		},
+	)
 }
 
 // StreamCycles implements ClearingService.
-func (g *Gateway) StreamCycles(ctx context.Context, request *pb.StreamCyclesRequest, stream *connect.ServerStream[pb.StreamCyclesResponse]) error {
+func (g *Gateway) StreamCycles(
+	ctx context.Context,
+	request *pb.StreamCyclesRequest,
+	stream *connect.ServerStream[pb.StreamCyclesResponse],
+) error {
 	if request.Shard < 1 || int64(request.Shard) > int64(len(g.shards)) {
 		return pb.NewError(codeInvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.shards))
 	}
 	shard := g.shards[request.Shard-1]
-	return shard.forwardRecords(ctx, request, func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
-		batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
-		return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, record)
-	})
+	return shard.forwardRecords(
+		ctx,
+		request,
+		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
+			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
+			return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, record)
+		},
+	)
 }
 
 // sendRecord adds the fields of record to message and sends what follows
@@ -65,20 +81,27 @@ type streamStart interface {
 // only that subscription, which then reads from the group's disk.
 // send also gets the position at which the stream started.
 func (g *group) forwardRecords(
-	ctx context.Context, start streamStart, send func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error,
+	ctx context.Context,
+	start streamStart,
+	send func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error,
 ) error {
 	position := pb.DecodeCursor(start.GetAfterCursor())
 	if start.GetFromTip() {
 		position = pb.StreamPosition{AfterCursor: replica.CursorTip}
 	}
 	var sendError error
-	err := g.client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor, func(cursor uint64, timeMS int64, record []byte) error {
-		// A heartbeat before a partly sent batch would move the client's cursor back.
-		if position.ItemCount == 0 || cursor > position.AfterCursor {
-			sendError = send(position, cursor, timeMS, record)
-		}
-		return sendError
-	})
+	err := g.client.Subscribe(
+		ctx,
+		machine.StreamEvents,
+		position.AfterCursor,
+		func(cursor uint64, timeMS int64, record []byte) error {
+			// A heartbeat before a partly sent batch would move the client's cursor back.
+			if position.ItemCount == 0 || cursor > position.AfterCursor {
+				sendError = send(position, cursor, timeMS, record)
+			}
+			return sendError
+		},
+	)
 	if sendError != nil {
 		return sendError
 	}

@@ -31,7 +31,9 @@ func TestReads(t *testing.T) {
 
 // readWithReconnects opens a new stream after every message, and returns the events up to the last cursor.
 func readWithReconnects(
-	t *testing.T, cursor, lastCursor uint64, open func(context.Context, uint64) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error),
+	t *testing.T,
+	cursor, lastCursor uint64,
+	open func(context.Context, uint64) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error),
 ) (events []*pb.LedgerEvent) {
 	t.Helper()
 	for cursor != lastCursor {
@@ -62,12 +64,21 @@ func testLargeBatch(t *testing.T, f *fixture) {
 
 	var joined []*pb.LedgerEvent
 	errDone := errors.New("done")
-	err = f.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: cursor - 1}, func(batch *pb.LedgerEventBatch) error {
-		if joined = batch.Events; batch.Cursor != cursor || batch.SizeVT() <= maxMessageBytes {
-			t.Errorf("FollowLedger gave %d bytes at cursor=%d, expected one oversized batch at %d", batch.SizeVT(), batch.Cursor, cursor)
-		}
-		return errDone
-	})
+	err = f.operator.FollowLedger(
+		ctx,
+		&pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: cursor - 1},
+		func(batch *pb.LedgerEventBatch) error {
+			if joined = batch.Events; batch.Cursor != cursor || batch.SizeVT() <= maxMessageBytes {
+				t.Errorf(
+					"FollowLedger gave %d bytes at cursor=%d, expected one oversized batch at %d",
+					batch.SizeVT(),
+					batch.Cursor,
+					cursor,
+				)
+			}
+			return errDone
+		},
+	)
 	if !errors.Is(err, errDone) {
 		t.Fatal(err)
 	}
@@ -149,9 +160,13 @@ func testFinalStatement(t *testing.T, f *fixture) {
 	earlier, err := f.operator.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS})
 	requireNoError(t, err)
 	f.applyWrites(t, newDeposit(1, "saver", "second", 25))
-	later, err := f.operator.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "saver", FromMs: earlier.UntilMs})
+	later, err := f.operator.GetStatement(
+		ctx,
+		&pb.GetStatementRequest{Ledger: 1, Participant: "saver", FromMs: earlier.UntilMs},
+	)
 	requireNoError(t, err)
-	if earlier.Statement.ClosingBalance != 100 || later.Statement.OpeningBalance != 100 || later.Statement.ClosingBalance != 125 {
+	if earlier.Statement.ClosingBalance != 100 || later.Statement.OpeningBalance != 100 ||
+		later.Statement.ClosingBalance != 125 {
 		t.Errorf("statements are {%v} and {%v}, expected 100 at the cut and 125 at the end", earlier, later)
 	}
 	future := &pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS + time.Hour.Milliseconds()}

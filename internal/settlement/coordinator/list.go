@@ -39,7 +39,12 @@ type cyclePage struct {
 }
 
 func newCyclePage(query pagedQuery, result *pb.CoordinatorQueryResult) (*cyclePage, error) {
-	page := &cyclePage{query: query, position: &pb.CycleListPosition{}, result: result, budget: pb.NewPageBudget(query.GetLimit())}
+	page := &cyclePage{
+		query:    query,
+		position: &pb.CycleListPosition{},
+		result:   result,
+		budget:   pb.NewPageBudget(query.GetLimit()),
+	}
 	if err := page.position.UnmarshalVT(query.GetPageToken()); err != nil {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode page_token: %v", err)
 	}
@@ -128,7 +133,11 @@ func skipExpiredRecords(history machine.HistoryReader, expired, last uint64) uin
 }
 
 // addOutcomes adds the selected outcomes from the page's position through lastCursor, as far as there is room.
-func (p *cyclePage) addOutcomes(history machine.HistoryReader, lastCursor uint64, isSelected func(*pb.Cycle) bool) error {
+func (p *cyclePage) addOutcomes(
+	history machine.HistoryReader,
+	lastCursor uint64,
+	isSelected func(*pb.Cycle) bool,
+) error {
 	position := p.position
 	for position.AfterCursor < lastCursor && p.result.NextPageToken == nil {
 		var decodeErr error
@@ -161,7 +170,8 @@ func (p *cyclePage) addRecord(cursor uint64, record []byte, isSelected func(*pb.
 			return nil
 		}
 		p.scannedCount++
-		if cycle := batch.Cycles[position.SkippedCount]; matchesFilter(p.query, cycle.Status, cycle.Legs) && isSelected(cycle) {
+		if cycle := batch.Cycles[position.SkippedCount]; matchesFilter(p.query, cycle.Status, cycle.Legs) &&
+			isSelected(cycle) {
 			p.addCycle(cycle)
 		}
 	}

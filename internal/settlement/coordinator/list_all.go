@@ -63,7 +63,10 @@ func (p *cyclePage) addUnlistedRecords(records []*pb.CycleRecord, view inFlightV
 		return hasOutcome(record) || !isUnlisted(p.position, getRecordOrder(record)) ||
 			!matchesFilter(p.query, view.getStatus(record), record.Legs)
 	})
-	slices.SortFunc(records, func(left, right *pb.CycleRecord) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) })
+	slices.SortFunc(
+		records,
+		func(left, right *pb.CycleRecord) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) },
+	)
 	for _, record := range records {
 		if !p.hasRoom() {
 			return false

@@ -63,11 +63,15 @@ func (l *Ledger) newActivityReader(participant string) *activityReader {
 func (r *activityReader) findCursor(history machine.HistoryReader, fromMS, untilMS int64) (uint64, error) {
 	record := &pb.TimeIndexRecord{PreviousCursor: &r.lastCursor, PreviousTimeMs: r.lastTimeMS}
 	var decodeErr error
-	err := history.Scan(appendOrderedKey(nil, keyTime, getSecond(fromMS)), []byte{keyTime + 1}, func(_, value []byte) bool {
-		record = &pb.TimeIndexRecord{}
-		decodeErr = record.UnmarshalVT(value)
-		return false
-	})
+	err := history.Scan(
+		appendOrderedKey(nil, keyTime, getSecond(fromMS)),
+		[]byte{keyTime + 1},
+		func(_, value []byte) bool {
+			record = &pb.TimeIndexRecord{}
+			decodeErr = record.UnmarshalVT(value)
+			return false
+		},
+	)
 	switch {
 	case err != nil:
 		return 0, err
@@ -76,7 +80,12 @@ func (r *activityReader) findCursor(history machine.HistoryReader, fromMS, until
 	case fromMS > 0 && record.PreviousTimeMs >= fromMS:
 		return 0, fmt.Errorf("from_ms=%d, expected more than %d: %w", fromMS, record.PreviousTimeMs, machine.ErrCursorExpired)
 	case untilMS > 0 && record.PreviousTimeMs >= untilMS:
-		return 0, fmt.Errorf("until_ms=%d, expected more than %d: %w", untilMS, record.PreviousTimeMs, machine.ErrCursorExpired)
+		return 0, fmt.Errorf(
+			"until_ms=%d, expected more than %d: %w",
+			untilMS,
+			record.PreviousTimeMs,
+			machine.ErrCursorExpired,
+		)
 	}
 	return record.GetPreviousCursor(), nil
 }
@@ -85,10 +94,17 @@ func (r *activityReader) findCursor(history machine.HistoryReader, fromMS, until
 // afterCursor, until visit returns false. It calls hasRoom before it reads a
 // batch, and stops if that returns false.
 func (r *activityReader) visitBatches(
-	history machine.HistoryReader, afterCursor uint64, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool,
+	history machine.HistoryReader,
+	afterCursor uint64,
+	hasRoom func(cursor uint64) bool,
+	visit func(*pb.LedgerEventBatch) bool,
 ) error {
 	// An expired index chunk leaves no trace, so expiry is checked on the stream.
-	if err := history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false }); err != nil {
+	if err := history.ReadRecords(
+		machine.StreamEvents,
+		afterCursor,
+		func(uint64, []byte) bool { return false },
+	); err != nil {
 		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
 	}
 	var readErr error
@@ -160,7 +176,8 @@ func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result 
 		}
 		pageBytes := 0
 		hasRoom := func(cursor uint64) bool {
-			if len(result.EventBatches) == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes || reader.cost >= maxReadCost {
+			if len(result.EventBatches) == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes ||
+				reader.cost >= maxReadCost {
 				result.NextPageToken = encodePageToken(&cursor)
 			}
 			return result.NextPageToken == nil

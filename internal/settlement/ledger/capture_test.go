@@ -71,7 +71,10 @@ func BenchmarkCapture(b *testing.B) {
 		for offset := range posts {
 			posts[offset] = drawPost(random, fmt.Sprint(index, "-", offset))
 		}
-		large.Apply(&machine.Entry{Index: index, TimeMS: startMS, Requests: []machine.Request{buildRequest(posts)}}, discardingHistory{})
+		large.Apply(
+			&machine.Entry{Index: index, TimeMS: startMS, Requests: []machine.Request{buildRequest(posts)}},
+			discardingHistory{},
+		)
 	}
 	prepareQuery := func(query *pb.LedgerQuery) func() func() error {
 		return func() func() error {

@@ -86,8 +86,12 @@ func newLargeEntryFixture(t *testing.T, count int) *fixture {
 	f, request := newFixture(t), &pb.LedgerRequest{}
 	f.depositFunds(padName("alice"), int64(count))
 	for index := range count {
-		post, _ := wrapCommand(&pb.PostCommand{Debtor: padName("alice"), Id: padName(index), Creditor: padName("bob"), Amount: 1})
-		transfer, _ := wrapCommand(&pb.TransferCommand{RequestId: padName(index), Payer: swap.Issuer, Payee: padName("bob"), Amount: 1})
+		post, _ := wrapCommand(
+			&pb.PostCommand{Debtor: padName("alice"), Id: padName(index), Creditor: padName("bob"), Amount: 1},
+		)
+		transfer, _ := wrapCommand(
+			&pb.TransferCommand{RequestId: padName(index), Payer: swap.Issuer, Payee: padName("bob"), Amount: 1},
+		)
 		request.Commands = append(request.Commands, post, transfer)
 	}
 	f.applyEntry(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(request)})
