@@ -11,13 +11,10 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,7 +39,8 @@ type Config struct {
 	// Token is a participant's or an operator's bearer token.
 	Token string
 	// CAFile is the PEM file of the authority that signed the gateways'
-	// certificates. If it is empty, the system's authorities are used.
+	// certificates. It is read again for each connection. If it is empty, the
+	// system's authorities are used.
 	CAFile string
 	// RetryTimeout is how long after its first failure a call or a pipelined
 	// item is still retried. Zero selects DefaultRetryTimeout, and a negative
@@ -67,18 +65,11 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("client: address=%q, expected host:port: %w", address, err)
 		}
 	}
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
-	if config.CAFile != "" {
-		certificates, err := os.ReadFile(config.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("client: read CAFile: %w", err)
-		}
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("client: CAFile=%q holds no PEM certificate", config.CAFile)
-		}
+	trust, err := loadTrustStore(config.CAFile)
+	if err != nil {
+		return nil, err
 	}
-	transport := newFailoverTransport(config.Addresses, tlsConfig)
+	transport := newFailoverTransport(config.Addresses, trust)
 	return newClient(transport, config.Token, cmp.Or(config.RetryTimeout, DefaultRetryTimeout)), nil
 }
 

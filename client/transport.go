@@ -1,26 +1,12 @@
 package client
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
-)
-
-// livenessPolicy detects a gateway that is frozen or has lost power. A
-// connection that is silent for pingInterval is probed; a probe, or a step of
-// connecting, fails after timeout.
-type livenessPolicy struct{ pingInterval, timeout time.Duration }
-
-var (
-	// With another gateway to move to, the loss of one should cost under 2 s.
-	failoverLiveness = livenessPolicy{pingInterval: 250 * time.Millisecond, timeout: time.Second}
-	// With only one, giving up on a slow connection early gains nothing.
-	singleGatewayLiveness = livenessPolicy{pingInterval: 2 * time.Second, timeout: 5 * time.Second}
 )
 
 // failoverTransport sends each request to the current gateway, and selects the
@@ -31,7 +17,7 @@ type failoverTransport struct {
 	currentIndex atomic.Int64
 }
 
-func newFailoverTransport(addresses []string, tlsConfig *tls.Config) *failoverTransport {
+func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransport {
 	liveness := singleGatewayLiveness
 	if len(addresses) > 1 {
 		liveness = failoverLiveness
@@ -41,14 +27,12 @@ func newFailoverTransport(addresses []string, tlsConfig *tls.Config) *failoverTr
 	return &failoverTransport{
 		addresses: slices.Clone(addresses),
 		base: &http.Transport{
-			Protocols:           &protocols,
-			DialContext:         (&net.Dialer{Timeout: liveness.timeout}).DialContext,
-			TLSClientConfig:     tlsConfig,
-			TLSHandshakeTimeout: liveness.timeout,
-			IdleConnTimeout:     time.Minute,
+			Protocols:       &protocols,
+			DialTLSContext:  (&gatewayDialer{trust: trust, liveness: liveness}).dialTLS,
+			IdleConnTimeout: time.Minute,
 			HTTP2: &http.HTTP2Config{
 				SendPingTimeout:  liveness.pingInterval,
-				PingTimeout:      liveness.timeout,
+				PingTimeout:      maxPingDelay,
 				MaxReadFrameSize: 1 << 20,
 			},
 		},

@@ -50,11 +50,11 @@ func Open(path string) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := auth.LoadCredentials(layout.getOperatorCredentials())
+	credentials, err := loadAdminCredentials(layout.getOperatorCredentials())
 	if err != nil {
 		return nil, err
 	}
-	issuer, err := auth.LoadTokenIssuer(layout.getOperatorCredentials())
+	issuer, _, err := credentials.LoadTokenKeys()
 	if err != nil {
 		return nil, err
 	}

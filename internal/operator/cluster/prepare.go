@@ -52,7 +52,9 @@ func writeLocalFiles(layout layout, cluster *config.Cluster, isNew bool) (err er
 	if isNew {
 		authority, err = auth.CreateAuthority(layout.getOperatorCredentials())
 	} else if authority, err = auth.LoadAuthority(layout.getOperatorCredentials()); err == nil {
-		err = authority.RenewAdminCredentials()
+		if _, err = authority.ReplaceIfExpired(); err == nil {
+			err = authority.RenewAdminCredentials()
+		}
 	}
 	if err != nil {
 		return err

@@ -2,10 +2,19 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// reloadTimeout is several times the interval at which a node reads its files.
+const reloadTimeout = 5 * time.Second
 
 // AuthorityStep is one step of replacing the certificate authority.
 type AuthorityStep string
@@ -21,6 +30,39 @@ const (
 	// AuthorityRemove ends the trust in the old authority.
 	AuthorityRemove AuthorityStep = "remove"
 )
+
+// loadAdminCredentials renews the admin's certificate if it is invalid, as it is
+// after its expiry, and the directory holds the authority's key.
+func loadAdminCredentials(directory string) (*auth.Credentials, error) {
+	credentials, loadErr := auth.LoadCredentials(directory)
+	if loadErr == nil {
+		return credentials, nil
+	}
+	authority, err := auth.LoadAuthority(directory)
+	if err != nil {
+		return nil, loadErr
+	}
+	if authority.IsExpired() {
+		return nil, fmt.Errorf(`the authority has expired; replace it with "cervane cluster rotate": %w`, loadErr)
+	}
+	if err := authority.RenewAdminCredentials(); err != nil {
+		return nil, errors.Join(loadErr, err)
+	}
+	return auth.LoadCredentials(directory)
+}
+
+// ReplaceExpiredAuthority makes a cluster whose authority has expired accessible
+// to Open. The caller then renews the nodes' certificates with RotateCredentials.
+func ReplaceExpiredAuthority(path string) (isReplaced bool, err error) {
+	authority, err := auth.LoadAuthority(locateLayout(path).getOperatorCredentials())
+	if err != nil {
+		return false, err
+	}
+	return authority.ReplaceIfExpired()
+}
+
+// GetCertificateExpiry returns when the certificates that were last written expire.
+func (a *Access) GetCertificateExpiry() time.Time { return a.credentials.GetExpiry() }
 
 // RotateCredentials writes a new key and certificate for every node and for the
 // admin. A node loads them within a second of their arrival on its machine.
@@ -44,7 +86,29 @@ func (a *Access) RotateCredentials(ctx context.Context, step AuthorityStep, repl
 	if err := a.layout.issueNodeCredentials(authority, a.Config.Nodes...); err != nil {
 		return err
 	}
-	return a.credentials.Reload()
+	if err := a.credentials.Reload(); err != nil {
+		return err
+	}
+	if !a.layout.hasHosts() {
+		a.waitForLocalReload(ctx)
+	}
+	return nil
+}
+
+// waitForLocalReload lets the operator's next command find the new keys in use.
+// It ignores the nodes that do not answer, which load them when they start.
+func (a *Access) waitForLocalReload(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
+	defer cancel()
+	for {
+		statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
+		isPending := slices.ContainsFunc(a.Config.Nodes, func(node config.Node) bool {
+			return statuses[node.ID] != nil && a.checkNodeCredentials(node, statuses[node.ID]) != nil
+		})
+		if !isPending || !wait.SleepUnlessDone(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority, step AuthorityStep) error {
@@ -73,16 +137,23 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 func (a *Access) CheckCredentialsLoaded(ctx context.Context) error {
 	statuses := a.GetNodeStatuses(ctx, a.Config.Settings.ListNodeIDs())
 	for _, node := range a.Config.Nodes {
-		directory := a.layout.getNodeCredentials(node)
-		expected, err := auth.LoadCredentials(directory)
-		switch {
-		case err != nil:
+		if err := a.checkNodeCredentials(node, statuses[node.ID]); err != nil {
 			return err
-		case statuses[node.ID] == nil:
-			return fmt.Errorf("node %s does not answer", node.ID)
-		case statuses[node.ID].CredentialsFingerprint != expected.GetFingerprint():
-			return fmt.Errorf("node %s has not loaded the files in %s", node.ID, directory)
 		}
+	}
+	return nil
+}
+
+func (a *Access) checkNodeCredentials(node config.Node, status *pb.NodeStatus) error {
+	directory := a.layout.getNodeCredentials(node)
+	expected, err := auth.LoadCredentials(directory)
+	switch {
+	case err != nil:
+		return err
+	case status == nil:
+		return fmt.Errorf("node %s does not answer", node.ID)
+	case status.CredentialsFingerprint != expected.GetFingerprint():
+		return fmt.Errorf("node %s has not loaded the files in %s", node.ID, directory)
 	}
 	return nil
 }

@@ -52,11 +52,11 @@ func TestVerifyTokenRefusesInvalidTokens(t *testing.T) {
 	foreignToken, _, _ := otherIssuer.IssueToken(ScopeOperator, "alice", time.Hour)
 	signature := participantToken[strings.LastIndex(participantToken, "."):]
 	claims := jwt.MapClaims{"sub": "alice", "jti": "1", "scope": "operator"}
-	endlessToken, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer.key)
+	endlessToken, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(*issuer.key.Load())
 	claims["exp"] = time.Now().Add(time.Hour).Unix()
 	unsignedToken, _ := jwt.NewWithClaims(jwt.SigningMethodNone, claims).SignedString(jwt.UnsafeAllowNoneSignatureType)
 	claims["scope"] = "root"
-	unknownScopeToken, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer.key)
+	unknownScopeToken, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(*issuer.key.Load())
 
 	for name, token := range map[string]string{
 		"empty":          "",

@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +20,10 @@ import (
 type Credentials struct {
 	directory string
 	current   atomic.Pointer[keyMaterial]
+
+	// mutex serializes reloads, and guards reloadTokenKeys.
+	mutex           sync.Mutex
+	reloadTokenKeys func() error
 }
 
 type keyMaterial struct {
@@ -25,6 +31,8 @@ type keyMaterial struct {
 	keyPair     tls.Certificate
 	authorities *x509.CertPool
 	fingerprint string
+	// authorityExpiry belongs to the authority that signed keyPair.
+	authorityExpiry time.Time
 }
 
 // LoadCredentials opens a directory written by Authority.IssueCredentials.
@@ -36,9 +44,24 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	return credentials, nil
 }
 
+// LoadTokenKeys reads the token keys beside the certificate. They follow Reload.
+func (c *Credentials) LoadTokenKeys() (*TokenIssuer, *TokenVerifier, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	issuer, issuerErr := LoadTokenIssuer(c.directory)
+	verifier, verifierErr := LoadTokenVerifier(c.directory)
+	if err := errors.Join(issuerErr, verifierErr); err != nil {
+		return nil, nil, err
+	}
+	c.reloadTokenKeys = func() error { return errors.Join(issuer.reloadKey(), verifier.reloadKey()) }
+	return issuer, verifier, nil
+}
+
 // Reload reads the files again; later handshakes use their content. If they are
 // invalid, or belong to another node, the previous content stays in use.
 func (c *Credentials) Reload() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	bundle, err := os.ReadFile(filepath.Join(c.directory, CAFileName))
 	if err != nil {
 		return err
@@ -51,7 +74,8 @@ func (c *Credentials) Reload() error {
 	if err != nil {
 		return err
 	}
-	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: authorities}); err != nil {
+	chains, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: authorities})
+	if err != nil {
 		return fmt.Errorf("verify %s against %s: %w", path, CAFileName, err)
 	}
 	identity, err := parseIdentity(keyPair.Leaf)
@@ -62,15 +86,34 @@ func (c *Credentials) Reload() error {
 		return fmt.Errorf("%s belongs to %s, expected %s", path, identity, previous.identity)
 	}
 	fingerprint := fmt.Sprintf("%x", sha256.Sum256(append(bundle, keyPair.Leaf.Raw...)))
-	c.current.Store(&keyMaterial{identity: identity, keyPair: keyPair, authorities: authorities, fingerprint: fingerprint})
+	// A rotation writes the token keys before the certificate, so a new
+	// fingerprint implies that they are in use.
+	if c.reloadTokenKeys != nil {
+		if err := c.reloadTokenKeys(); err != nil {
+			return err
+		}
+	}
+	c.current.Store(&keyMaterial{
+		identity: identity, keyPair: keyPair, authorities: authorities, fingerprint: fingerprint,
+		authorityExpiry: chains[0][len(chains[0])-1].NotAfter,
+	})
 	return nil
 }
 
 // GetIdentity returns the identity in the certificate.
 func (c *Credentials) GetIdentity() Identity { return c.current.Load().identity }
 
-// GetExpiry returns the end of the certificate's validity.
-func (c *Credentials) GetExpiry() time.Time { return c.current.Load().keyPair.Leaf.NotAfter }
+// GetExpiry returns when the certificate or its authority expires, whichever is first.
+func (c *Credentials) GetExpiry() time.Time {
+	material := c.current.Load()
+	if material.authorityExpiry.Before(material.keyPair.Leaf.NotAfter) {
+		return material.authorityExpiry
+	}
+	return material.keyPair.Leaf.NotAfter
+}
+
+// GetAuthorityExpiry returns when the authority that signed the certificate expires.
+func (c *Credentials) GetAuthorityExpiry() time.Time { return c.current.Load().authorityExpiry }
 
 // GetFingerprint changes with the certificate and with the trusted authorities.
 func (c *Credentials) GetFingerprint() string { return c.current.Load().fingerprint }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
 )
@@ -50,6 +51,22 @@ func (a *Authority) SwitchToSuccessor() error {
 	a.signer = successor
 	return os.Remove(path)
 }
+
+// ReplaceIfExpired runs all three steps at once if the authority has expired,
+// because no node can then connect anyway. It keeps a successor that was added.
+func (a *Authority) ReplaceIfExpired() (isReplaced bool, err error) {
+	for ; a.IsExpired(); isReplaced = true {
+		for _, runStep := range []func() error{a.AddSuccessor, a.SwitchToSuccessor, a.RemovePredecessors} {
+			if err := runStep(); err != nil {
+				return false, err
+			}
+		}
+	}
+	return isReplaced, nil
+}
+
+// IsExpired reports whether the signing authority's validity has ended.
+func (a *Authority) IsExpired() bool { return time.Now().After(a.signer.Leaf.NotAfter) }
 
 // RemovePredecessors leaves the signing authority as the only trusted one.
 func (a *Authority) RemovePredecessors() error {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -73,18 +75,24 @@ func (c jwtClaims) convertToClaims() Claims {
 	return Claims{TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC()}
 }
 
-// TokenIssuer signs tokens.
+// TokenIssuer signs tokens. It is safe for concurrent use.
 type TokenIssuer struct {
-	key crypto.PrivateKey
+	directory string
+	key       atomic.Pointer[crypto.PrivateKey]
 }
 
 // LoadTokenIssuer reads the signing key from a credentials directory.
 func LoadTokenIssuer(directory string) (*TokenIssuer, error) {
-	key, err := loadKey(filepath.Join(directory, tokenPrivateKeyFileName), jwt.ParseEdPrivateKeyFromPEM)
-	if err != nil {
-		return nil, err
+	issuer := &TokenIssuer{directory: directory}
+	return issuer, issuer.reloadKey()
+}
+
+func (i *TokenIssuer) reloadKey() error {
+	key, err := loadKey(filepath.Join(i.directory, tokenPrivateKeyFileName), jwt.ParseEdPrivateKeyFromPEM)
+	if err == nil {
+		i.key.Store(&key)
 	}
-	return &TokenIssuer{key: key}, nil
+	return err
 }
 
 // IssueToken returns a signed token that expires after lifetime, and its content.
@@ -100,31 +108,58 @@ func (i *TokenIssuer) IssueToken(scope Scope, subject string, lifetime time.Dura
 	if err := claims.Validate(); err != nil {
 		return "", Claims{}, err
 	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(i.key)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(*i.key.Load())
 	return token, claims.convertToClaims(), err
 }
 
 // TokenVerifier checks tokens. It is safe for concurrent use.
 type TokenVerifier struct {
-	key    crypto.PublicKey
-	parser *jwt.Parser
+	directory string
+	key       atomic.Pointer[verificationKey]
+	parser    *jwt.Parser
+}
+
+// verificationKey is a public key with a context that ends when the key is replaced.
+type verificationKey struct {
+	publicKey ed25519.PublicKey
+	ctx       context.Context
+	retire    context.CancelFunc
 }
 
 // LoadTokenVerifier reads the public key from a credentials directory.
 func LoadTokenVerifier(directory string) (*TokenVerifier, error) {
-	key, err := loadKey(filepath.Join(directory, tokenPublicKeyFileName), jwt.ParseEdPublicKeyFromPEM)
-	if err != nil {
-		return nil, err
-	}
 	parser := jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired())
-	return &TokenVerifier{key: key, parser: parser}, nil
+	verifier := &TokenVerifier{directory: directory, parser: parser}
+	return verifier, verifier.reloadKey()
 }
+
+func (v *TokenVerifier) reloadKey() error {
+	loaded, err := loadKey(filepath.Join(v.directory, tokenPublicKeyFileName), jwt.ParseEdPublicKeyFromPEM)
+	if err != nil {
+		return err
+	}
+	next, previous := &verificationKey{publicKey: loaded.(ed25519.PublicKey)}, v.key.Load()
+	if previous != nil {
+		if previous.publicKey.Equal(next.publicKey) {
+			return nil
+		}
+		defer previous.retire()
+	}
+	next.ctx, next.retire = context.WithCancel(context.Background())
+	v.key.Store(next)
+	return nil
+}
+
+// GetKeyContext returns a context that ends when the current key is replaced. A
+// later result of VerifyToken holds at least until then.
+func (v *TokenVerifier) GetKeyContext() context.Context { return v.key.Load().ctx }
 
 // VerifyToken checks the signature and the expiry, but not revocation. It costs
 // about 60 µs, so a server caches the result until Claims.ExpiresAt.
 func (v *TokenVerifier) VerifyToken(token string) (Claims, error) {
 	var claims jwtClaims
-	if _, err := v.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return v.key, nil }); err != nil {
+	getKey := func(*jwt.Token) (any, error) { return v.key.Load().publicKey, nil }
+	if _, err := v.parser.ParseWithClaims(token, &claims, getKey); err != nil {
 		return Claims{}, err
 	}
 	return claims.convertToClaims(), nil
@@ -142,7 +177,7 @@ func loadKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, er
 }
 
 // CreateTokenKeys generates the token key pair in directory. A gateway that
-// starts with it refuses every earlier token.
+// loads it refuses every earlier token.
 func CreateTokenKeys(directory string) error {
 	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {

@@ -16,11 +16,12 @@ const maxCachedTokens = 500_000
 var (
 	errTokenExpired       = pb.NewError(codeUnauthenticated, "the token has expired")
 	errTokenRevoked       = pb.NewError(codeUnauthenticated, "the token is revoked")
+	errTokenKeyReplaced   = pb.NewError(codeUnauthenticated, "the key that signed the token has been replaced")
 	errRevocationsUnknown = pb.NewError(codeUnavailable, "the gateway cannot read the revoked tokens from any ledger")
 )
 
 // tokenRegistry verifies each token once, and ends the calls of a token that
-// expires or is revoked.
+// expires, is revoked or loses its key.
 type tokenRegistry struct {
 	verifier *auth.TokenVerifier
 	// loaded is closed when the revocations have first been read. Until then no
@@ -28,11 +29,17 @@ type tokenRegistry struct {
 	loaded chan struct{}
 
 	mutex    sync.Mutex
-	verified map[string]auth.Claims
+	verified map[string]verifiedToken
 	// revoked maps a token ID to the Unix time in milliseconds at which the token expires.
 	revoked     map[string]int64
 	refreshedAt time.Time
 	sessions    map[*session]struct{}
+}
+
+// verifiedToken is valid until its claims expire or keyContext ends.
+type verifiedToken struct {
+	claims     auth.Claims
+	keyContext context.Context
 }
 
 // session is one call in progress.
@@ -45,7 +52,7 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 	return &tokenRegistry{
 		verifier: verifier,
 		loaded:   make(chan struct{}),
-		verified: map[string]auth.Claims{},
+		verified: map[string]verifiedToken{},
 		revoked:  map[string]int64{},
 		sessions: map[*session]struct{}{},
 	}
@@ -53,7 +60,8 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 
 // startSession authenticates a call, which the caller ends with endSession.
 func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
-	if claims, err = r.verifyToken(token); err != nil {
+	verified, err := r.verifyToken(token)
+	if claims = verified.claims; err != nil {
 		return nil, claims, nil, err
 	}
 	r.mutex.Lock()
@@ -66,10 +74,12 @@ func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx 
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	expiry := time.AfterFunc(time.Until(claims.ExpiresAt), func() { cancel(errTokenExpired) })
+	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(errTokenKeyReplaced) })
 	started := &session{tokenID: claims.TokenID, cancel: cancel}
 	r.sessions[started] = struct{}{}
 	return ctx, claims, func() {
 		expiry.Stop()
+		stopKeyWatch()
 		cancel(nil)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -77,27 +87,28 @@ func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx 
 	}, nil
 }
 
-func (r *tokenRegistry) verifyToken(token string) (auth.Claims, *pb.Error) {
+func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	r.mutex.Lock()
-	claims, isCached := r.verified[token]
+	verified, isCached := r.verified[token]
 	r.mutex.Unlock()
-	if isCached {
-		if !time.Now().Before(claims.ExpiresAt) {
-			return claims, errTokenExpired
+	if isCached && verified.keyContext.Err() == nil {
+		if !time.Now().Before(verified.claims.ExpiresAt) {
+			return verified, errTokenExpired
 		}
-		return claims, nil
+		return verified, nil
 	}
-	claims, err := r.verifier.VerifyToken(token)
-	if err != nil {
-		return claims, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
+	verified.keyContext = r.verifier.GetKeyContext()
+	var err error
+	if verified.claims, err = r.verifier.VerifyToken(token); err != nil {
+		return verified, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.verified) >= maxCachedTokens {
 		clear(r.verified)
 	}
-	r.verified[token] = claims
-	return claims, nil
+	r.verified[token] = verified
+	return verified, nil
 }
 
 // addRevocations records tokens as revoked and ends their calls.

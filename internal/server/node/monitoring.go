@@ -55,7 +55,11 @@ func (e *Environment) registerProcessMetrics() {
 		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "cervane_certificate_expiry_timestamp_seconds",
-			Help: "The end of the validity of the node's certificate.",
+			Help: "When the node's certificate or its authority expires, whichever is first.",
 		}, func() float64 { return float64(e.Credentials.GetExpiry().Unix()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "cervane_authority_expiry_timestamp_seconds",
+			Help: "When the authority that signed the node's certificate expires.",
+		}, func() float64 { return float64(e.Credentials.GetAuthorityExpiry().Unix()) }),
 	)
 }
