@@ -91,7 +91,7 @@ func (g *scriptedGateway) SubmitCycleStream(ctx context.Context, _ *connect.Bidi
 	return ctx.Err()
 }
 
-func startServer(t *testing.T, gateway *scriptedGateway) (*httptest.Server, client.Config) {
+func startServer(t *testing.T, gateway cervanev1connect.ClearingServiceHandler) (*httptest.Server, client.Config) {
 	mux := http.NewServeMux()
 	mux.Handle(cervanev1connect.NewClearingServiceHandler(gateway))
 	server := httptest.NewUnstartedServer(mux)

@@ -1,12 +1,16 @@
 package cluster
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,36 +19,51 @@ import (
 // before it counts as lost.
 const silenceTimeout = 3 * time.Second
 
-var errEndOfStream = errors.New("reached the ledger's last entry")
+var errEndOfRead = errors.New("reached the last record to read")
 
 // Loss is what the previous cluster did after a backup, and a restore would undo.
 type Loss struct {
 	ClaimedLegCount int `json:"claimed_leg_count"`
-	// OtherChangeCount counts postings, amendments, cancellations, transfers and
-	// account changes. The snapshots may hold those of the pause.
+	// OtherChangeCount counts the writes: postings, amendments, cancellations,
+	// deposits, withdrawals, transfers and account changes.
 	OtherChangeCount int `json:"other_change_count"`
 	// UnreadLedgers maps each ledger whose loss is not fully known to the cause.
 	UnreadLedgers map[uint32]string `json:"unread_ledgers"`
 }
 
+// LostEvent is a claimed leg or a write that a restore would undo.
+type LostEvent struct {
+	Ledger uint32
+	Cursor uint64
+	*pb.LedgerEvent
+}
+
 // MeasureLoss reads the events that followed a backup from each ledger that
-// survives, and passes each claimed leg to visit.
-func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(*pb.LegEvent)) (Loss, error) {
+// survives, and passes each claimed leg and each write to visit, in order.
+func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(LostEvent)) (Loss, error) {
 	if backup.ClusterID != a.Config.ID {
-		return Loss{}, fmt.Errorf("the backup has cluster_id=%s, but %s has cluster_id=%s", backup.ClusterID, a.ClusterFile, a.Config.ID)
+		return Loss{}, fmt.Errorf("the backup has cluster_id=%s, but %s has cluster_id=%s",
+			backup.ClusterID, a.ClusterFile, a.Config.ID)
 	}
 	loss := Loss{UnreadLedgers: map[uint32]string{}}
 	for _, ledger := range backup.Settings.GetLedgers() {
-		err := a.readEvents(ctx, ledger.ID, backup.Groups[ledger.ID-1].Cursor, func(event *pb.LedgerEvent) {
+		backupCursor, err := backup.readSnapshotIndex(backup.Groups[ledger.ID-1])
+		if err != nil {
+			return loss, err
+		}
+		err = a.readEvents(ctx, ledger.ID, backupCursor, func(cursor uint64, event *pb.LedgerEvent) {
 			switch kind := event.Kind.(type) {
+			case *pb.LedgerEvent_Paused:
+				return // Every restored ledger is paused.
 			case *pb.LedgerEvent_Leg:
-				if kind.Leg.Status.GetState() == pb.LegState_LEG_STATE_CLAIMED {
-					loss.ClaimedLegCount++
-					visit(kind.Leg)
+				if kind.Leg.Status.GetState() != pb.LegState_LEG_STATE_CLAIMED {
+					return
 				}
-			case *pb.LedgerEvent_Obligation, *pb.LedgerEvent_Transfer, *pb.LedgerEvent_Account:
+				loss.ClaimedLegCount++
+			default:
 				loss.OtherChangeCount++
 			}
+			visit(LostEvent{Ledger: ledger.ID, Cursor: cursor, LedgerEvent: event})
 		})
 		if err != nil {
 			loss.UnreadLedgers[ledger.ID] = err.Error()
@@ -53,8 +72,23 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(*pb
 	return loss, ctx.Err()
 }
 
-// readEvents visits a ledger's events from afterCursor to its current end.
-func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor uint64, visit func(*pb.LedgerEvent)) error {
+// readSnapshotIndex returns the cursor that divides the events in a snapshot from the later ones.
+func (b *Backup) readSnapshotIndex(entry GroupSnapshot) (uint64, error) {
+	file, err := os.Open(entry.getPath(b.directory))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	index, err := storage.ReadExportedIndex(bufio.NewReader(file))
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return index, nil
+}
+
+// readEvents visits a ledger's events from afterCursor to its current end. If the
+// oldest of them have expired, it visits the others before it reports that.
+func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor uint64, visit func(uint64, *pb.LedgerEvent)) error {
 	ledger := a.NewGroupClient(config.RoleLedger, ledgerID)
 	defer ledger.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -65,25 +99,46 @@ func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor ui
 	if err != nil {
 		return err
 	}
-	if status.Cursor < afterCursor {
+	// The snapshot's index may be that of a new leader's first entry, which a ledger does not see.
+	if status.Cursor+1 < afterCursor {
 		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data", status.Cursor, afterCursor)
 	}
-	err = ledger.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, _ int64, record []byte) error {
-		silence.Reset(silenceTimeout)
-		var batch pb.LedgerEventBatch
-		if err := batch.UnmarshalVT(record); err != nil {
+	var expiryErr error
+	for {
+		err := ledger.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, _ int64, record []byte) error {
+			silence.Reset(silenceTimeout)
+			var batch pb.LedgerEventBatch
+			if err := batch.UnmarshalVT(record); err != nil {
+				return err
+			}
+			for _, event := range batch.Events {
+				visit(cursor, event)
+			}
+			if afterCursor = cursor; cursor >= status.Cursor {
+				return errEndOfRead
+			}
+			return nil
+		})
+		if errors.Is(err, errEndOfRead) {
+			return expiryErr
+		} else if !errors.Is(err, machine.ErrCursorExpired) || afterCursor >= status.Cursor {
 			return err
 		}
-		for _, event := range batch.Events {
-			visit(event)
-		}
-		if cursor >= status.Cursor {
-			return errEndOfStream
-		}
-		return nil
-	})
-	if errors.Is(err, errEndOfStream) {
-		return nil
+		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor, func() { silence.Reset(silenceTimeout) })
+		expiryErr = fmt.Errorf("its events up to cursor=%d are older than history_retention", afterCursor)
 	}
-	return err
+}
+
+// findRetainedCursor returns the lowest cursor from low to high after which no record has expired.
+func findRetainedCursor(ctx context.Context, ledger *replica.Client, low, high uint64, onAnswer func()) uint64 {
+	for low < high {
+		probe := low + (high-low)/2
+		err := ledger.Subscribe(ctx, machine.StreamEvents, probe, func(uint64, int64, []byte) error { return errEndOfRead })
+		if onAnswer(); errors.Is(err, machine.ErrCursorExpired) {
+			low = probe + 1
+		} else {
+			high = probe
+		}
+	}
+	return low
 }
