@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-// serviceTemplate takes the data directory. Restart=always also covers the clean
+// serviceTemplate takes the result of buildHomeProtection and the data directory.
+// Restart=always also covers the clean
 // exit of a rolling restart.
 const serviceTemplate = `[Unit]
 Description=Cervane node %%i
@@ -29,7 +31,7 @@ LimitNOFILE=65536
 UMask=0077
 NoNewPrivileges=yes
 PrivateDevices=yes
-ProtectHome=yes
+%s
 ProtectSystem=strict
 ReadWritePaths=%s
 `
@@ -42,14 +44,26 @@ Description=Every Cervane node of this machine
 WantedBy=multi-user.target
 `
 
+// buildHomeProtection hides the home directories from a node. ProtectHome=yes
+// would hide a data directory inside one too, in spite of ReadWritePaths.
+func buildHomeProtection(dataDirectory string) string {
+	for _, home := range []string{"/home/", "/root/", "/run/user/"} {
+		if strings.HasPrefix(filepath.Clean(dataDirectory)+"/", home) {
+			return "ProtectHome=tmpfs\nBindPaths=" + strings.ReplaceAll(dataDirectory, ":", `\:`)
+		}
+	}
+	return "ProtectHome=yes"
+}
+
 func writeUnits(hostDirectory string, nodes []config.Node, dataDirectory string) error {
 	var wants []byte
 	for _, node := range nodes {
 		wants = fmt.Appendf(wants, "Wants=cervane@%s.service\n", node.ID)
 	}
 	directory := filepath.Join(hostDirectory, "systemd")
+	service := fmt.Appendf(nil, serviceTemplate, buildHomeProtection(dataDirectory), dataDirectory)
 	return errors.Join(
-		atomicfile.Write(filepath.Join(directory, "cervane@.service"), fmt.Appendf(nil, serviceTemplate, dataDirectory)),
+		atomicfile.Write(filepath.Join(directory, "cervane@.service"), service),
 		atomicfile.Write(filepath.Join(directory, "cervane.target"), fmt.Appendf(nil, targetTemplate, wants)),
 	)
 }

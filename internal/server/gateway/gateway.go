@@ -6,7 +6,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/cipher"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -49,31 +48,28 @@ type Gateway struct {
 	settings   config.Settings
 	currencies []string
 	// ledgers, feeds, shards and trackers are indexed by number - 1.
-	ledgers     []*ledgerGroup
-	feeds       []*eventFeed
-	shards      []*shardGroup
-	trackers    []*outcomeTracker
-	tokens      *tokenRegistry
-	members     *memberDirectory
-	quotas      *quotaTable
-	tokenCipher cipher.AEAD
-	metrics     *metrics
+	ledgers  []*ledgerGroup
+	feeds    []*eventFeed
+	shards   []*shardGroup
+	trackers []*outcomeTracker
+	tokens   *tokenRegistry
+	members  *memberDirectory
+	quotas   *quotaTable
+	metrics  *metrics
 }
 
 // New returns a gateway, which does nothing until Serve is called.
 func New(config Config) (*Gateway, error) {
-	tokenCipher, err := newPageTokenCipher(config.TokenIssuer)
-	if err != nil {
+	if _, err := newPageTokenCipher(config.TokenIssuer); err != nil {
 		return nil, fmt.Errorf("create the page token cipher: %w", err)
 	}
 	g := &Gateway{
-		config:      config,
-		settings:    *config.GetSettings(),
-		currencies:  config.GetSettings().GetCurrencies(),
-		tokens:      newTokenRegistry(config.TokenVerifier),
-		quotas:      newQuotaTable(config.GetSettings().ParticipantRateLimit),
-		tokenCipher: tokenCipher,
-		metrics:     newMetrics(config.Registerer),
+		config:     config,
+		settings:   *config.GetSettings(),
+		currencies: config.GetSettings().GetCurrencies(),
+		tokens:     newTokenRegistry(config.TokenVerifier),
+		quotas:     newQuotaTable(config.GetSettings().ParticipantRateLimit),
+		metrics:    newMetrics(config.Registerer),
 	}
 	for index, client := range config.Ledgers {
 		ledger := &ledgerGroup{group: newGroup("ledger", index, client)}

@@ -37,6 +37,13 @@ func newPageTokenCipher(issuer *auth.TokenIssuer) (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
+// getPageTokenCipher follows the token key, so that gateways agree after its replacement.
+func (g *Gateway) getPageTokenCipher() cipher.AEAD {
+	// New has checked the derivation, whose success does not depend on the key's value.
+	tokenCipher, _ := newPageTokenCipher(g.config.TokenIssuer)
+	return tokenCipher
+}
+
 // sealPageToken returns the token of the page of request at next, or "" if next is nil.
 func (g *Gateway) sealPageToken(request pagedRequest, next *pagePosition) string {
 	if next == nil {
@@ -44,7 +51,8 @@ func (g *Gateway) sealPageToken(request pagedRequest, next *pagePosition) string
 	}
 	content := protowire.AppendVarint(nil, uint64(next.sourceIndex))
 	content = append(protowire.AppendBytes(content, next.token), pb.Encode(request)...)
-	return base64.RawURLEncoding.EncodeToString(g.tokenCipher.Seal(nil, nil, content, []byte(proto.MessageName(request))))
+	sealed := g.getPageTokenCipher().Seal(nil, nil, content, []byte(proto.MessageName(request)))
+	return base64.RawURLEncoding.EncodeToString(sealed)
 }
 
 // openPageToken returns the position that request's token stands for, and
@@ -56,7 +64,7 @@ func (g *Gateway) openPageToken(request pagedRequest) (pagePosition, *pb.Error) 
 	}
 	content, err := base64.RawURLEncoding.DecodeString(token)
 	if err == nil {
-		content, err = g.tokenCipher.Open(nil, nil, content, []byte(proto.MessageName(request)))
+		content, err = g.getPageTokenCipher().Open(nil, nil, content, []byte(proto.MessageName(request)))
 	}
 	var position pagePosition
 	stored := request.ProtoReflect().New()

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/console"
 	"github.com/cervane/cervane/internal/server/gateway"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -25,10 +24,7 @@ func startGateway(e *Environment) error {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))
 	}
 	var err error
-	if gatewayConfig.TokenVerifier, err = auth.LoadTokenVerifier(e.CredentialsDirectory); err != nil {
-		return err
-	}
-	if gatewayConfig.TokenIssuer, err = auth.LoadTokenIssuer(e.CredentialsDirectory); err != nil {
+	if gatewayConfig.TokenIssuer, gatewayConfig.TokenVerifier, err = e.Credentials.LoadTokenKeys(); err != nil {
 		return err
 	}
 	service, err := gateway.New(gatewayConfig)
