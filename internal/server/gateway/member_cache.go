@@ -7,17 +7,24 @@ import (
 )
 
 // memberCache holds names that are known to be members. Membership never ends,
-// so a hit is always right; a miss says nothing.
+// so an entry never becomes stale; a miss says nothing.
+//
+// It stores 64-bit hashes with a secret seed, which takes a third of the memory
+// accesses of comparing names. With the maximum of members, another name is a
+// hit with probability 3e-13. See journal/member-registry.md.
 type memberCache struct {
-	mutex sync.RWMutex
-	names compact.StringSet
+	mutex  sync.RWMutex
+	hashes map[uint64]struct{}
 }
 
 func (c *memberCache) addNames(names ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.hashes == nil {
+		c.hashes = map[uint64]struct{}{}
+	}
 	for _, name := range names {
-		c.names.AddString(name)
+		c.hashes[compact.HashString(name)] = struct{}{}
 	}
 }
 
@@ -26,7 +33,7 @@ func (c *memberCache) hasNames(names ...string) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, name := range names {
-		if name != "" && c.names.FindString(name) == compact.None {
+		if _, found := c.hashes[compact.HashString(name)]; !found && name != "" {
 			return false
 		}
 	}
