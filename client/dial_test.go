@@ -2,9 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"io"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -59,7 +60,10 @@ func TestSlowLinkIsNotMistakenForFailure(t *testing.T) {
 	address := startSlowProxy(t, config.Addresses[0])
 	// Two addresses select the short timeouts of failover.
 	config.Addresses = []string{address, address}
-	subject := strings.Repeat("x", 1<<20)
+	// The text is random, so that compression leaves 1 MB.
+	content := make([]byte, 1<<20)
+	rand.Read(content)
+	subject := base64.StdEncoding.EncodeToString(content)
 	response, err := newClient(t, config).IssueToken(t.Context(), &pb.IssueTokenRequest{Subject: subject})
 	if response.GetToken() != subject {
 		t.Errorf("IssueToken returned %d bytes and %v, expected %d bytes", len(response.GetToken()), err, len(subject))

@@ -55,6 +55,12 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 			switch kind := event.Kind.(type) {
 			case *pb.LedgerEvent_Paused:
 				return // Every restored ledger is paused.
+			case *pb.LedgerEvent_Account:
+				// The ledger itself records a missed lock. Any write clears that flag.
+				if kind.Account.GetLockRecord().GetUnresponsive() {
+					return
+				}
+				loss.OtherChangeCount++
 			case *pb.LedgerEvent_Leg:
 				if kind.Leg.Status.GetState() != pb.LegState_LEG_STATE_CLAIMED {
 					return

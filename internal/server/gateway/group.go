@@ -39,7 +39,12 @@ func newGroup(kind string, index int, client *replica.Client) group {
 
 // convertError returns the API's form of an error of the group's client.
 func (g *group) convertError(err error) *pb.Error {
+	rejection, _ := errors.AsType[*pb.Error](err)
 	switch {
+	case rejection.GetBackupCursor() != 0:
+		described := pb.NewError(rejection.Code, "%s: %s", g.name, rejection.Message)
+		described.BackupCursor = rejection.BackupCursor
+		return described
 	case errors.Is(err, replica.ErrOverloaded):
 		return pb.NewError(codeOverloaded, "%s is overloaded", g.name)
 	case errors.Is(err, replica.ErrTooLarge):

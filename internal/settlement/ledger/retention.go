@@ -32,9 +32,10 @@ func (l *Ledger) retainHistory(command *pb.RetainCommand) *pb.LedgerResult {
 	return accepted
 }
 
-// GetRetainedFromMS implements machine.Retainer. Nothing expires until every shard has reported.
+// GetRetainedFromMS implements machine.Retainer. Nothing expires until every shard has reported,
+// or while an operator reconciles a restored ledger.
 func (l *Ledger) GetRetainedFromMS() int64 {
-	if len(l.retention.firstTimeoutsMS) == 0 {
+	if len(l.retention.firstTimeoutsMS) == 0 || l.paymentsSuspended {
 		return 0
 	}
 	return slices.Min(l.retention.firstTimeoutsMS) - l.retention.maxLeadMS

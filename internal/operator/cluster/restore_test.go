@@ -1,0 +1,294 @@
+package cluster_test
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var (
+	errEndOfRead          = errors.New("read enough events")
+	shortRetentionProfile = append([]string{
+		"first_timeout=1s", "stagger=100ms", "max_stagger=100ms", "max_clock_skew=0s", "history_retention=6s",
+	}, minimalProfile...)
+)
+
+// restoreBackup starts a restored cluster, and returns it with an operator's client that does not retry.
+func restoreBackup(t *testing.T, backup *cluster.Backup, profile []string) (*clustertest.Cluster, *client.Client) {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "restored")
+	_, err := backup.Restore(t.Context(), directory, cluster.Deployment{})
+	requireNoError(t, err)
+	restored := clustertest.StartInDirectory(t, directory, profile...)
+	clientConfig, err := restored.NewClientConfig()
+	requireNoError(t, err)
+	clientConfig.RetryTimeout = -1
+	api, err := client.New(clientConfig)
+	requireNoError(t, err)
+	t.Cleanup(api.Close)
+	return restored, api
+}
+
+func newFundsRequest(participant, requestID string, amount int64) *pb.FundsRequest {
+	return &pb.FundsRequest{Ledger: 1, Participant: participant, RequestId: requestID, Amount: amount}
+}
+
+// depositFunds returns the cursor of a deposit of 10.00.
+func depositFunds(t *testing.T, api *client.Client, participant, requestID string) uint64 {
+	t.Helper()
+	result, err := api.Deposit(t.Context(), newFundsRequest(participant, requestID, 1000))
+	requireNoError(t, err)
+	return result.Cursor
+}
+
+func resumeLedger(t *testing.T, api *client.Client, requestID string) {
+	t.Helper()
+	_, err := api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: requestID, Ledger: 1})
+	requireNoError(t, err)
+}
+
+func requireErrorCode(t *testing.T, err error, expected pb.ErrorCode) {
+	t.Helper()
+	if client.GetError(err).GetCode() != expected {
+		t.Fatalf("error = %v, expected %s", err, expected)
+	}
+}
+
+// readTransferIDs returns the request IDs of alice's transfers in (afterCursor, lastCursor],
+// from the ledger's stream or from her own.
+func readTransferIDs(ctx context.Context, api *client.Client, isOwnStream bool, afterCursor, lastCursor uint64) (ids []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, clustertest.WaitTimeout)
+	defer cancel()
+	handle := func(batch *pb.LedgerEventBatch) error {
+		for _, event := range batch.Events {
+			if transfer := event.GetTransfer(); transfer.GetPayee() == "alice" {
+				ids = append(ids, transfer.RequestId)
+			}
+		}
+		if batch.Cursor >= lastCursor {
+			return errEndOfRead
+		}
+		return nil
+	}
+	if isOwnStream {
+		request := &pb.StreamParticipantEventsRequest{Participant: "alice", AfterCursors: map[uint32]uint64{1: afterCursor}}
+		err = api.FollowParticipant(ctx, request, handle)
+	} else {
+		err = api.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: afterCursor}, handle)
+	}
+	if errors.Is(err, errEndOfRead) {
+		err = nil
+	}
+	return ids, err
+}
+
+func requireTransferIDs(t *testing.T, api *client.Client, afterCursor, lastCursor uint64, expected ...string) {
+	t.Helper()
+	for _, isOwnStream := range []bool{false, true} {
+		if ids, err := readTransferIDs(t.Context(), api, isOwnStream, afterCursor, lastCursor); err != nil || !slices.Equal(ids, expected) {
+			t.Errorf("transfers after cursor=%d (own stream: %t) = %q, %v; expected %q", afterCursor, isOwnStream, ids, err, expected)
+		}
+	}
+}
+
+// requireCursorUndone returns the cursor at which the refusal says to resume.
+func requireCursorUndone(t *testing.T, api *client.Client, cursor uint64) (backupCursor uint64) {
+	t.Helper()
+	for _, isOwnStream := range []bool{false, true} {
+		_, err := readTransferIDs(t.Context(), api, isOwnStream, cursor, cursor+1)
+		requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED)
+		if backupCursor = client.GetError(err).BackupCursor; backupCursor == 0 || backupCursor >= cursor {
+			t.Fatalf("backup_cursor=%d, expected 1 to %d", backupCursor, cursor-1)
+		}
+	}
+	return backupCursor
+}
+
+func TestRestoreRefusesUndoneCursors(t *testing.T) {
+	original := clustertest.Start(t, minimalProfile...)
+	api := original.NewOperatorClient()
+	keptCursor := depositFunds(t, api, "alice", "kept")
+	firstBackup, _ := createBackup(t, original)
+	lostCursor := depositFunds(t, api, "alice", "lost")
+	page, err := api.ListAccounts(t.Context(), &pb.ListAccountsRequest{Limit: 1})
+	requireNoError(t, err)
+	lostShardCursor := readShardTip(t, api) + 1
+	original.Kill()
+
+	restored, api := restoreBackup(t, firstBackup, minimalProfile)
+	resumeLedger(t, api, "resume")
+	// The restored log gets more entries than the original had.
+	for index := range lostCursor {
+		depositFunds(t, api, "bob", fmt.Sprint(index))
+	}
+	secondKeptCursor := depositFunds(t, api, "alice", "kept-2")
+	requireTransferIDs(t, api, requireCursorUndone(t, api, lostCursor), secondKeptCursor, "kept-2")
+	requireTransferIDs(t, api, 0, secondKeptCursor, "kept", "kept-2")
+	_, err = api.ListAccounts(t.Context(), &pb.ListAccountsRequest{PageToken: page.NextPageToken})
+	requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+	err = api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, AfterCursor: lostShardCursor},
+		func(*pb.StreamCyclesResponse) error { return errEndOfRead })
+	requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED)
+	secondBackup, _ := createBackup(t, restored)
+	secondLostCursor := depositFunds(t, api, "alice", "lost-2")
+	restored.Kill()
+
+	_, api = restoreBackup(t, secondBackup, minimalProfile)
+	resumeLedger(t, api, "resume-2")
+	requireCursorUndone(t, api, lostCursor)
+	requireCursorUndone(t, api, secondLostCursor)
+	requireTransferIDs(t, api, keptCursor, depositFunds(t, api, "alice", "last"), "kept-2", "last")
+
+	// The first backup knows nothing of the clusters that were restored before.
+	_, api = restoreBackup(t, firstBackup, minimalProfile)
+	requireCursorUndone(t, api, lostCursor)
+	requireCursorUndone(t, api, secondKeptCursor)
+}
+
+func readShardTip(t *testing.T, api *client.Client) (cursor uint64) {
+	t.Helper()
+	err := api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, FromTip: true}, func(batch *pb.StreamCyclesResponse) error {
+		cursor = batch.Cursor
+		return errEndOfRead
+	})
+	if !errors.Is(err, errEndOfRead) {
+		t.Fatal(err)
+	}
+	return cursor
+}
+
+func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
+	profile := []string{"ledger_count=1", "finder_count=0"}
+	original := clustertest.Start(t, profile...)
+	api := original.NewOperatorClient()
+	depositFunds(t, api, "alice", "kept")
+	depositFunds(t, api, "bob", "kept-by-bob")
+	_, err := api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "ordinary", Ledger: 1, Paused: true})
+	requireNoError(t, err)
+	backup, _ := createBackup(t, original)
+	withdrawal := newFundsRequest("alice", "withdrawal", 400)
+	_, err = api.Withdraw(t.Context(), withdrawal)
+	requireNoError(t, err)
+	original.Kill()
+
+	restored, api := restoreBackup(t, backup, profile)
+	// Neither a backup's lease, nor a pause, nor a restart from a new snapshot ends the suspension.
+	createBackup(t, restored)
+	_, err = api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "pause", Ledger: 1, Paused: true})
+	requireNoError(t, err)
+	_, restart := restored.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/1"})
+	restart()
+	clustertest.WaitUntil(t, func() error {
+		_, err := api.Deposit(t.Context(), newFundsRequest("alice", "kept", 1000))
+		return err // A duplicate of a write in the backup is still confirmed.
+	})
+	_, withdrawErr := api.Withdraw(t.Context(), withdrawal)
+	_, depositErr := api.Deposit(t.Context(), newFundsRequest("alice", "new", 1))
+	_, transferErr := api.Transfer(t.Context(), &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "new"})
+	for _, err := range []error{withdrawErr, depositErr, transferErr} {
+		requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
+	}
+
+	_, err = api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "payments", Ledger: 1, Paused: true, ResumePayments: true})
+	requireNoError(t, err)
+	if result, err := api.Withdraw(t.Context(), withdrawal); result.GetAccount().GetBalance() != 600 {
+		t.Errorf("Withdraw after resume_payments = %v, %v; expected balance=600", result, err)
+	}
+	if status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{}); err != nil || !status.Ledgers[0].Status.GetPaused() {
+		t.Errorf("status after resume_payments = %v, %v; expected a paused ledger", status, err)
+	}
+}
+
+// readLossReport returns the columns from kind to amount of each row of writes.csv.
+func readLossReport(t *testing.T, started *clustertest.Cluster, backup *cluster.Backup) (loss cluster.Loss, rows []string) {
+	t.Helper()
+	directory := t.TempDir()
+	loss, err := started.WriteLossReport(t.Context(), backup, directory)
+	requireNoError(t, err)
+	file, err := os.Open(filepath.Join(directory, "writes.csv"))
+	requireNoError(t, err)
+	defer file.Close()
+	records, err := csv.NewReader(file).ReadAll()
+	requireNoError(t, err)
+	for _, record := range records[1:] {
+		row := strings.Join(record[3:8], ",")
+		for _, setting := range []string{"selfLocking", "suspended"} {
+			if strings.Contains(record[8], setting) {
+				row += " " + setting
+			}
+		}
+		rows = append(rows, row)
+	}
+	return loss, rows
+}
+
+func TestLossReportListsEveryWrite(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	api, ctx := started.NewOperatorClient(), t.Context()
+	depositFunds(t, api, "bob", "kept")
+	backup, _ := createBackup(t, started)
+	requireResult := func(_ any, err error) { requireNoError(t, err) }
+	depositFunds(t, api, "alice", "d")
+	requireResult(api.Withdraw(ctx, newFundsRequest("alice", "w", 200)))
+	requireResult(api.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 300, RequestId: "t"}))
+	requireResult(api.PostObligation(ctx, &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Creditor: "bob", Id: "o", Amount: 400}))
+	requireResult(api.AmendObligation(ctx, &pb.AmendObligationRequest{Ledger: 1, Debtor: "alice", Id: "o", Amount: 500, RequestId: "a"}))
+	requireResult(api.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Debtor: "alice", Id: "o", RequestId: "c"}))
+	requireResult(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "m", Participant: "alice", SelfLocking: new(true)}))
+	requireResult(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "s", Participant: "bob", Suspended: new(true)}))
+
+	expected := []string{
+		"deposit,d,alice,,10.00", "withdrawal,w,alice,,2.00", "transfer,t,alice,bob,3.00",
+		"post,o,alice,bob,4.00", "amend,o,alice,bob,5.00", "cancel,o,alice,bob,0.00",
+		"account,,alice,, selfLocking", "account,,bob,, suspended",
+	}
+	loss, rows := readLossReport(t, started, backup)
+	if !slices.Equal(rows, expected) || loss.OtherChangeCount != len(expected) || len(loss.UnreadLedgers) > 0 {
+		t.Errorf("loss = %+v with rows %q, expected %q", loss, rows, expected)
+	}
+}
+
+func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
+	waitUntilExpired := func(api *client.Client, afterCursor uint64) {
+		clustertest.WaitUntil(t, func() error {
+			_, err := readTransferIDs(t.Context(), api, false, afterCursor, 0)
+			if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+				return errors.Join(fmt.Errorf("the event after cursor=%d has not expired", afterCursor), err)
+			}
+			return nil
+		})
+	}
+	original := clustertest.Start(t, shortRetentionProfile...)
+	api := original.NewOperatorClient()
+	keptCursor := depositFunds(t, api, "alice", "kept")
+	backup, _ := createBackup(t, original)
+	waitUntilExpired(api, depositFunds(t, api, "alice", "expired")-1)
+	depositFunds(t, api, "alice", "lost")
+	loss, rows := readLossReport(t, original, backup)
+	if !slices.Equal(rows, []string{"deposit,lost,alice,,10.00"}) || !strings.Contains(loss.UnreadLedgers[1], "history_retention") {
+		t.Errorf("loss = %+v with rows %q, expected the retained deposit and a report of the expired events", loss, rows)
+	}
+	original.Kill()
+
+	startTime := time.Now()
+	_, api = restoreBackup(t, backup, shortRetentionProfile)
+	resumeLedger(t, api, "resume")
+	requireTransferIDs(t, api, 0, keptCursor, "kept")
+	waitUntilExpired(api, keptCursor-1)
+	if elapsed := time.Since(startTime); elapsed < 6*time.Second {
+		t.Errorf("the backup's history expired %s after the restore, expected history_retention=6s or more", elapsed)
+	}
+}
