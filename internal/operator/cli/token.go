@@ -70,7 +70,12 @@ The token's ID, which "token revoke" needs, goes to standard error.`,
 			auth.Claims
 		}{token, claims}
 		return printResult(command, result, func(writer io.Writer) {
-			fmt.Fprintf(command.ErrOrStderr(), "token_id=%s expires_at=%s\n", claims.TokenID, claims.ExpiresAt.Format(time.RFC3339))
+			fmt.Fprintf(
+				command.ErrOrStderr(),
+				"token_id=%s expires_at=%s\n",
+				claims.TokenID,
+				claims.ExpiresAt.Format(time.RFC3339),
+			)
 			fmt.Fprintln(writer, token)
 		})
 	})
@@ -95,7 +100,12 @@ func registerTokenSubject(command *cobra.Command, access *cluster.Access, partic
 	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 		return err
 	} else if err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "participant=%q becomes a member at its first write, not now: %v\n", participant, err)
+		fmt.Fprintf(
+			command.ErrOrStderr(),
+			"participant=%q becomes a member at its first write, not now: %v\n",
+			participant,
+			err,
+		)
 	}
 	return nil
 }
@@ -125,7 +135,11 @@ func newTokenRevokeCommand() *cobra.Command {
 		return printResult(command, response, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
 			if len(response.UnreachableLedgers) > 0 {
-				fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n", response.UnreachableLedgers)
+				fmt.Fprintf(
+					writer,
+					"Ledgers %v did not record it; repeat the command when they are back.\n",
+					response.UnreachableLedgers,
+				)
 			}
 		})
 	}

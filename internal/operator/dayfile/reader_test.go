@@ -25,17 +25,50 @@ func TestLoadObligationsReadsAmountsByColumn(t *testing.T) {
 		mark          money.DecimalMark
 		expected      []int64
 	}{
-		{name: "later decimal comma", content: semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;1.250,500\n", expected: []int64{3000_000, 1250_500}},
-		{name: "decimal point", content: semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0.5\n", expected: []int64{3_000, 500}},
-		{name: "comma fraction", content: semicolonHeader + "1;a;b;3;3,125\n2;a;b;3;0,5\n", expected: []int64{3_125, 500}},
-		{name: "grouped by points", content: semicolonHeader + "1;a;b;1;125.000\n2;a;b;1;9,50\n", expected: []int64{125000_00, 9_50}},
+		{
+			name:     "later decimal comma",
+			content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;1.250,500\n",
+			expected: []int64{3000_000, 1250_500},
+		},
+		{
+			name:     "decimal point",
+			content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0.5\n",
+			expected: []int64{3_000, 500},
+		},
+		{
+			name:     "comma fraction",
+			content:  semicolonHeader + "1;a;b;3;3,125\n2;a;b;3;0,5\n",
+			expected: []int64{3_125, 500},
+		},
+		{
+			name:     "grouped by points",
+			content:  semicolonHeader + "1;a;b;1;125.000\n2;a;b;1;9,50\n",
+			expected: []int64{125000_00, 9_50},
+		},
 		{name: "no decimal places", content: semicolonHeader + "1;a;b;2;125,000\n", expected: []int64{125000}},
-		{name: "fixed-point export", content: commaHeader + "\n1,a,b,2,125.000\n2,a,b,2,4000.000\n", expected: []int64{125, 4000}},
+		{
+			name:     "fixed-point export",
+			content:  commaHeader + "\n1,a,b,2,125.000\n2,a,b,2,4000.000\n",
+			expected: []int64{125, 4000},
+		},
 		{name: "comma-separated", content: commaHeader + "\n1,a,b,1,\"125,000\"\n", expected: []int64{125000_00}},
 		{name: "as written by Format", content: commaHeader + "\n1,a,b,3,3.000\n", expected: []int64{3_000}},
-		{name: "stated mark", content: semicolonHeader + "1;a;b;3;3.000\n", mark: money.MarkComma, expected: []int64{3000_000}},
-		{name: "trailing separators", content: commaHeader + ",note\n1,a,b,1,5.50,paid,\n2,a,b,1,7,,\n", expected: []int64{5_50, 7_00}},
-		{name: "numeric neighbour", content: commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7,\n", expected: []int64{5_00, 7_00}},
+		{
+			name:     "stated mark",
+			content:  semicolonHeader + "1;a;b;3;3.000\n",
+			mark:     money.MarkComma,
+			expected: []int64{3000_000},
+		},
+		{
+			name:     "trailing separators",
+			content:  commaHeader + ",note\n1,a,b,1,5.50,paid,\n2,a,b,1,7,,\n",
+			expected: []int64{5_50, 7_00},
+		},
+		{
+			name:     "numeric neighbour",
+			content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7,\n",
+			expected: []int64{5_00, 7_00},
+		},
 		{name: "matching currency", content: commaHeader + ",Ccy\n1,a,b,2,100000,jpy\n", expected: []int64{100000}},
 	}
 	for _, testCase := range testCases {
@@ -84,8 +117,17 @@ func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
 func TestLoadObligationsChecksValueDates(t *testing.T) {
 	const future, ambiguous = "is after today (2027-03-10)", "ambiguous; write 2027-04-02 or 2027-02-04"
 	testCases := []struct{ date, otherDate, expectedError string }{
-		{date: "2027-03-10"}, {date: "2027/3/10"}, {date: "20270310"}, {date: "10.03.2027"}, {date: "10-MAR-27"},
-		{date: "March 10th, 2027"}, {date: "Wed, 10 Mar 2027"}, {date: "2027-03-10T08:00:00Z"}, {date: "1/2/2027 9:30 AM"},
+		{date: "2027-03-10"},
+		{date: "2027/3/10"},
+		{date: "20270310"},
+		{date: "10.03.2027"},
+		{date: "10-MAR-27"},
+		{
+			date: "March 10th, 2027",
+		},
+		{date: "Wed, 10 Mar 2027"},
+		{date: "2027-03-10T08:00:00Z"},
+		{date: "1/2/2027 9:30 AM"},
 		{date: "02/04/2027", otherDate: "01/31/2027"},
 		{date: "02/04/2027", otherDate: "31/01/2027", expectedError: future},
 		{date: "02/04/2027", expectedError: ambiguous},
@@ -95,7 +137,12 @@ func TestLoadObligationsChecksValueDates(t *testing.T) {
 		{date: "46456", expectedError: "expected a date"},
 	}
 	for _, testCase := range testCases {
-		content := fmt.Sprintf("%s,value_date\n1,a,b,1,5,%q\n2,a,b,1,5,%s\n", commaHeader, testCase.date, testCase.otherDate)
+		content := fmt.Sprintf(
+			"%s,value_date\n1,a,b,1,5,%q\n2,a,b,1,5,%s\n",
+			commaHeader,
+			testCase.date,
+			testCase.otherDate,
+		)
 		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
 		if testCase.expectedError != "" {
 			requireErrorContaining(t, err, testCase.expectedError)
@@ -149,6 +196,8 @@ func TestReaderChecksAccountsAndChanges(t *testing.T) {
 	requireErrorContaining(t, err, `"ACME" is a look-alike of "acme"`)
 	_, err = reader.LoadAccounts(writeFile(t, "participant,ledger,balance,currency\nacme,1,5,JPY\n"))
 	requireErrorContaining(t, err, "ledger 1 is in USD")
-	_, err = reader.LoadChanges(writeFile(t, "at_ms,action,id,participant,ledger,amount,currency\n0,amend,1,acme,1,5,JPY\n"))
+	_, err = reader.LoadChanges(
+		writeFile(t, "at_ms,action,id,participant,ledger,amount,currency\n0,amend,1,acme,1,5,JPY\n"),
+	)
 	requireErrorContaining(t, err, "ledger 1 is in USD")
 }

@@ -30,7 +30,13 @@ func (r *row) getCell(column string) string { return r.table.getCell(r.cells, co
 // rejectColumn rejects the whole row if column is empty.
 func (r *row) rejectColumn(column string, cause error) {
 	if r.err == nil {
-		r.err = &RowError{File: r.table.fileName, Row: r.number, Column: column, Value: r.getCell(column), Cause: cause}
+		r.err = &RowError{
+			File:   r.table.fileName,
+			Row:    r.number,
+			Column: column,
+			Value:  r.getCell(column),
+			Cause:  cause,
+		}
 	}
 }
 
@@ -41,11 +47,18 @@ func (r *row) explainError() *RowError {
 	number := r.getCell(r.table.schema.numberColumn)
 	hasOnlyNumber := strings.ContainsAny(number, "0123456789") &&
 		!slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number })
-	isIncomplete := slices.ContainsFunc(r.table.schema.requiredColumns, func(name string) bool { return r.getCell(name) == "" })
+	isIncomplete := slices.ContainsFunc(
+		r.table.schema.requiredColumns,
+		func(name string) bool { return r.getCell(name) == "" },
+	)
 	// A label in a party's column may be a firm's name, such as "Total SA", so one of the parties must be missing.
 	hasBothParties := r.getCell("debtor") != "" && r.getCell("creditor") != ""
 	if isIncomplete && !hasBothParties && (hasOnlyNumber || slices.ContainsFunc(r.cells, totalsLabel.MatchString)) {
-		return &RowError{File: r.err.File, Row: r.number, Cause: errors.New("is a totals row; delete it from the file")}
+		return &RowError{
+			File:  r.err.File,
+			Row:   r.number,
+			Cause: errors.New("is a totals row; delete it from the file"),
+		}
 	}
 	return r.err
 }
@@ -62,19 +75,25 @@ func (r *row) checkCellCount() {
 		}
 		mayBeShifted := r.isSplitNumber(numberIndex) || (lastIndex != numberIndex && r.cells[lastIndex+1] != "")
 		if mayBeShifted || slices.ContainsFunc(r.cells[len(t.header):], isNotEmpty) {
-			r.rejectColumn("", fmt.Errorf("has %d cells, expected the header's %d; quote a value that contains the separator %q",
-				len(r.cells), len(t.header), t.separator))
+			r.rejectColumn(
+				"",
+				fmt.Errorf("has %d cells, expected the header's %d; quote a value that contains the separator %q",
+					len(r.cells), len(t.header), t.separator),
+			)
 		}
 	} else if !slices.Contains(t.cellIndexes, numberIndex+1) && r.isSplitNumber(numberIndex) && t.getSurvey().hasShortRows {
 		r.rejectColumn(t.schema.numberColumn, fmt.Errorf(
 			"the number may continue in the next cell, %q, because rows differ in length; quote it, or give each row %d cells",
-			r.cells[numberIndex+1], len(t.header)))
+			r.cells[numberIndex+1],
+			len(t.header),
+		))
 	}
 }
 
 // isSplitNumber reports whether the cell at index, the separator and the next cell form one number.
 func (r *row) isSplitNumber(index int) bool {
-	if r.table.separator != ',' || index < 0 || index+1 >= len(r.cells) || r.cells[index] == "" || r.cells[index+1] == "" {
+	if r.table.separator != ',' || index < 0 || index+1 >= len(r.cells) || r.cells[index] == "" ||
+		r.cells[index+1] == "" {
 		return false
 	}
 	_, err := money.ParseWithMark(r.cells[index]+","+r.cells[index+1], 0, money.MarkUnknown)
@@ -167,13 +186,19 @@ func (r *row) getLedger() uint32 {
 			r.rejectColumn("ledger", fmt.Errorf("differs from --ledger %d", options.Ledger))
 		}
 	} else if ledger == 0 {
-		index := slices.IndexFunc(format.Currencies, func(code string) bool { return strings.EqualFold(code, currency) })
+		index := slices.IndexFunc(
+			format.Currencies,
+			func(code string) bool { return strings.EqualFold(code, currency) },
+		)
 		ledger = uint32(max(index, 0) + 1)
 	}
 	if currency != "" && swap.ValidateCurrency(currency, ledger, format.Currencies[ledger-1]) != nil {
 		cause := fmt.Errorf("ledger %d is in %s", ledger, format.Currencies[ledger-1])
 		if options.IsOffline {
-			cause = fmt.Errorf("%w; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT", cause)
+			cause = fmt.Errorf(
+				"%w; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT",
+				cause,
+			)
 		}
 		r.rejectColumn("currency", cause)
 	}

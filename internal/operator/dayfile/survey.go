@@ -31,7 +31,10 @@ func (t *table) surveyRows() survey {
 		if mark := money.DetectMark(t.getCell(cells, t.schema.numberColumn)); mark != money.MarkUnknown {
 			result.marks[mark] = true
 		}
-		if readings := parseDate(t.getCell(cells, "value_date")); len(readings) == 1 && readings[0].order != orderExplicit {
+		if readings := parseDate(
+			t.getCell(cells, "value_date"),
+		); len(readings) == 1 &&
+			readings[0].order != orderExplicit {
 			result.dateOrders[readings[0].order] = true
 		}
 		result.hasShortRows = result.hasShortRows || len(cells) < len(t.header)

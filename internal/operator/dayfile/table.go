@@ -71,7 +71,10 @@ func openTable(path string, layout schema, options ReadOptions) (*table, error) 
 	}
 	// These signatures begin a ZIP archive (.xlsx, .ods) and an OLE container (.xls).
 	if bytes.HasPrefix(text, []byte("PK\x03\x04")) || bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")) {
-		return nil, fmt.Errorf("%s is a spreadsheet workbook or another archive, expected CSV; save the sheet as CSV", path)
+		return nil, fmt.Errorf(
+			"%s is a spreadsheet workbook or another archive, expected CSV; save the sheet as CSV",
+			path,
+		)
 	}
 	input := &table{fileName: path, schema: layout, decimalMark: options.DecimalMark}
 	input.getSurvey = sync.OnceValue(input.surveyRows)
@@ -86,7 +89,10 @@ func (t *table) findHeader(text []byte) error {
 		t.headerRow++
 		headerEnd += len(line)
 		if bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
-			return fmt.Errorf("%s: lines end in a bare carriage return; save the file with LF or CRLF line endings", t.fileName)
+			return fmt.Errorf(
+				"%s: lines end in a bare carriage return; save the file with LF or CRLF line endings",
+				t.fileName,
+			)
 		}
 		for _, separator := range separators {
 			missing := t.matchHeader(line, separator)
@@ -167,7 +173,10 @@ var nameSeparatorRemover = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "
 
 // isSameName ignores letter case and word separators, so "At MS" names at_ms.
 func isSameName(cell, column string) bool {
-	return strings.EqualFold(nameSeparatorRemover.Replace(strings.TrimSpace(cell)), nameSeparatorRemover.Replace(column))
+	return strings.EqualFold(
+		nameSeparatorRemover.Replace(strings.TrimSpace(cell)),
+		nameSeparatorRemover.Replace(column),
+	)
 }
 
 // getCellIndex returns the index of column in a record, or -1.
@@ -216,7 +225,12 @@ func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 	for {
 		cells, err := r.reader.Read()
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, 0, fmt.Errorf("%s: row %d: %w", r.table.fileName, r.table.headerRow+parseError.StartLine, parseError.Err)
+			return nil, 0, fmt.Errorf(
+				"%s: row %d: %w",
+				r.table.fileName,
+				r.table.headerRow+parseError.StartLine,
+				parseError.Err,
+			)
 		} else if err != nil {
 			return nil, 0, err
 		}

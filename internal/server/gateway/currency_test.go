@@ -10,7 +10,12 @@ import (
 func TestStatedCurrencyMustMatchLedger(t *testing.T) {
 	f := startFixture(t, append(singleProcessGroups, "ledger.3.currency=EUR")...)
 	ctx, api := newTestContext(t), f.operator
-	f.applyWrites(t, newDeposit(3, "alice", "a", 100), newDeposit(3, "bob", "b", 100), newPost(3, "alice", "old", "bob", 5))
+	f.applyWrites(
+		t,
+		newDeposit(3, "alice", "a", 100),
+		newDeposit(3, "bob", "b", 100),
+		newPost(3, "alice", "old", "bob", 5),
+	)
 	submission := f.prepareCycle(t, "ring", 5, 3, 3)
 	executeWrites := func(currency string) []error {
 		submission.Currency = currency
@@ -28,7 +33,13 @@ func TestStatedCurrencyMustMatchLedger(t *testing.T) {
 				Ledger: 3, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "transfer", Currency: currency,
 			})),
 			getError(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
-				Ledgers: []uint32{3}, Participant: "alice", EscrowCap: new(int64(9)), RequestId: "cap", Currency: currency,
+				Ledgers: []uint32{
+					3,
+				},
+				Participant: "alice",
+				EscrowCap:   new(int64(9)),
+				RequestId:   "cap",
+				Currency:    currency,
 			})),
 			getError(api.SubmitCycle(ctx, submission)),
 		}

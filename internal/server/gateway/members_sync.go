@@ -77,7 +77,10 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 		return nil
 	}
 	imported.addNames(names...)
-	_, err := d.executeCommand(ctx, &pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}})
+	_, err := d.executeCommand(
+		ctx,
+		&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}},
+	)
 	return err
 }
 
@@ -85,10 +88,15 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 func (d *memberDirectory) cacheAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "cache", func(ctx context.Context) {
 		mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
-			return readAccountNames(ctx, ledger, &d.accountPageTokens[ledger.number-1], func(names []string) *pb.Error {
-				d.cache.addNames(names...)
-				return nil
-			})
+			return readAccountNames(
+				ctx,
+				ledger,
+				&d.accountPageTokens[ledger.number-1],
+				func(names []string) *pb.Error {
+					d.cache.addNames(names...)
+					return nil
+				},
+			)
 		})
 	})
 }

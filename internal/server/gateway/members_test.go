@@ -23,18 +23,36 @@ func TestMemberPostsOnlyToMembers(t *testing.T) {
 	f.applyWrites(t, newDeposit(2, "acme", "wire", 5))
 
 	response, err := alice.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{
-		newPost(1, "", "1", "amce", 5), newPost(1, "", "1", "Acme", 5), newPost(1, "", "1", "acme", 5), newPost(1, "", "1", "acme", 6),
+		newPost(
+			1,
+			"",
+			"1",
+			"amce",
+			5,
+		),
+		newPost(1, "", "1", "Acme", 5),
+		newPost(1, "", "1", "acme", 5),
+		newPost(1, "", "1", "acme", 6),
 	}})
 	requireNoError(t, err)
 	expectError(t, response.Results[0].Error, pb.ErrorCode_ERROR_CODE_NOT_FOUND, `creditor="amce" is not a member`)
-	expectError(t, response.Results[1].Error, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, `look-alike of the member "acme"`)
+	expectError(
+		t,
+		response.Results[1].Error,
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		`look-alike of the member "acme"`,
+	)
 	if result := response.Results[2]; result.Error != nil {
 		t.Errorf("the post to a member of another ledger returned {%v}, expected success", result)
 	}
 	expectError(t, response.Results[3].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
 	account := &pb.GetAccountRequest{Ledger: 1, Participant: "amce"}
 	expectError(t, getError(f.operator.GetAccount(ctx, account)), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
-	expectError(t, getError(alice.AddMember(ctx, &pb.AddMemberRequest{Participant: "amce"})), pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	expectError(
+		t,
+		getError(alice.AddMember(ctx, &pb.AddMemberRequest{Participant: "amce"})),
+		pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+	)
 
 	tokenRequest := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "bob"}
 	requireNoError(t, getError(f.operator.IssueToken(ctx, tokenRequest)))
@@ -114,7 +132,10 @@ func TestKnownMembersWriteWithoutRegistry(t *testing.T) {
 	requireNoError(t, getError(alice.PostObligation(ctx, newPost(3, "", "2", "bob", 5).GetPost())))
 
 	restartShard()
-	clustertest.WaitUntil(t, func() error { return getError(f.operator.Deposit(ctx, newDeposit(1, "carol", "new", 5).GetDeposit())) })
+	clustertest.WaitUntil(
+		t,
+		func() error { return getError(f.operator.Deposit(ctx, newDeposit(1, "carol", "new", 5).GetDeposit())) },
+	)
 	expectError(t, getError(f.operator.Deposit(ctx, newDeposit(1, "Bob", "typo", 5).GetDeposit())),
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, `"bob"`)
 }

@@ -55,7 +55,9 @@ func newRequest(message pb.SizedMarshaler) machine.Request {
 }
 
 func newRegistration(names ...string) machine.Request {
-	return newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: newNames(names...)}})
+	return newRequest(
+		&pb.RegistryCommand{Kind: &pb.RegistryCommand_RegisterMembers{RegisterMembers: newNames(names...)}},
+	)
 }
 
 func applyRequests(host *registry.Host, requests ...machine.Request) [][]byte {
@@ -82,7 +84,11 @@ func executeQuery(t *testing.T, host *registry.Host, query *pb.RegistryQuery) *p
 
 func findMembers(t *testing.T, host *registry.Host, names ...string) *pb.RegistryResult {
 	t.Helper()
-	return executeQuery(t, host, &pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: newNames(names...)}})
+	return executeQuery(
+		t,
+		host,
+		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: newNames(names...)}},
+	)
 }
 
 func expectMatches(t *testing.T, result *pb.RegistryResult, expected ...string) {
@@ -119,9 +125,14 @@ func TestRegistryRefusesOtherRoles(t *testing.T) {
 
 func TestSnapshotHoldsImportedLookalikes(t *testing.T) {
 	host := registry.NewHost(&echoMachine{})
-	applyRequests(host, machine.Request{Payload: []byte("primary")},
-		newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: newNames("Acme", "acme")}}),
-		newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishImport{FinishImport: "cluster"}}))
+	applyRequests(
+		host,
+		machine.Request{Payload: []byte("primary")},
+		newRequest(
+			&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: newNames("Acme", "acme")}},
+		),
+		newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishImport{FinishImport: "cluster"}}),
+	)
 	writeSnapshot := host.Snapshot()
 	applyRequests(host, newRegistration("later"))
 	var snapshot bytes.Buffer
@@ -136,10 +147,17 @@ func TestSnapshotHoldsImportedLookalikes(t *testing.T) {
 	result := findMembers(t, restored, "Acme", "acme", "ACME", "later")
 	expectMatches(t, result, "Acme", "acme", "Acme", "")
 	if result.ImportedClusterId != "cluster" || string(primary.state) != "primary" {
-		t.Errorf("imported_cluster_id=%q and primary state=%q, expected both restored", result.ImportedClusterId, primary.state)
+		t.Errorf(
+			"imported_cluster_id=%q and primary state=%q, expected both restored",
+			result.ImportedClusterId,
+			primary.state,
+		)
 	}
 
-	if err := restored.Restore(strings.NewReader("primary alone")); err != nil || string(primary.state) != "primary alone" {
+	if err := restored.Restore(
+		strings.NewReader("primary alone"),
+	); err != nil ||
+		string(primary.state) != "primary alone" {
 		t.Fatalf("Restore = %v with primary state=%q, expected the whole input", err, primary.state)
 	}
 	expectMatches(t, findMembers(t, restored, "Acme"), "")
