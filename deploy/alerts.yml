@@ -140,3 +140,9 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
           runbook: runbook.md#certificateexpiring
+      - alert: AuthorityExpiring
+        expr: min(cervane_authority_expiry_timestamp_seconds) - time() < 180 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate authority expires in {{ $value | humanizeDuration }}."
+          runbook: runbook.md#authorityexpiring

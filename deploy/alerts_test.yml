@@ -48,3 +48,17 @@ tests:
             exp_annotations:
               summary: ledger-1-2 knows a leader but has applied no entry for a minute.
               runbook: runbook.md#replicastalled
+
+  - name: an authority that expires before the certificates is reported
+    interval: 1m
+    input_series:
+      - {series: 'cervane_authority_expiry_timestamp_seconds{node="ledger-1-1"}', values: 315360000 8640060}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: AuthorityExpiring}
+      - eval_time: 1m
+        alertname: AuthorityExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The certificate authority expires in 100d 0h 0m 0s.
+              runbook: runbook.md#authorityexpiring

@@ -56,3 +56,32 @@ cluster, and a ledger of another cluster keeps the pause and drops the lease.
 
 `TestRestoreAccountsForEverySettledLeg` takes a backup under load, destroys a ledger, and checks that on each surviving
 ledger the restored and the listed legs add up exactly to what clients were told, and that the restored ledgers agree.
+
+## Cursors, payments and history after a restore
+
+A restored log continued at the backup's index. A saved cursor was refused only while it lay beyond the end of the log,
+and an idle log grows by several entries a second; after that it was accepted and skipped events.
+
+| Option | Result |
+|---|---|
+| An epoch beside the cursor | Changes every client. Not built. |
+| An epoch counter in the cursor's high bits | Two restores of one backup get the same epoch. Not built. |
+| A random epoch in the high bits | Cursors no longer increase. Not built. |
+| **Continue the log at an index derived from the time** | Cursors stay log indexes. Needs a right clock at the restore. |
+
+The index counts 10 µs intervals since 2020. The first version counted Unix microseconds, which did not fit in the 47
+bits that the cursor of a partial batch leaves. The history stores each skipped range, and later backups inherit them. A
+restore rewrites only the snapshot's manifest. The audit finds its start by a binary search over cursors, and would have
+taken a skipped range for expired history; the refusal therefore carries `backup_cursor`, which clients need as well.
+The first cluster test hung, because the gateway turned that refusal into `UNAVAILABLE` and the SDK retried it forever.
+
+A pause stops only cycles, so a lost withdrawal could be repeated on a restored ledger. Widening the pause would have
+stopped transfers during every backup. The first log entry after a restore now suspends payments instead. Inferring the
+restore from the snapshot's cluster ID was rejected: a cluster that 0.1.0 restored would replay its log with other
+results. Resuming payments is a separate step, or cycles could spend funds before a lost withdrawal is entered again.
+
+The first entry's horizon used to expire all history of an old backup. Horizons before the restore are now ignored,
+which holds at most two retention periods on disk.
+
+The loss report began at a cursor from before the snapshot, so it could count writes that the backup held. It now reads
+the snapshot's own index. A ledger that is lost cannot be read; deriving its legs from the shards was not built.

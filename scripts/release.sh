@@ -10,6 +10,22 @@ platforms=("$@")
 [ ${#platforms[@]} -gt 0 ] || platforms=(linux/amd64 linux/arm64 darwin/amd64 darwin/arm64)
 readonly output_directory=${CERVANE_DIST_DIRECTORY:-dist}
 
+# The manual, the API's schema and everything that they link to.
+readonly documentation=(./*.md docs deploy journal proto/cervane/v1/*.proto client examples spec
+  bench/postgres/README.md test/blackbox/README.md test/compatibility)
+
+# check_links DIRECTORY fails if a Markdown file in DIRECTORY has a relative link to a missing path.
+check_links() {
+  local file target status=0
+  while IFS=: read -r file target; do
+    if [ ! -e "$(dirname "$file")/${target#](}" ]; then
+      echo "${file#"$1"/} links to ${target#](}, which the archive lacks" >&2
+      status=1
+    fi
+  done < <(grep -rHoE --include='*.md' '\]\([^)#:]+[)#]' "$1" | sed 's/.$//')
+  return $status
+}
+
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$output_directory" "$staging_directory/completions"
@@ -23,7 +39,9 @@ for platform in "${platforms[@]}"; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
     -ldflags "-s -w -X github.com/cervane/cervane/internal/base/version.release=$version" \
     -o "$staging_directory/$name/cervane" ./cmd/cervane
-  cp -R ./*.md docs deploy "$staging_directory/completions" "$staging_directory/$name"
+  cp -R "$staging_directory/completions" "$staging_directory/$name"
+  tar -cf - "${documentation[@]}" | tar -C "$staging_directory/$name" -xf -
+  check_links "$staging_directory/$name"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
 done

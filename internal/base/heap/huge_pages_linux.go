@@ -31,6 +31,13 @@ func RequestHugePages() {
 	if err != nil || string(overcommitMode) == strictOvercommitMode || unix.Sysinfo(&machine) != nil {
 		return
 	}
+	// The runtime cannot survive an allocation that a limit on address space refuses.
+	for _, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY {
+			return
+		}
+	}
 	size := int(min(maxAdvisedBytes, float64(machine.Totalram)*float64(machine.Unit)/memoryPerAdvisedByte))
 	// Unlike make, a Builder does not zero, and so touch, what it allocates.
 	var block strings.Builder
