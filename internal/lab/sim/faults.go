@@ -255,8 +255,24 @@ func (w *world) triggerRevealFault(terms *pb.SwapTerms) {
 		}
 	})
 	w.scheduleEvent(w.drawDuration(time.Millisecond, 300*time.Millisecond), func() {
+		if w.reachesHorizon && w.drawPercent(50) {
+			w.stopCoordinatorsPastRetention()
+			return
+		}
 		w.injectFault(func() func() { return w.killMembers(w.listCoordinators(), false) }, faultDuration)
 	})
+}
+
+// stopCoordinatorsPastRetention is not told to the auditor: the gateways derive the outcomes meanwhile.
+func (w *world) stopCoordinatorsPastRetention() {
+	if w.now >= faultDuration {
+		return
+	}
+	duration := w.settings.HistoryRetention + w.drawDuration(time.Second, 10*time.Second)
+	w.hasLongShardOutage = true
+	w.recordFault("coordinators down past the retention", "all")
+	w.scheduleEvent(duration, w.killMembers(w.listCoordinators(), false))
+	w.healedAt = max(w.healedAt, w.now+duration)
 }
 
 // startLongOutage outlasts the release bound, which the auditor then excuses for

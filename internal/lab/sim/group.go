@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -210,6 +211,8 @@ type subscription struct {
 	stream     machine.Stream
 	cursor     uint64
 	isActive   func() bool
+	// onRestart, if set, is called when the cursor has expired and moves to the tip.
+	onRestart func()
 	// handle takes an empty record as a heartbeat.
 	handle func(cursor uint64, record []byte)
 }
@@ -232,6 +235,12 @@ func (m *member) publishRecords() {
 			records = append(records, record{cursor, data})
 			return true
 		})
+		if errors.Is(err, machine.ErrCursorExpired) {
+			if s.cursor = m.applier.GetPosition().Index; s.onRestart != nil {
+				s.onRestart()
+			}
+			continue
+		}
 		if m.checkStorage(err) {
 			return
 		}

@@ -1,75 +1,85 @@
 package sim
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// submitCycle submits as a gateway does: it retries until the deadline, and then
-// abandons the submission on its ledgers so that an outcome can be derived.
+const (
+	// outcomePollInterval is the pause between the look-ups of a cycle without an outcome.
+	outcomePollInterval = 2 * time.Second
+	// rereadCount is the number of reported outcomes that each poll reads again.
+	rereadCount = 4
+)
+
+// submitCycle submits through any gateway, and may repeat the submission later.
 func (l *workload) submitCycle(submission *pb.CycleSubmission) {
 	w := l.world
-	submission.DeadlineMs = (w.getWallTime() + w.drawDuration(time.Second, 2*w.settings.FirstTimeout) + w.settings.MaxClockSkew).Milliseconds()
-	w.auditor.ObserveSubmission(submission, w.getWallTime().Milliseconds())
-	var attempt func()
-	attempt = func() {
-		w.submitCycle(l.caller, submission, func(result *pb.SubmissionResult) {
-			switch rejection := result.GetError(); {
-			case rejection != nil && !rejection.GetRetryable():
-				w.failRun("S7", "shard rejects submission_id=%s: %v", submission.GetSubmissionId(), rejection)
-			case result.GetCycle() != nil:
-				w.observeOutcome(result.GetCycle())
-			case result != nil && rejection == nil:
-				// A client may ask again at any time, and must get the same outcome.
-				if w.drawPercent(20) {
-					l.runAfter(w.drawDuration(0, 5*time.Second), attempt)
-				}
-			case w.getWallTime().Milliseconds() < submission.GetDeadlineMs():
-				l.runAfter(retryInterval, attempt)
-			}
-		})
+	if submission.DeadlineMs == 0 {
+		lease := w.drawDuration(time.Second, 2*w.settings.FirstTimeout) + w.settings.MaxClockSkew
+		submission.DeadlineMs = (w.getWallTime() + lease).Milliseconds()
+		w.auditor.ObserveSubmission(submission, w.getWallTime().Milliseconds())
 	}
-	attempt()
-	l.runAfter(time.Duration(submission.GetDeadlineMs())*time.Millisecond-w.getWallTime(), func() {
-		if _, hasOutcome := w.rules.outcomes[submission.GetSubmissionId()]; !hasOutcome {
-			l.abandonSubmission(submission)
+	drawElement(w, w.gateways).submitCycle(submission, func(result *pb.SubmitResult) {
+		switch rejection := result.GetError(); {
+		case rejection.GetRetryable():
+			l.runAfter(retryInterval, func() { l.submitCycle(submission) })
+		case rejection != nil:
+			w.failRun("S7", "a gateway rejects submission_id=%s: %v", submission.GetSubmissionId(), rejection)
+		case !result.GetCycle().GetStatus().IsFinal():
+			l.submitCycle(submission)
+		case !w.isDraining && w.drawPercent(20):
+			// A client may ask again at any time, and must get the same outcome.
+			l.runAfter(w.drawDuration(0, 5*time.Second), func() { l.submitCycle(submission) })
 		}
 	})
 }
 
-func (l *workload) abandonSubmission(submission *pb.CycleSubmission) {
-	l.world.statistics["abandoned submissions"]++
-	abandon := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: &pb.AbandonCommand{SubmissionId: submission.GetSubmissionId()}}}
-	for _, leg := range submission.GetLegs() {
-		l.writeCommand(leg.GetLedger(), abandon, func(*pb.Error) {})
+// pollOutcomes looks up each cycle that has no outcome, and some that have one.
+func (w *world) pollOutcomes() bool {
+	ids := w.auditor.ListUnresolvedSubmissions((w.getWallTime() - outcomePollInterval).Milliseconds())
+	for range min(rereadCount, len(w.rules.reportedIDs)) {
+		ids = append(ids, drawElement(w, w.rules.reportedIDs))
 	}
+	for _, id := range ids {
+		drawElement(w, w.gateways).lookUpCycle(id, func(*pb.Cycle) {})
+	}
+	return true
 }
 
-// deriveOutcome asks every ledger, and derives the outcome from those that answer (S6).
-func (l *workload) deriveOutcome(id string) {
-	w := l.world
-	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: &pb.SubmissionsQuery{SubmissionIds: []string{id}}}})
-	views, unansweredCount := map[uint32]swap.LedgerView{}, len(w.ledgers)
-	for index, ledger := range w.ledgers {
-		ledger.queryLinearizable(l.caller, query, func(answer []byte) {
-			if result := decodeMessage[pb.LedgerQueryResult](w, answer); answer != nil {
-				views[uint32(index+1)] = swap.LedgerView{TimeMS: result.GetTimeMs(), Record: result.GetSubmissions()[0]}
-			}
-			if unansweredCount--; unansweredCount > 0 {
-				return
-			}
-			if cycle := swap.DeriveCycle(id, views); cycle.GetStatus().IsFinal() {
-				w.statistics["derived outcomes"]++
-				w.observeOutcome(cycle)
+// rereadAtHorizon waits until the retention horizon divides the run's cycles, and then
+// reads every outcome from the ledgers alone. Some legs of a cycle have expired by then.
+func (w *world) rereadAtHorizon() {
+	w.runFor(max(w.settings.HistoryRetention+w.drawDuration(2*time.Second, loadDuration)-w.now, 0))
+	w.loseCoordinators()
+	w.runFor(2 * time.Second)
+	for _, id := range slices.Sorted(maps.Keys(w.rules.outcomes)) {
+		w.gateways[0].lookUpCycle(id, func(cycle *pb.Cycle) {
+			if cycle == nil {
+				w.statistics["outcomes past the horizon"]++
 			}
 		})
 	}
+	w.runFor(4 * time.Second)
 }
 
 // observeOutcome takes a final outcome that a client can see.
 func (w *world) observeOutcome(cycle *pb.Cycle) {
 	w.rules.observeOutcome(cycle)
-	w.auditor.ObserveOutcome(cycle, w.getWallTime().Milliseconds())
+	if !w.hasLongShardOutage || !w.isTracelessFoundCycle(cycle.GetSubmissionId()) {
+		w.auditor.ObserveOutcome(cycle, w.getWallTime().Milliseconds())
+	}
+}
+
+// isTracelessFoundCycle reports whether id is of a finder's cycle that has reserved nothing.
+// It has no client and holds no funds, and only the return of its shard can end it.
+func (w *world) isTracelessFoundCycle(id string) bool {
+	return strings.HasPrefix(id, swap.FinderPrefix) && !slices.ContainsFunc(w.rules.bySubmission[id], func(a *attempt) bool {
+		return a.countLegs(pb.LegState_LEG_STATE_UNSPECIFIED) < len(a.legStates)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,6 +39,8 @@ type reference struct {
 	entryDigests      map[uint64]uint64
 	stateDigests      map[uint64]uint64
 	leaderByTerm      map[uint64]*incarnationState
+	// entryTimesMS is indexed by log index.
+	entryTimesMS []int64
 }
 
 func newReference(g *group, stateMachine machine.StateMachine) *reference {
@@ -68,6 +71,7 @@ func (r *reference) digestState(stateMachine machine.StateMachine) uint64 {
 func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 	w := r.group.world
 	if entry.Index > r.index {
+		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
 		r.applyEntry(*entry)
 	}
 	if digestEntry(entry) != r.entryDigests[entry.Index] {
@@ -86,6 +90,9 @@ func (r *reference) applyEntry(entry machine.Entry) {
 	}
 	previousIndex := r.index
 	r.index, r.timeMS = entry.Index, entry.TimeMS
+	for uint64(len(r.entryTimesMS)) <= entry.Index {
+		r.entryTimesMS = append(r.entryTimesMS, entry.TimeMS)
+	}
 	entry.NeedsResponses = true
 	responses := r.history.Apply(r.stateMachine, &entry)
 	r.entryDigests[entry.Index] = digestEntry(&entry)
@@ -104,6 +111,14 @@ func (r *reference) applyEntry(entry machine.Entry) {
 	for _, output := range append(responses, records[:]...) {
 		w.rules.checkSecrecy(r.group.name+" outputs", output)
 	}
+}
+
+// getTimeMSAt returns the time of the entry at index, or of the last one before it.
+func (r *reference) getTimeMSAt(index uint64) int64 {
+	if index >= uint64(len(r.entryTimesMS)) {
+		return r.timeMS
+	}
+	return r.entryTimesMS[index]
 }
 
 func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
@@ -138,10 +153,11 @@ func (r *reference) checkMember(m *member) {
 	}
 }
 
-// compareStreams requires the member's streams to equal the reference's up to its applied index.
+// compareStreams requires the member's retained streams to equal the reference's up to its applied index.
 func (r *reference) compareStreams(m *member) {
+	firstRetainedIndex, _ := slices.BinarySearch(r.entryTimesMS, r.history.GetReader().GetHorizonMS())
 	readStream := func(reader machine.HistoryReader, stream machine.Stream) (content []byte, err error) {
-		err = reader.ReadRecords(stream, 0, func(cursor uint64, record []byte) bool {
+		err = reader.ReadRecords(stream, uint64(max(firstRetainedIndex-1, 0)), func(cursor uint64, record []byte) bool {
 			if cursor <= m.applier.GetPosition().Index {
 				content = append(binary.LittleEndian.AppendUint64(content, cursor), record...)
 			}

@@ -39,8 +39,8 @@ type rules struct {
 	bySubmission map[string][]*attempt
 	// confidential holds the attempts of which no leg is claimed.
 	confidential []*attempt
-	outcomes     map[string]pb.CycleStatus
-	transferIDs  map[string]bool
+	outcomeRules
+	transferIDs map[string]bool
 }
 
 func newRules(w *world) *rules {
@@ -48,7 +48,7 @@ func newRules(w *world) *rules {
 		world:        w,
 		byHashlock:   map[string]*attempt{},
 		bySubmission: map[string][]*attempt{},
-		outcomes:     map[string]pb.CycleStatus{},
+		outcomeRules: newOutcomeRules(),
 		transferIDs:  map[string]bool{},
 	}
 }
@@ -70,6 +70,7 @@ func (r *rules) findAttemptOfSecret(secret []byte) *attempt {
 func (r *rules) observeRecord(record *pb.CycleRecord) {
 	terms := record.GetTerms()
 	id := terms.GetSubmissionId()
+	r.observeStart(id)
 	current := r.byHashlock[string(terms.GetHashlock())]
 	if current == nil {
 		if int(terms.GetAttempt()) != len(r.bySubmission[id]) {
@@ -209,20 +210,5 @@ func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
 					ledger, watermarkMS, source, a.record.GetTerms().GetSubmissionId())
 			}
 		}
-	}
-}
-
-// observeOutcome takes a final status, from a shard or derived from the ledgers.
-func (r *rules) observeOutcome(cycle *pb.Cycle) {
-	id, status := cycle.GetSubmissionId(), cycle.GetStatus()
-	if previous, isKnown := r.outcomes[id]; isKnown && previous != status {
-		r.world.failRun("S6", "submission_id=%s is %s after it was %s", id, status, previous)
-	}
-	r.outcomes[id] = status
-	isClaimed := slices.ContainsFunc(r.bySubmission[id], func(a *attempt) bool {
-		return a.countLegs(pb.LegState_LEG_STATE_CLAIMED) == len(a.legStates)
-	})
-	if status == pb.CycleStatus_CYCLE_STATUS_SETTLED && !isClaimed {
-		r.world.failRun("S6", "submission_id=%s is SETTLED before every leg's claim has committed", id)
 	}
 }

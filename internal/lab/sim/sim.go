@@ -1,6 +1,6 @@
 // Package sim runs a whole cluster from a seed, on one goroutine and in simulated
-// time: the production replica core, storage, ledger, watcher, coordinator and
-// finder, with a simulated network, disks, clocks and faults.
+// time: the production replica core, storage, ledger, watcher, coordinator, finder
+// and outcome logic, with a simulated network, disks, clocks and faults.
 //
 // Package audit checks the five promises, and rules.go and reference.go check the
 // safety rules directly. A seed replays exactly. See docs/simulation.md.
@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -47,7 +48,11 @@ type Result struct {
 
 // Run simulates the cluster of seed. Its error is a *Violation. If trace is not
 // nil, it receives a log of faults, elections, decisions and legs.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runScript(seed, trace, (*world).runRandomFaults)
+}
+
+func runScript(seed uint64, trace io.Writer, script func(w *world)) (result Result, err error) {
 	w := newWorld(seed)
 	if trace != nil {
 		w.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
@@ -58,6 +63,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		}}))
 	}
 	defer func() {
+		for _, g := range w.gateways {
+			g.stopTasks()
+		}
 		w.statistics["simulated seconds"] = int(w.now / time.Second)
 		result = Result{Digest: w.digest + w.eventCount, Statistics: w.statistics}
 		switch recovered := recover().(type) {
@@ -68,8 +76,14 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = &Violation{Rule: "panic", Time: w.now, Message: fmt.Sprintf("%v\n%s", recovered, debug.Stack())}
 		}
 	}()
+	script(w)
+	return result, nil
+}
+
+func (w *world) runRandomFaults() {
 	w.drawConfiguration()
 	w.startCluster()
+	w.workload = startWorkload(w)
 	w.scheduleFaults()
 	w.runFor(faultDuration)
 	w.isDraining = true
@@ -77,8 +91,10 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w.runUntilDone(recoveryTimeout, w.findFencedMember)
 	finalTimeout := w.settings.FirstTimeout + time.Duration(swap.MaxHops)*w.settings.MaxStagger
 	w.runUntilDone(finalTimeout+time.Duration(swap.ReleaseBoundMS)*time.Millisecond, w.findOpenWork)
+	if w.reachesHorizon {
+		w.rereadAtHorizon()
+	}
 	w.finishAudit()
-	return result, nil
 }
 
 // runUntilDone runs until getWaitReason returns "".
@@ -113,7 +129,7 @@ func (w *world) findFencedMember() string {
 }
 
 func (w *world) findOpenWork() string {
-	if w.workload.pendingCount > 0 {
+	if w.workload != nil && w.workload.pendingCount > 0 {
 		return fmt.Sprintf("%d writes have no answer", w.workload.pendingCount)
 	}
 	if unresolved := w.auditor.ListUnresolvedSubmissions(w.getWallTime().Milliseconds() + 1); len(unresolved) > 0 {
@@ -134,7 +150,7 @@ func (w *world) findOpenWork() string {
 	return ""
 }
 
-func (w *world) finishAudit() {
+func (w *world) finishAudit() *audit.Report {
 	for _, g := range w.groups {
 		for _, m := range g.members {
 			if m.incarnationState != nil {
@@ -154,4 +170,5 @@ func (w *world) finishAudit() {
 		w.statistics["outcome: "+status] += int(count)
 	}
 	w.statistics["overdue escrows"] += len(report.Overdue)
+	return report
 }

@@ -26,6 +26,7 @@ var requiredStatistics = []string{
 	"outcome: SETTLED", "outcome: REFUSED", "outcome: REFUNDED", "derived outcomes", "finder submissions",
 	"queued reservations", "rejected reveals", "LEG_STATE_CLAIMED by RELEASE_CAUSE_RELAY",
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
+	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
 }
 
 func TestSeeds(t *testing.T) {

@@ -10,13 +10,9 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// outcomePollInterval is the pause between the attempts to derive outcomes.
-	outcomePollInterval = 2 * time.Second
-	maxDebt             = 100
-)
+const maxDebt = 100
 
-// workload plays the clients and their gateway. It reports to the auditor what
+// workload plays the clients, and sends their ledger commands itself. It reports to the auditor what
 // they are told. Balances are scarce, so cycles contend and go stale.
 type workload struct {
 	caller
@@ -29,7 +25,8 @@ type workload struct {
 }
 
 func startWorkload(w *world) *workload {
-	l := &workload{caller: caller{w.newProcess("gateway"), machine.RoleGateway}}
+	l := &workload{caller: caller{w.newProcess("clients"), machine.RoleGateway}}
+	w.onLegEvent = func(_ uint32, event *pb.LegEvent) { l.runAgents(event) }
 	for index := range 4 + w.random.IntN(6) {
 		participant := fmt.Sprint("p", index)
 		l.participants = append(l.participants, participant)
@@ -56,12 +53,7 @@ func startWorkload(w *world) *workload {
 	for range w.random.IntN(30) {
 		l.runAfter(w.drawDuration(time.Second, loadDuration), l.moveFunds)
 	}
-	l.runEvery(outcomePollInterval, func() bool {
-		for _, id := range w.auditor.ListUnresolvedSubmissions((w.getWallTime() - outcomePollInterval).Milliseconds()) {
-			l.deriveOutcome(id)
-		}
-		return true
-	})
+	l.runEvery(outcomePollInterval, w.pollOutcomes)
 	return l
 }
 

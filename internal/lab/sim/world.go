@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
@@ -41,6 +42,7 @@ type world struct {
 
 	processes, finders      []*process
 	groups, ledgers, shards []*group
+	gateways                []*gateway
 	workload                *workload
 
 	watcherLags         map[uint32]time.Duration
@@ -48,8 +50,15 @@ type world struct {
 	areCoordinatorsLost bool
 	// healedAt is the end of the last fault that ends.
 	healedAt time.Duration
+	// reachesHorizon is true if the retention is as short as the settings permit.
+	reachesHorizon bool
+	// hasLongShardOutage is true once the coordinators have been stopped past the retention.
+	hasLongShardOutage bool
 	// isDraining stops new cycles.
 	isDraining bool
+
+	// onLegEvent receives each committed leg event.
+	onLegEvent func(ledger uint32, event *pb.LegEvent)
 
 	auditor    *audit.Auditor
 	rules      *rules
@@ -95,11 +104,10 @@ func (w *world) drawConfiguration() {
 	} else {
 		overrides = append(overrides, "stagger=1s", "max_stagger=3s")
 	}
-	w.logger.Info("configuration", "overrides", overrides)
-	var err error
-	w.settings, err = config.NewSettings(overrides...)
-	w.requireNoError(err)
-	w.coordinatorConfig = w.settings.BuildCoordinatorConfig()
+	w.applySettings(overrides...)
+	if w.reachesHorizon = w.settings.RefundGuard && w.drawPercent(30); w.reachesHorizon {
+		w.settings.HistoryRetention = w.settings.GetMinRetention()
+	}
 
 	w.snapshotBytes = drawElement(w, []int64{8 << 10, 32 << 10, 128 << 10})
 	w.maxWriteLatency = drawElement(w, []time.Duration{time.Millisecond, 20 * time.Millisecond})
@@ -112,13 +120,26 @@ func (w *world) drawConfiguration() {
 	}
 }
 
-func (w *world) startCluster() {
+func (w *world) applySettings(overrides ...string) {
+	w.logger.Info("configuration", "overrides", overrides)
+	var err error
+	w.settings, err = config.NewSettings(overrides...)
+	w.requireNoError(err)
+	w.coordinatorConfig = w.settings.BuildCoordinatorConfig()
+}
+
+func (w *world) startChecks(isDetached bool) {
 	w.rules = newRules(w)
 	w.auditor = audit.New(audit.Config{
 		LedgerCount:    w.settings.LedgerCount,
 		FirstTimeoutMS: w.settings.FirstTimeout.Milliseconds(),
 		StaggerMS:      w.settings.Stagger.Milliseconds(),
+		Detached:       isDetached,
 	})
+}
+
+func (w *world) startCluster() {
+	w.startChecks(false)
 	for id := uint32(1); int(id) <= w.settings.LedgerCount; id++ {
 		w.addLedger(id)
 	}
@@ -135,7 +156,8 @@ func (w *world) startCluster() {
 		w.finders = append(w.finders, w.newProcess(fmt.Sprint("finder-", index+1)))
 		startFinder(w.finders[index])
 	}
-	w.workload = startWorkload(w)
+	w.startGateway("gateway-1")
+	w.startGateway("gateway-2")
 }
 
 func (w *world) addLedger(id uint32) {
@@ -158,7 +180,7 @@ func (w *world) addLedger(id uint32) {
 			if leg := event.GetLeg(); leg != nil {
 				w.logger.Info("leg", "ledger", id, "submission_id", leg.GetTerms().GetSubmissionId(), "attempt", leg.GetTerms().GetAttempt(),
 					"leg_index", leg.GetStatus().GetLegIndex(), "state", leg.GetStatus().GetState(), "cause", leg.GetCause(), "time_ms", event.GetTimeMs())
-				w.workload.runAgents(leg)
+				w.onLegEvent(id, leg)
 			}
 		}
 	}
@@ -172,13 +194,18 @@ func (w *world) addShard(id int) {
 	state.BeginChanges(nil)
 	g.reference = newReference(g, state)
 	g.reference.observe = func(_ *machine.Entry, _ [][]byte, records [machine.StreamCount][]byte) {
-		for _, record := range state.TakeChanges().Records {
+		changes := state.TakeChanges()
+		if slices.ContainsFunc(changes.Admission.GetLedgers(), (*pb.LedgerCondition).GetUnavailable) {
+			w.rules.observeSilentLedger()
+		}
+		for _, record := range changes.Records {
 			terms := record.GetTerms()
 			w.logger.Info("record", "submission_id", terms.GetSubmissionId(), "attempt", terms.GetAttempt(), "phase", record.GetPhase(),
 				"reason", record.GetReason(), "ledgers", terms.GetLedgers(), "first_timeout_ms", terms.GetFirstTimeoutMs())
 			w.rules.observeRecord(record)
 		}
 		for _, cycle := range decodeMessage[pb.CycleBatch](w, records[machine.StreamEvents]).GetCycles() {
+			w.rules.observeAdmission(cycle)
 			w.observeOutcome(cycle)
 		}
 	}
