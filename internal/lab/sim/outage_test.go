@@ -13,10 +13,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-var isSweepEnabled = flag.Bool("sweep", false, "run TestSweepOutages, which takes about 10 CPU minutes")
+var isSweepEnabled = flag.Bool("sweep", false, "run TestSweepOutages, which takes several CPU minutes")
 
 // documentedOutage is the longest outage of one ledger that docs/guarantees.md promises to tolerate.
-const documentedOutage = 28 * time.Second
+const documentedOutage = 29 * time.Second
 
 // outageCase is an outage of one ledger during a cycle of two self-locking payers whose shard is dead.
 // Leg 0 is on ledger 2.
@@ -105,7 +105,7 @@ func listOutageCases(starts []time.Duration, unlockedLedgers []uint32, length ti
 }
 
 func TestBoundsHoldThroughTheDocumentedOutage(t *testing.T) {
-	starts := []time.Duration{-30 * time.Second, -10 * time.Millisecond}
+	starts := []time.Duration{-30 * time.Second, -300 * time.Millisecond}
 	for _, testCase := range listOutageCases(starts, []uint32{0}, documentedOutage) {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
@@ -147,7 +147,7 @@ func TestSweepOutages(t *testing.T) {
 	for start := -52 * time.Second; start <= 8*time.Second; start += 4 * time.Second {
 		starts = append(starts, start)
 	}
-	for _, offset := range []time.Duration{-time.Second, -10 * time.Millisecond, 200 * time.Millisecond, time.Second} {
+	for offset := -600 * time.Millisecond; offset <= 200*time.Millisecond; offset += 100 * time.Millisecond {
 		starts = append(starts, offset, offset-30*time.Second)
 	}
 	var mutex sync.Mutex

@@ -38,7 +38,9 @@ func (r *rules) observeSilentLedger() { r.lastSilenceAt = r.world.now }
 func (r *rules) observeAdmission(cycle *pb.Cycle) {
 	id := cycle.GetSubmissionId()
 	r.observeStart(id)
-	r.unadmittedIDs[id] = len(r.bySubmission[id]) == 0 && cycle.GetReason() != swap.ReasonAbandoned
+	if len(r.bySubmission[id]) == 0 && cycle.GetReason() != swap.ReasonAbandoned {
+		r.unadmittedIDs[id] = true
+	}
 }
 
 // observeOutcome takes a final status, from a shard or derived from the ledgers.
