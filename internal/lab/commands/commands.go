@@ -22,7 +22,8 @@ func Run(arguments []string, input io.Reader, output, errorOutput io.Writer) int
 			newScenarioCommand(),
 			newWorkloadCommand(),
 		},
-		NodeFaults: fault.NewState(),
+		NodeFaults:         fault.NewState(),
+		RegisterSupervisor: fault.RegisterSupervisor,
 	}
 	return cli.Run(extension, arguments, input, output, errorOutput)
 }

@@ -4,34 +4,51 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// RegisterSupervisor lets the admin and the gateways use injector from other processes.
-func RegisterSupervisor(server grpc.ServiceRegistrar, injector Injector) {
-	pb.RegisterSupervisorServiceServer(server, &supervisorServer{injector: injector})
+// RegisterSupervisor lets the admin and the gateways inject faults into local.
+func RegisterSupervisor(server grpc.ServiceRegistrar, local *cluster.Local) {
+	controller := NewController(local.Config.Settings, local, local)
+	pb.RegisterSupervisorServiceServer(server, &supervisorServer{controller: controller})
+}
+
+// NewInjector returns the supervisor of a local cluster that has one. Otherwise
+// it returns a new Controller, for the faults that act inside a node.
+func NewInjector(access *cluster.Access) Injector {
+	if connection := access.GetSupervisorConnection(); connection != nil {
+		return supervisorClient{client: pb.NewSupervisorServiceClient(connection)}
+	}
+	return NewController(access.Config.Settings, access, nil)
 }
 
 type supervisorServer struct {
 	pb.UnimplementedSupervisorServiceServer
-	injector Injector
+	controller *Controller
 }
 
 func (s *supervisorServer) StartFault(ctx context.Context, request *pb.StartFaultRequest) (*pb.StartFaultResponse, error) {
 	if err := auth.RequireRole(ctx, config.RoleAdmin, config.RoleGateway); err != nil {
 		return nil, err
 	}
-	// A gateway that asks for its own end must not cancel the fault by ending.
-	injection, err := s.injector.StartFault(context.WithoutCancel(ctx), Fault{
+	fault := Fault{
 		Action:     Action(request.Action),
 		Target:     request.Target,
 		DurationMS: request.DurationMs,
 		ValueMS:    request.ValueMs,
 		Percent:    request.Percent,
-	})
+	}
+	if err := fault.Validate(s.controller.settings); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	// A gateway that asks for its own end must not cancel the fault by ending.
+	injection, err := s.controller.StartFault(context.WithoutCancel(ctx), fault)
 	return &pb.StartFaultResponse{FaultId: injection.ID, Nodes: formatNodeIDs(injection.Nodes)}, err
 }
 
@@ -39,14 +56,10 @@ func (s *supervisorServer) EndFault(ctx context.Context, request *pb.EndFaultReq
 	if err := auth.RequireRole(ctx, config.RoleAdmin, config.RoleGateway); err != nil {
 		return nil, err
 	}
-	return &pb.EndFaultResponse{}, s.injector.EndFault(ctx, request.FaultId)
+	return &pb.EndFaultResponse{}, s.controller.EndFault(ctx, request.FaultId)
 }
 
-// NewSupervisorClient returns the Injector that a supervisor serves.
-func NewSupervisorClient(connection grpc.ClientConnInterface) Injector {
-	return supervisorClient{client: pb.NewSupervisorServiceClient(connection)}
-}
-
+// supervisorClient is the Injector that a supervisor serves.
 type supervisorClient struct {
 	client pb.SupervisorServiceClient
 }

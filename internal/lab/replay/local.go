@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
 )
@@ -23,6 +24,7 @@ func WithLocalCluster(ctx context.Context, options cluster.Options, use func(*cl
 	} else if _, err := os.Stat(filepath.Join(options.Directory, config.ClusterFileName)); err == nil {
 		return fmt.Errorf("%s already holds a cluster, and this command needs a fresh one: name another directory", options.Directory)
 	}
+	options.RegisterSupervisor = fault.RegisterSupervisor
 	local, err := cluster.Start(ctx, options)
 	if err == nil {
 		err = use(local)

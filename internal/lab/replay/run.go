@@ -78,7 +78,7 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
-	r.injector = &recordingInjector{Injector: access, fail: r.fail}
+	r.injector = &recordingInjector{Injector: fault.NewInjector(access), fail: r.fail}
 	if err := r.connectClients(); err != nil {
 		return nil, err
 	}

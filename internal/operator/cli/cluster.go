@@ -2,9 +2,9 @@ package cli
 
 import "github.com/spf13/cobra"
 
-func newClusterCommand() *cobra.Command {
+func newClusterCommand(extension Extension) *cobra.Command {
 	return newGroupCommand("cluster", "Create, run and administer a cluster",
-		newClusterUpCommand(),
+		newClusterUpCommand(extension),
 		newClusterInitCommand(),
 		newClusterStatusCommand(),
 		newClusterSetCommand(),

@@ -14,8 +14,8 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-func newClusterUpCommand() *cobra.Command {
-	var options cluster.Options
+func newClusterUpCommand(extension Extension) *cobra.Command {
+	options := cluster.Options{RegisterSupervisor: extension.RegisterSupervisor}
 	command := &cobra.Command{
 		Use:   "up [DIRECTORY]",
 		Short: "Run a local cluster until interrupted",

@@ -4,7 +4,9 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/node"
 )
 
@@ -14,6 +16,8 @@ type Extension struct {
 	Commands []*cobra.Command
 	// NodeFaults serves "node --enable-faults".
 	NodeFaults node.Faults
+	// RegisterSupervisor serves "cluster up --enable-faults".
+	RegisterSupervisor func(server grpc.ServiceRegistrar, local *cluster.Local)
 }
 
 // NewGroupCommand returns a command that only holds subcommands.

@@ -50,7 +50,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 	root.AddCommand(
 		newAccountCommand(),
 		newAuditCommand(),
-		newClusterCommand(),
+		newClusterCommand(extension),
 		newCycleCommand(),
 		newLedgerCommand(),
 		newObligationCommand(),

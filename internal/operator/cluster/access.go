@@ -10,9 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -39,7 +40,6 @@ type Access struct {
 	credentials *auth.Credentials
 	network     *transport.Network
 	issuer      *auth.TokenIssuer
-	injector    fault.Injector
 }
 
 // Open reads a cluster's files; it connects to nodes on demand. The path may
@@ -58,20 +58,14 @@ func Open(path string) (*Access, error) {
 	if err != nil {
 		return nil, err
 	}
-	access := &Access{
+	return &Access{
 		Config:      cluster,
 		ClusterFile: layout.clusterFile,
 		layout:      layout,
 		network:     transport.NewNetwork(cluster, credentials, nil),
 		issuer:      issuer,
 		credentials: credentials,
-	}
-	if cluster.SupervisorAddress != "" {
-		access.injector = fault.NewSupervisorClient(access.network.GetConnection(auth.AdminID))
-	} else {
-		access.injector = fault.NewController(cluster.Settings, access, nil)
-	}
-	return access, nil
+	}, nil
 }
 
 // Close closes the connections to the nodes.
@@ -111,15 +105,16 @@ func (a *Access) NewGroupClient(role config.Role, group uint32) *replica.Client 
 	})
 }
 
-// StartFault implements fault.Injector.
-func (a *Access) StartFault(ctx context.Context, injected fault.Fault) (fault.Injection, error) {
-	return a.injector.StartFault(ctx, injected)
+// GetSupervisorConnection returns a connection to a local cluster's supervisor,
+// or nil unless it runs with faults enabled.
+func (a *Access) GetSupervisorConnection() grpc.ClientConnInterface {
+	if a.Config.SupervisorAddress == "" {
+		return nil
+	}
+	return a.network.GetConnection(auth.AdminID)
 }
 
-// EndFault implements fault.Injector.
-func (a *Access) EndFault(ctx context.Context, id uint64) error { return a.injector.EndFault(ctx, id) }
-
-// SetFaultState implements fault.Nodes.
+// SetFaultState replaces the faults inside a node.
 func (a *Access) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()

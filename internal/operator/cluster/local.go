@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,7 +13,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -36,7 +36,9 @@ type Options struct {
 	// Executable is the cervane binary; the default is the running program.
 	Executable   string
 	EnableFaults bool
-	EnablePprof  bool
+	// RegisterSupervisor adds the service that injects faults. EnableFaults requires it.
+	RegisterSupervisor func(server grpc.ServiceRegistrar, local *Local)
+	EnablePprof        bool
 	// Logger, which may be nil, receives crashes.
 	Logger *slog.Logger
 }
@@ -98,6 +100,9 @@ func (l *Local) launchNodes() (err error) {
 			return err
 		}
 	}
+	if l.options.EnableFaults && l.options.RegisterSupervisor == nil {
+		return errors.New("--enable-faults: this program has no fault injection")
+	}
 	layout := newLayout(l.options.Directory)
 	if err := l.prepareDirectory(layout); err != nil {
 		return err
@@ -137,9 +142,8 @@ func (l *Local) serveFaults() error {
 	if err != nil {
 		return err
 	}
-	l.injector = fault.NewController(l.Config.Settings, l, l)
 	l.server = l.network.NewServer()
-	fault.RegisterSupervisor(l.server, l.injector)
+	l.options.RegisterSupervisor(l.server, l)
 	// If Serve fails, the callers of the supervisor get the error.
 	go func() { _ = l.server.Serve(listener) }()
 	return nil
@@ -167,20 +171,20 @@ func (l *Local) GetCrashes() []Crash {
 // GetLogPath returns the file that receives a node's output.
 func (l *Local) GetLogPath(id config.NodeID) string { return l.layout.getNodePath(id, logFileName) }
 
-// GetDataDirectory implements fault.Processes.
+// GetDataDirectory returns the directory of a node's replica.
 func (l *Local) GetDataDirectory(id config.NodeID) string {
 	return config.GetReplicaDirectory(l.layout.getNodePath(id, dataDirectoryName))
 }
 
-// StopProcess implements fault.Processes.
+// StopProcess ends a node, and keeps it down until release is called.
 func (l *Local) StopProcess(id config.NodeID, graceful bool) (release func()) {
 	return l.processes[id].stopChild(graceful)
 }
 
-// PauseProcess implements fault.Processes.
+// PauseProcess suspends a node until release is called.
 func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.processes[id].pauseChild() }
 
-// SetFaultState implements fault.Nodes. A node that is down starts with the
+// SetFaultState replaces the faults inside a node. A node that is down starts with the
 // state, and one that is paused or starting gets it as soon as it answers.
 func (l *Local) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
 	process := l.processes[id]

@@ -138,9 +138,9 @@ func TestDefaultsExposeNeitherFaultsNorProfiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer local.Stop()
-	_, err = local.StartFault(t.Context(), fault.Fault{Action: fault.ActionPartition, Target: "ledger/1"})
+	_, err = fault.NewInjector(local.Access).StartFault(t.Context(), fault.Fault{Action: fault.ActionPartition, Target: "ledger/1"})
 	requireErrorContaining(t, err, "Unimplemented")
-	if _, err = local.StartFault(t.Context(), fault.Fault{Action: fault.ActionKill, Target: "ledger/1"}); !errors.Is(err, fault.ErrNoProcessControl) {
+	if _, err = fault.NewInjector(local.Access).StartFault(t.Context(), fault.Fault{Action: fault.ActionKill, Target: "ledger/1"}); !errors.Is(err, fault.ErrNoProcessControl) {
 		t.Errorf("StartFault(kill) = %v, expected %v", err, fault.ErrNoProcessControl)
 	}
 	for path, expected := range map[string]int{"/healthz": 200, "/readyz": 200, "/metrics": 200, "/debug/pprof/": 404} {
@@ -204,7 +204,7 @@ func TestEveryActionKeepsSettledCycles(t *testing.T) {
 		{Action: fault.ActionDiskSlow, Target: "ledger/1", ValueMS: 50},
 	} {
 		t.Log(injected)
-		injection, err := remote.StartFault(t.Context(), injected)
+		injection, err := fault.NewInjector(remote).StartFault(t.Context(), injected)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -213,7 +213,7 @@ func TestEveryActionKeepsSettledCycles(t *testing.T) {
 		if strings.HasSuffix(injected.Target, "/leader") && injected.Action != fault.ActionClockSkew {
 			waitForSuccessor(t, remote, injection.Nodes[0])
 		}
-		if err := remote.EndFault(t.Context(), injection.ID); err != nil {
+		if err := fault.NewInjector(remote).EndFault(t.Context(), injection.ID); err != nil {
 			t.Fatal(err)
 		}
 		started.RequireReady()

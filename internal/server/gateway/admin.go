@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 
-	"github.com/cervane/cervane/internal/lab/fault"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -73,17 +75,20 @@ func (g *Gateway) InjectFault(ctx context.Context, request *pb.InjectFaultReques
 	if g.config.FaultInjector == nil {
 		return nil, pb.NewError(codePermissionDenied, "the cluster was not started with --enable-faults")
 	}
-	injected := fault.Fault{Action: fault.Action(request.Action), Target: request.Target, ValueMS: request.ValueMs, Percent: request.Percent}
+	injected := &pb.StartFaultRequest{
+		Action: request.Action, Target: request.Target, ValueMs: request.ValueMs, Percent: request.Percent,
+	}
 	if request.DurationMs != 0 {
-		injected.DurationMS = &request.DurationMs
+		injected.DurationMs = &request.DurationMs
 	}
-	if err := injected.Validate(g.settings); err != nil {
-		return nil, pb.NewError(codeInvalidArgument, "%v", err)
+	description := request.Action + " " + request.Target
+	switch _, err := g.config.FaultInjector.StartFault(ctx, injected); {
+	case status.Code(err) == codes.InvalidArgument:
+		return nil, pb.NewError(codeInvalidArgument, "%s", status.Convert(err).Message())
+	case err != nil:
+		return nil, pb.NewError(codeUnavailable, "start fault %s: %v", description, err)
 	}
-	if _, err := g.config.FaultInjector.StartFault(ctx, injected); err != nil {
-		return nil, pb.NewError(codeUnavailable, "start fault %s: %v", injected, err)
-	}
-	g.logAction(ctx, "fault injected", "fault", injected.String())
+	g.logAction(ctx, "fault injected", "fault", description)
 	return &pb.InjectFaultResponse{}, nil
 }
 

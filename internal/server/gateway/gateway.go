@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -35,7 +34,7 @@ type Config struct {
 	TokenVerifier *auth.TokenVerifier
 	TokenIssuer   *auth.TokenIssuer
 	// FaultInjector is nil unless the cluster accepts injected faults.
-	FaultInjector fault.Injector
+	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.
 	Console    http.Handler
 	Logger     *slog.Logger
@@ -45,7 +44,6 @@ type Config struct {
 // Gateway implements ClearingService.
 type Gateway struct {
 	config     Config
-	settings   config.Settings
 	currencies []string
 	// ledgers, feeds, shards and trackers are indexed by number - 1.
 	ledgers  []*ledgerGroup
@@ -65,7 +63,6 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config:     config,
-		settings:   *config.GetSettings(),
 		currencies: config.GetSettings().GetCurrencies(),
 		tokens:     newTokenRegistry(config.TokenVerifier),
 		quotas:     newQuotaTable(config.GetSettings().ParticipantRateLimit),

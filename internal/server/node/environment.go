@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/server/transport"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Environment is what a role receives from its process.
@@ -161,9 +161,9 @@ func (e *Environment) ListenAPI() (net.Listener, error) {
 
 // GetFaultInjector returns the injector of the local cluster's supervisor, or
 // nil unless both it and this node run with --enable-faults.
-func (e *Environment) GetFaultInjector() fault.Injector {
+func (e *Environment) GetFaultInjector() pb.SupervisorServiceClient {
 	if !e.options.EnableFaults || e.Cluster.SupervisorAddress == "" {
 		return nil
 	}
-	return fault.NewSupervisorClient(e.network.GetConnection(auth.AdminID))
+	return pb.NewSupervisorServiceClient(e.network.GetConnection(auth.AdminID))
 }

@@ -48,6 +48,7 @@ func init() {
 // Cluster is a local cluster that accepts faults, and ends with its test.
 type Cluster struct {
 	*cluster.Local
+	fault.Injector
 	t testing.TB
 }
 
@@ -62,14 +63,15 @@ func Start(t testing.TB, overrides ...string) *Cluster {
 func StartInDirectory(t testing.TB, directory string, overrides ...string) *Cluster {
 	t.Helper()
 	local, err := cluster.Start(t.Context(), cluster.Options{
-		Directory:    directory,
-		Overrides:    slices.Concat(SmallProfile, overrides),
-		EnableFaults: true,
+		Directory:          directory,
+		Overrides:          slices.Concat(SmallProfile, overrides),
+		EnableFaults:       true,
+		RegisterSupervisor: fault.RegisterSupervisor,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	started := &Cluster{Local: local, t: t}
+	started := &Cluster{Local: local, Injector: fault.NewInjector(local.Access), t: t}
 	t.Cleanup(func() {
 		local.Kill()
 		started.checkLogs()
