@@ -10,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/server/auth"
-	"github.com/cervane/cervane/internal/server/gateway/wire"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/api/wire"
 )
 
 // An empty item takes 2 or 3 bytes on the wire and about 100 in memory. These

@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/api/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 

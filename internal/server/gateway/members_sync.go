@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/server/gateway/wire"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )

@@ -6,7 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/server/gateway/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 

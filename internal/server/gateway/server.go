@@ -16,9 +16,9 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/base/version"
 	"github.com/cervane/cervane/internal/server/gateway/openapi"
-	"github.com/cervane/cervane/internal/server/gateway/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )

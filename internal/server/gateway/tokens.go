@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
-	"github.com/cervane/cervane/internal/server/gateway/wire"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )

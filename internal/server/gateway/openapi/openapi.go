@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/cervane/cervane/internal/server/gateway/wire"
+	"github.com/cervane/cervane/internal/api/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
