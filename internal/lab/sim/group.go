@@ -27,6 +27,8 @@ type group struct {
 	config  core.Config
 	members []*member
 	newRole func(*member) role
+	// stepped takes the place of the members in a Cluster.
+	stepped *steppedGroup
 
 	reference     *reference
 	subscriptions []*subscription
@@ -41,6 +43,9 @@ func (w *world) newGroup(name string, config core.Config, newRole func(*member) 
 	config.MemberCount, config.ElectionTimeout = w.settings.ReplicaCount, electionTimeout
 	config.BatchWindow, config.Retention = w.settings.BatchWindow, w.settings.HistoryRetention
 	g := &group{world: w, name: name, config: config, newRole: newRole}
+	if w.isStepped {
+		config.MemberCount = 0
+	}
 	for id := range uint64(config.MemberCount) {
 		g.members = append(g.members, &member{
 			process: w.newProcess(fmt.Sprintf("%s/%d", name, id+1)),
@@ -122,6 +127,10 @@ func (g *group) callWithRetries(client *process, drawServer func() *member, serv
 }
 
 func (g *group) submitCommand(client caller, payload []byte, isHighPriority bool, done func(response []byte)) {
+	if g.stepped != nil {
+		g.stepped.submitCommand(machine.Request{Caller: client.role, Payload: payload}, isHighPriority, done)
+		return
+	}
 	g.callWithRetries(client.process, g.drawLeader, func(server *member, reply func([]byte)) {
 		server.submitCommand(machine.Request{Caller: client.role, Payload: payload}, isHighPriority, reply)
 	}, done)
@@ -165,6 +174,12 @@ func (m *member) submitToSelf(payload []byte, done func(response []byte)) {
 }
 
 func (g *group) queryLinearizable(client caller, payload []byte, done func(response []byte)) {
+	if g.stepped != nil {
+		if answer := g.stepped.answerQuery(payload); answer != nil {
+			done(answer)
+		}
+		return
+	}
 	acknowledgedIndex := g.reference.acknowledgedIndex
 	g.callWithRetries(client.process, g.drawLeader, func(server *member, reply func([]byte)) {
 		barrier := func(err error) {
@@ -184,6 +199,10 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 }
 
 func (g *group) queryStale(client caller, payload []byte, done func(response []byte)) {
+	if g.stepped != nil {
+		done(g.stepped.answerQuery(payload))
+		return
+	}
 	drawServer := func() *member { return drawElement(g.world, g.members) }
 	g.callWithRetries(client.process, drawServer, func(server *member, reply func([]byte)) {
 		if !server.core.IsFenced() {

@@ -88,29 +88,34 @@ func (r *reference) applyEntry(entry machine.Entry) {
 	if entry.TimeMS < r.timeMS || entry.TimeMS > latest.Milliseconds() {
 		w.failRun("clock", "%s has time_ms=%d at index=%d, expected %d to %d", r.group.name, entry.TimeMS, entry.Index, r.timeMS, latest.Milliseconds())
 	}
-	previousIndex := r.index
-	r.index, r.timeMS = entry.Index, entry.TimeMS
-	for uint64(len(r.entryTimesMS)) <= entry.Index {
-		r.entryTimesMS = append(r.entryTimesMS, entry.TimeMS)
-	}
-	entry.NeedsResponses = true
-	responses := r.history.Apply(r.stateMachine, &entry)
+	r.executeEntry(&entry)
 	r.entryDigests[entry.Index] = digestEntry(&entry)
 	w.digest = w.digest*31 + r.entryDigests[entry.Index]
 	if entry.Index%stateCheckInterval == 0 {
 		r.stateDigests[entry.Index] = r.digestState(r.stateMachine)
 	}
-	var records [machine.StreamCount][]byte
+}
+
+// executeEntry applies entry, and passes its output through the checks.
+func (r *reference) executeEntry(entry *machine.Entry) (responses [][]byte, records [machine.StreamCount][]byte) {
+	w, previousIndex := r.group.world, r.index
+	r.index, r.timeMS = entry.Index, entry.TimeMS
+	for uint64(len(r.entryTimesMS)) <= entry.Index {
+		r.entryTimesMS = append(r.entryTimesMS, entry.TimeMS)
+	}
+	entry.NeedsResponses = true
+	responses = r.history.Apply(r.stateMachine, entry)
 	for stream := range machine.StreamCount {
 		w.requireNoError(r.history.GetReader().ReadRecords(stream, previousIndex, func(_ uint64, record []byte) bool {
 			records[stream] = record
 			return true
 		}))
 	}
-	r.observe(&entry, responses, records)
+	r.observe(entry, responses, records)
 	for _, output := range append(responses, records[:]...) {
 		w.rules.checkSecrecy(r.group.name+" outputs", output)
 	}
+	return responses, records
 }
 
 // getTimeMSAt returns the time of the entry at index, or of the last one before it.
@@ -178,10 +183,13 @@ func (r *reference) compareStreams(m *member) {
 	}
 }
 
+func (r *reference) runQuery(payload []byte) []byte {
+	response, err := r.stateMachine.Query(machine.Request{Caller: machine.RoleGateway, Payload: payload})(r.history.GetReader())
+	r.group.world.requireNoError(err)
+	return response
+}
+
 // queryLedger reads a ledger's reference.
 func (r *reference) queryLedger(query *pb.LedgerQuery) *pb.LedgerQueryResult {
-	w := r.group.world
-	response, err := r.stateMachine.Query(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)})(r.history.GetReader())
-	w.requireNoError(err)
-	return decodeMessage[pb.LedgerQueryResult](w, response)
+	return decodeMessage[pb.LedgerQueryResult](r.group.world, r.runQuery(pb.Encode(query)))
 }

@@ -20,9 +20,15 @@ const (
 	ledgerSilenceTimeout = 2 * time.Second
 )
 
-// ledgerRole runs a ledger's watcher while its member leads.
+// host is the process that runs a role beside its group's state machine.
+type host struct {
+	*process
+	submitToSelf func(payload []byte, done func(response []byte))
+}
+
+// ledgerRole is a ledger with its watcher, which runs while its host leads.
 type ledgerRole struct {
-	member    *member
+	host
 	id        uint32
 	state     *ledger.Ledger
 	watcher   *watcher.Watcher
@@ -34,14 +40,18 @@ func (w *world) newLedger(id uint32) *ledger.Ledger {
 	return ledger.New(ledger.Config{ID: id, LedgerCount: w.settings.LedgerCount})
 }
 
-func newLedgerRole(m *member, id uint32) *ledgerRole {
-	w := m.world
-	r := &ledgerRole{member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{}}
+func newLedgerRole(h host, id uint32) *ledgerRole {
+	w := h.world
+	return &ledgerRole{
+		host: h, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{},
+	}
+}
+
+func startLedgerRole(m *member, id uint32) *ledgerRole {
+	w, r := m.world, newLedgerRole(host{m.process, m.submitToSelf}, id)
 	m.runEvery(watcher.GetPollInterval(w.settings.Stagger), func() bool {
-		for source := uint32(1); int(source) <= len(w.ledgers) && r.isLeader; source++ {
-			if source != id && !r.isPolling[source] {
-				r.pollSource(source)
-			}
+		if r.isLeader {
+			r.pollSources(w.watcherLags[id])
 		}
 		return true
 	})
@@ -52,11 +62,19 @@ func (r *ledgerRole) getStateMachine() machine.StateMachine { return r.state }
 func (r *ledgerRole) onApplied()                            {}
 func (r *ledgerRole) onLeadership(isLeader bool)            { r.isLeader = isLeader }
 
-func (r *ledgerRole) pollSource(source uint32) {
-	w := r.member.world
+func (r *ledgerRole) pollSources(lag time.Duration) {
+	for source := uint32(1); int(source) <= len(r.world.ledgers); source++ {
+		if source != r.id && !r.isPolling[source] {
+			r.pollSource(source, lag)
+		}
+	}
+}
+
+func (r *ledgerRole) pollSource(source uint32, lag time.Duration) {
+	w := r.world
 	r.isPolling[source] = true
-	query := r.watcher.BuildQuery(source, r.state.GetWatermarkMS(source), w.watcherLags[r.id])
-	w.ledgers[source-1].queryStale(caller{r.member.process, machine.RoleLedger}, query, func(answer []byte) {
+	query := r.watcher.BuildQuery(source, r.state.GetWatermarkMS(source), lag)
+	w.ledgers[source-1].queryStale(caller{r.process, machine.RoleLedger}, query, func(answer []byte) {
 		r.isPolling[source] = false
 		if answer == nil {
 			return
@@ -64,71 +82,45 @@ func (r *ledgerRole) pollSource(source uint32) {
 		relay, err := r.watcher.BuildRelay(source, answer)
 		w.requireNoError(err)
 		if relay != nil {
-			r.member.submitToSelf(relay, func(response []byte) { r.watcher.HandleResponse(source, response) })
+			r.submitToSelf(relay, func(response []byte) { r.watcher.HandleResponse(source, response) })
 		}
 	})
 }
 
-// coordinatorRole runs a shard's driver while its member leads.
+// coordinatorRole is a shard with its driver.
 type coordinatorRole struct {
-	member *member
-	state  *coordinator.Machine
-	// driver is nil unless the member leads.
-	driver  *coordinator.Driver
-	isWoken bool
+	host
+	state *coordinator.Machine
+	// driver is nil unless the host leads.
+	driver *coordinator.Driver
+	// wake schedules runDriver after an input.
+	wake func()
 }
 
-func (r *coordinatorRole) getStateMachine() machine.StateMachine { return r.state }
-func (r *coordinatorRole) onApplied()                            { r.wakeDriver() }
-
-func (r *coordinatorRole) onLeadership(isLeader bool) {
-	w := r.member.world
-	if !isLeader {
-		r.driver = nil
-		r.state.EndChanges()
-		return
-	}
-	driver := coordinator.NewDriver(w.coordinatorConfig, r.state.BeginChanges(nil), w.now.Milliseconds())
-	r.driver = driver
-	incarnation := r.member.incarnation
-	isCurrent := func() bool { return r.driver == driver && r.member.incarnation == incarnation }
-	for _, source := range w.ledgers {
-		source.subscriptions = append(source.subscriptions, &subscription{
-			subscriber: r.member.process, stream: machine.StreamNotices, cursor: source.reference.index, isActive: isCurrent,
-			handle: func(_ uint64, record []byte) {
-				if len(record) > 0 {
-					w.requireNoError(driver.HandleNotices(record, w.now.Milliseconds()))
-					r.wakeDriver()
-				}
-			},
-		})
-	}
-	r.member.runEvery(coordinator.TickIntervalMS*time.Millisecond, func() bool {
-		r.wakeDriver()
-		return isCurrent()
-	})
+func (r *coordinatorRole) startDriver(inspect func(cycle *pb.Cycle)) (initial coordinator.Changes) {
+	initial = r.state.BeginChanges(inspect)
+	r.driver = coordinator.NewDriver(r.world.coordinatorConfig, initial, r.world.now.Milliseconds())
+	return initial
 }
 
-func (r *coordinatorRole) wakeDriver() {
-	if r.driver != nil && !r.isWoken {
-		r.isWoken = true
-		r.member.runAfter(r.member.world.drawDuration(0, 2*time.Millisecond), r.runDriver)
-	}
+func (r *coordinatorRole) handleNotices(record []byte) {
+	r.world.requireNoError(r.driver.HandleNotices(record, r.world.now.Milliseconds()))
+	r.wake()
 }
 
-func (r *coordinatorRole) runDriver() {
-	w, driver := r.member.world, r.driver
-	if r.isWoken = false; driver == nil {
-		return
-	}
-	driver.HandleChanges(r.state.TakeChanges(), w.now.Milliseconds())
+func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
+	w, driver := r.world, r.driver
+	driver.HandleChanges(changes, w.now.Milliseconds())
 	output := driver.Advance(w.now.Milliseconds())
-	client := caller{r.member.process, machine.RoleCoordinator}
+	if output.Proposal != nil {
+		r.submitToSelf(output.Proposal, func([]byte) {})
+	}
+	client := caller{r.process, machine.RoleCoordinator}
 	for _, call := range output.Calls {
 		receive := func(response []byte) {
 			if r.driver == driver {
 				w.requireNoError(driver.HandleResponse(call, response, w.now.Milliseconds()))
-				r.wakeDriver()
+				r.wake()
 			}
 		}
 		if target := w.ledgers[call.Ledger-1]; call.Kind == coordinator.CallQuery {
@@ -138,9 +130,58 @@ func (r *coordinatorRole) runDriver() {
 			target.submitCommand(client, call.Payload, call.Kind == coordinator.CallHighPriority, receive)
 		}
 	}
-	if output.Proposal != nil {
-		r.member.submitToSelf(output.Proposal, func([]byte) {})
+}
+
+// coordinatorMember runs a coordinatorRole while its member leads.
+type coordinatorMember struct {
+	coordinatorRole
+	isWoken bool
+}
+
+func newCoordinatorMember(m *member, state *coordinator.Machine) *coordinatorMember {
+	r := &coordinatorMember{coordinatorRole: coordinatorRole{host: host{m.process, m.submitToSelf}, state: state}}
+	r.wake = r.wakeDriver
+	return r
+}
+
+func (r *coordinatorMember) getStateMachine() machine.StateMachine { return r.state }
+func (r *coordinatorMember) onApplied()                            { r.wakeDriver() }
+
+func (r *coordinatorMember) onLeadership(isLeader bool) {
+	if !isLeader {
+		r.driver = nil
+		r.state.EndChanges()
+		return
 	}
+	r.startDriver(nil)
+	driver, incarnation := r.driver, r.incarnation
+	isCurrent := func() bool { return r.driver == driver && r.incarnation == incarnation }
+	for _, source := range r.world.ledgers {
+		source.subscriptions = append(source.subscriptions, &subscription{
+			subscriber: r.process, stream: machine.StreamNotices, cursor: source.reference.index, isActive: isCurrent,
+			handle: func(_ uint64, record []byte) {
+				if len(record) > 0 {
+					r.handleNotices(record)
+				}
+			},
+		})
+	}
+	r.runEvery(coordinator.TickIntervalMS*time.Millisecond, func() bool {
+		r.wakeDriver()
+		return isCurrent()
+	})
+}
+
+func (r *coordinatorMember) wakeDriver() {
+	if r.driver == nil || r.isWoken {
+		return
+	}
+	r.isWoken = true
+	r.runAfter(r.world.drawDuration(0, 2*time.Millisecond), func() {
+		if r.isWoken = false; r.driver != nil {
+			r.runDriver(r.state.TakeChanges())
+		}
+	})
 }
 
 // finderRole is one incarnation of a finder. There is no lease: all finders are

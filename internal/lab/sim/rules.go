@@ -9,6 +9,10 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxScannedAttempts is the size of a Cluster's run from which S4 and S5 are not
+// checked. Each costs a scan of all attempts for each entry.
+const maxScannedAttempts = 200
+
 // attempt holds the committed facts about one swap.
 type attempt struct {
 	// record is the shard's latest version of it.
@@ -61,6 +65,24 @@ func (r *rules) getAttempt(hashlock []byte) *attempt {
 	return found
 }
 
+func (r *rules) getLastRecord(submissionID string) *pb.CycleRecord {
+	if attempts := r.bySubmission[submissionID]; len(attempts) > 0 {
+		return attempts[len(attempts)-1].record
+	}
+	return nil
+}
+
+// forgetDecisions follows a rollback of every replica of the shard, which S2 cannot survive.
+func (r *rules) forgetDecisions() {
+	for _, a := range r.attempts {
+		a.isRevealed, a.isAborted = false, false
+	}
+}
+
+func (r *rules) isTooLargeToScan() bool {
+	return r.world.isStepped && len(r.attempts) > maxScannedAttempts
+}
+
 func (r *rules) findAttemptOfSecret(secret []byte) *attempt {
 	hashlock := sha256.Sum256(secret)
 	return r.byHashlock[string(hashlock[:])]
@@ -106,6 +128,9 @@ func (r *rules) recordDecision(a *attempt, isReveal bool) {
 // checkCoordinatorCall runs when a driver sends request to a ledger.
 func (r *rules) checkCoordinatorCall(ledger uint32, request *pb.LedgerRequest) {
 	for _, command := range request.GetCommands() {
+		if r.world.isStepped {
+			r.checkCurrentCommand(command)
+		}
 		if terms := command.GetCancelSwap().GetTerms(); terms != nil && !r.getAttempt(terms.GetHashlock()).isAborted {
 			r.world.failRun("S2", "submission_id=%s is cancelled before ABORT has committed", terms.GetSubmissionId())
 		}
@@ -127,8 +152,36 @@ func (r *rules) checkCoordinatorCall(ledger uint32, request *pb.LedgerRequest) {
 	}
 }
 
+// checkCurrentCommand holds for a driver that has seen every commit of its shard.
+func (r *rules) checkCurrentCommand(command *pb.LedgerCommand) {
+	if reserve := command.GetReserve(); reserve.GetWaitUntilMs() != 0 {
+		states := r.getAttempt(reserve.GetTerms().GetHashlock()).legStates
+		if isRepeated := states[reserve.GetLegIndex()] != pb.LegState_LEG_STATE_UNSPECIFIED; !isRepeated {
+			r.checkHeldLegs(reserve, true)
+		}
+	}
+	if claim := command.GetClaim(); claim != nil {
+		record := r.getLastRecord(claim.GetSubmissionId())
+		if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_REVEALED || !bytes.Equal(record.GetSecret(), claim.GetSecret()) {
+			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s", claim.GetSubmissionId(), record.GetPhase())
+		}
+	}
+	if terms := command.GetCancelSwap().GetTerms(); terms != nil {
+		record := r.getLastRecord(terms.GetSubmissionId())
+		phase, isSuperseded := record.GetPhase(), terms.GetAttempt() < record.GetTerms().GetAttempt()
+		isAborted := phase == pb.CyclePhase_CYCLE_PHASE_ABORTED || phase == pb.CyclePhase_CYCLE_PHASE_CANCELLING
+		if command.GetCancelSwap().GetSuperseded() != isSuperseded || !isAborted && !isSuperseded {
+			r.world.failRun("S2", "attempt=%d of submission_id=%s is cancelled while attempt=%d has phase=%s",
+				terms.GetAttempt(), terms.GetSubmissionId(), record.GetTerms().GetAttempt(), phase)
+		}
+	}
+}
+
 // checkSecrecy requires that output has no secret of a swap without a claimed leg.
 func (r *rules) checkSecrecy(source string, output []byte) {
+	if r.isTooLargeToScan() {
+		return
+	}
 	for _, a := range r.confidential {
 		if bytes.Contains(output, a.record.GetSecret()) {
 			r.world.failRun("S4", "%s the secret of submission_id=%s, of which no leg is claimed", source, a.record.GetTerms().GetSubmissionId())
@@ -164,6 +217,8 @@ func (r *rules) observeLeg(ledger uint32, timeMS int64, event *pb.LegEvent) {
 	a.legStates[status.GetLegIndex()] = status.GetState()
 	if isFirstClaim {
 		a.revealLedger, a.revealTimeMS = ledger, timeMS
+	}
+	if isFirstClaim && !r.isTooLargeToScan() {
 		r.confidential = slices.DeleteFunc(r.confidential, func(other *attempt) bool { return other == a })
 	}
 	if event.GetCause() != pb.ReleaseCause_RELEASE_CAUSE_UNSPECIFIED {
@@ -180,14 +235,19 @@ func (r *rules) checkResult(command *pb.LedgerCommand, result *pb.LedgerResult, 
 		return
 	}
 	r.world.statistics["queued reservations"]++
-	id, payer := reserve.GetTerms().GetSubmissionId(), reserve.GetLeg().GetPayer()
 	if timeMS >= reserve.GetTerms().GetFirstTimeoutMs() {
-		r.world.failRun("S1", "submission_id=%s still waits at its first timeout", id)
+		r.world.failRun("S1", "submission_id=%s still waits at its first timeout", reserve.GetTerms().GetSubmissionId())
 	}
+	r.checkHeldLegs(reserve, false)
+}
+
+// checkHeldLegs requires that a cycle holds no later payer while reserve may wait.
+func (r *rules) checkHeldLegs(reserve *pb.ReserveCommand, includesOwnPayer bool) {
+	id, payer := reserve.GetTerms().GetSubmissionId(), reserve.GetLeg().GetPayer()
 	for _, a := range r.bySubmission[id] {
 		for index, state := range a.legStates {
 			isHeld := state == pb.LegState_LEG_STATE_RESERVED || state == pb.LegState_LEG_STATE_LOCKED
-			if holder := a.record.GetLegs()[index].GetPayer(); isHeld && holder > payer {
+			if holder := a.record.GetLegs()[index].GetPayer(); isHeld && (holder > payer || includesOwnPayer && holder == payer) {
 				r.world.failRun("S1", "submission_id=%s waits for payer=%s while it holds payer=%s", id, payer, holder)
 			}
 		}
@@ -199,6 +259,9 @@ func (r *rules) checkResult(command *pb.LedgerCommand, result *pb.LedgerResult, 
 func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
 	if sourceTimeMS := r.world.ledgers[source-1].reference.timeMS; watermarkMS > sourceTimeMS {
 		r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d, whose clock is at %d", ledger, watermarkMS, source, sourceTimeMS)
+	}
+	if r.isTooLargeToScan() {
+		return
 	}
 	for _, a := range r.attempts {
 		if a.revealLedger != source || a.revealTimeMS >= watermarkMS {

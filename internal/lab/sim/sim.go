@@ -3,7 +3,8 @@
 // and outcome logic, with a simulated network, disks, clocks and faults.
 //
 // Package audit checks the five promises, and rules.go and reference.go check the
-// safety rules directly. A seed replays exactly. See docs/simulation.md.
+// safety rules directly. A seed replays exactly. Cluster runs the same roles and
+// checks step by step, for tests that need exact timing. See docs/simulation.md.
 package sim
 
 import (
@@ -158,11 +159,7 @@ func (w *world) finishAudit() *audit.Report {
 			}
 		}
 	}
-	for _, g := range w.ledgers {
-		state := g.reference.queryLedger(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}})
-		w.auditor.ObserveFinalState(state.GetStatus(), state.GetAccounts())
-	}
-	report := w.auditor.Finish(w.getWallTime().Milliseconds())
+	report := w.buildReport()
 	if err := report.GetError(); err != nil {
 		w.failRun("audit", "%v", err)
 	}
@@ -171,4 +168,13 @@ func (w *world) finishAudit() *audit.Report {
 	}
 	w.statistics["overdue escrows"] += len(report.Overdue)
 	return report
+}
+
+// buildReport gives the ledgers' final state to the auditor, and returns its report.
+func (w *world) buildReport() *audit.Report {
+	for _, g := range w.ledgers {
+		state := g.reference.queryLedger(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}})
+		w.auditor.ObserveFinalState(state.GetStatus(), state.GetAccounts())
+	}
+	return w.auditor.Finish(w.getWallTime().Milliseconds())
 }

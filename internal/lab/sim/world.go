@@ -13,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -57,8 +58,14 @@ type world struct {
 	// isDraining stops new cycles.
 	isDraining bool
 
-	// onLegEvent receives each committed leg event.
-	onLegEvent func(ledger uint32, event *pb.LegEvent)
+	// isStepped is true for a Cluster, whose groups have no members.
+	isStepped bool
+	// onViolation does not return.
+	onViolation func(violation *Violation)
+	// These receive what each committed entry has produced.
+	onShardChanges  func(changes coordinator.Changes)
+	onLoggedOutcome func(cycle *pb.Cycle)
+	onLegEvent      func(ledger uint32, event *pb.LegEvent)
 
 	auditor    *audit.Auditor
 	rules      *rules
@@ -70,12 +77,15 @@ func newWorld(seed uint64) *world {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
 	return &world{
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		entropy:     rand.NewChaCha8(key),
-		logger:      slog.New(slog.DiscardHandler),
-		watcherLags: map[uint32]time.Duration{},
-		healedAt:    faultDuration,
-		statistics:  map[string]int{},
+		random:          rand.New(rand.NewPCG(seed, 0)),
+		entropy:         rand.NewChaCha8(key),
+		logger:          slog.New(slog.DiscardHandler),
+		watcherLags:     map[uint32]time.Duration{},
+		onViolation:     func(violation *Violation) { panic(violation) },
+		onShardChanges:  func(coordinator.Changes) {},
+		onLoggedOutcome: func(*pb.Cycle) {},
+		healedAt:        faultDuration,
+		statistics:      map[string]int{},
 	}
 }
 
@@ -128,24 +138,25 @@ func (w *world) applySettings(overrides ...string) {
 	w.coordinatorConfig = w.settings.BuildCoordinatorConfig()
 }
 
-func (w *world) startChecks(isDetached bool) {
+// addGroups creates the checks and the groups, whose members are down.
+func (w *world) addGroups() {
 	w.rules = newRules(w)
 	w.auditor = audit.New(audit.Config{
 		LedgerCount:    w.settings.LedgerCount,
 		FirstTimeoutMS: w.settings.FirstTimeout.Milliseconds(),
 		StaggerMS:      w.settings.Stagger.Milliseconds(),
-		Detached:       isDetached,
+		Detached:       w.isStepped,
 	})
-}
-
-func (w *world) startCluster() {
-	w.startChecks(false)
 	for id := uint32(1); int(id) <= w.settings.LedgerCount; id++ {
 		w.addLedger(id)
 	}
 	for id := 1; id <= w.settings.ShardCount; id++ {
 		w.addShard(id)
 	}
+}
+
+func (w *world) startCluster() {
+	w.addGroups()
 	for _, g := range w.groups {
 		for _, m := range g.members {
 			m.isUp, m.killCount = false, 1
@@ -163,10 +174,10 @@ func (w *world) startCluster() {
 func (w *world) addLedger(id uint32) {
 	settings := w.settings.GetLedger(id)
 	config := core.Config{CommitDelay: settings.CommitDelay, ClockSkew: settings.ClockSkew, ClockDriftPPM: int64(settings.ClockDriftPPM)}
-	g := w.newGroup(fmt.Sprint("ledger-", id), config, func(m *member) role { return newLedgerRole(m, id) })
-	state := w.newLedger(id)
-	g.reference = newReference(g, state)
+	g := w.newGroup(fmt.Sprint("ledger-", id), config, func(m *member) role { return startLedgerRole(m, id) })
+	g.reference = newReference(g, w.newLedger(id))
 	g.reference.observe = func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte) {
+		state := g.reference.stateMachine.(*ledger.Ledger)
 		batch := &pb.LedgerEventBatch{Ledger: id, Cursor: entry.Index, TimeMs: entry.TimeMS}
 		w.requireNoError(batch.UnmarshalVT(records[machine.StreamEvents]))
 		w.rules.observeLedgerEntry(id, entry, responses, batch)
@@ -189,12 +200,13 @@ func (w *world) addLedger(id uint32) {
 
 func (w *world) addShard(id int) {
 	newMachine := func() *coordinator.Machine { return coordinator.NewMachine(id, w.settings.ShardCount) }
-	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return &coordinatorRole{member: m, state: newMachine()} })
+	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return newCoordinatorMember(m, newMachine()) })
 	state := newMachine()
 	state.BeginChanges(nil)
 	g.reference = newReference(g, state)
 	g.reference.observe = func(_ *machine.Entry, _ [][]byte, records [machine.StreamCount][]byte) {
-		changes := state.TakeChanges()
+		changes := g.reference.stateMachine.(*coordinator.Machine).TakeChanges()
+		w.onShardChanges(changes)
 		if slices.ContainsFunc(changes.Admission.GetLedgers(), (*pb.LedgerCondition).GetUnavailable) {
 			w.rules.observeSilentLedger()
 		}
@@ -207,6 +219,7 @@ func (w *world) addShard(id int) {
 		for _, cycle := range decodeMessage[pb.CycleBatch](w, records[machine.StreamEvents]).GetCycles() {
 			w.rules.observeAdmission(cycle)
 			w.observeOutcome(cycle)
+			w.onLoggedOutcome(cycle)
 		}
 	}
 	w.shards = append(w.shards, g)
@@ -225,7 +238,7 @@ func drawElement[T any](w *world, elements []T) T { return elements[w.random.Int
 
 // failRun ends the run with a Violation.
 func (w *world) failRun(rule, format string, arguments ...any) {
-	panic(&Violation{Rule: rule, Time: w.now, Message: fmt.Sprintf(format, arguments...)})
+	w.onViolation(&Violation{Rule: rule, Time: w.now, Message: fmt.Sprintf(format, arguments...)})
 }
 
 // requireNoError fails the run on an error that no injected fault can cause.

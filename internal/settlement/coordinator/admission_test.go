@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -14,57 +14,57 @@ import (
 const admitted = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 
 // requireAdmission submits a funded cycle between two ledgers.
-func requireAdmission(t *testing.T, bed *testbed.Bed, submissionID string, first, second uint32, expected pb.RefusalReason) {
+func requireAdmission(t *testing.T, cluster *sim.Cluster, submissionID string, first, second uint32, expected pb.RefusalReason) {
 	t.Helper()
-	hops := []testbed.Hop{{Payer: "alice", Ledger: first}, {Payer: "bob", Ledger: second}}
-	bed.Deposit(100, hops...)
-	result := bed.Submit(bed.PostCycle(submissionID, 100, hops...))[0]
+	hops := []sim.Hop{{Payer: "alice", Ledger: first}, {Payer: "bob", Ledger: second}}
+	cluster.Deposit(100, hops...)
+	result := cluster.Submit(cluster.PostCycle(submissionID, 100, hops...))[0]
 	if result.Error != nil || result.Cycle.GetReason() != expected {
 		t.Fatalf("submission_id=%q has result=%v, expected reason=%s", submissionID, result, expected)
 	}
 }
 
 func TestElectionRefusesNothing(t *testing.T) {
-	runWithEachStrategy(t, nil, func(t *testing.T, bed *testbed.Bed) {
-		requireAdmission(t, bed, "before", 1, 2, admitted)
-		bed.GetLedger(2).IsDown = true
-		bed.RunFor(1800 * time.Millisecond)
-		requireAdmission(t, bed, "during", 1, 2, admitted)
-		bed.GetLedger(2).IsDown = false
-		bed.RequireOutcome("before", time.Second, settled)
-		bed.RequireOutcome("during", time.Second, settled)
+	runWithEachStrategy(t, nil, func(t *testing.T, cluster *sim.Cluster) {
+		requireAdmission(t, cluster, "before", 1, 2, admitted)
+		cluster.GetLedger(2).IsDown = true
+		cluster.RunFor(1800 * time.Millisecond)
+		requireAdmission(t, cluster, "during", 1, 2, admitted)
+		cluster.GetLedger(2).IsDown = false
+		cluster.RequireOutcome("before", time.Second, settled)
+		cluster.RequireOutcome("during", time.Second, settled)
 	})
 }
 
 func TestUnavailableLedgerAffectsOnlyItsOwnCycles(t *testing.T) {
-	runWithEachStrategy(t, []string{"max_in_flight_cycles=2", "refund_guard=false"}, func(t *testing.T, bed *testbed.Bed) {
-		bed.GetLedger(4).IsDown = true
-		requireAdmission(t, bed, "stuck 1", 4, 4, admitted)
-		requireAdmission(t, bed, "stuck 2", 4, 1, admitted)
-		requireAdmission(t, bed, "over the limit", 1, 2, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
-		requireRefusal(t, bed, "stuck 2", 4*time.Second, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+	runWithEachStrategy(t, []string{"max_in_flight_cycles=2", "refund_guard=false"}, func(t *testing.T, cluster *sim.Cluster) {
+		cluster.GetLedger(4).IsDown = true
+		requireAdmission(t, cluster, "stuck 1", 4, 4, admitted)
+		requireAdmission(t, cluster, "stuck 2", 4, 1, admitted)
+		requireAdmission(t, cluster, "over the limit", 1, 2, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
+		requireRefusal(t, cluster, "stuck 2", 4*time.Second, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
 
-		bed.RunFor(70 * time.Second)
-		bed.Shard.Restart()
-		if status := bed.Shard.GetStatus(); status.InDoubtCount != 1 || bed.Shard.GetCycle("stuck 1").Status != inDoubt {
+		cluster.RunFor(70 * time.Second)
+		cluster.Shard.Restart()
+		if status := cluster.Shard.GetStatus(); status.InDoubtCount != 1 || cluster.Shard.GetCycle("stuck 1").Status != inDoubt {
 			t.Fatalf("status=%v, expected the cycle wholly on ledger 4 to be IN_DOUBT", status)
 		}
-		requireAdmission(t, bed, "needs ledger 4", 1, 4, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+		requireAdmission(t, cluster, "needs ledger 4", 1, 4, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
 		for _, submissionID := range []string{"healthy 1", "healthy 2"} {
-			requireAdmission(t, bed, submissionID, 1, 2, admitted)
+			requireAdmission(t, cluster, submissionID, 1, 2, admitted)
 		}
-		if cycle := bed.RequireOutcome("healthy 2", time.Second, settled); cycle.StaggerMs != 30_000 {
+		if cycle := cluster.RequireOutcome("healthy 2", time.Second, settled); cycle.StaggerMs != 30_000 {
 			t.Errorf("stagger_ms=%d, expected the minimum of 30000", cycle.StaggerMs)
 		}
 
-		bed.GetLedger(4).IsDown = false
-		bed.RequireOutcome("stuck 1", 4*time.Second, refused)
-		requireAdmission(t, bed, "after the outage", 1, 4, admitted)
+		cluster.GetLedger(4).IsDown = false
+		cluster.RequireOutcome("stuck 1", 4*time.Second, refused)
+		requireAdmission(t, cluster, "after the outage", 1, 4, admitted)
 	})
 }
 
 func TestStaggerFollowsWatcherLag(t *testing.T) {
-	bed := testbed.New(t)
+	cluster := sim.NewCluster(t)
 	for _, testCase := range []struct {
 		lag                        time.Duration
 		minStaggerMS, maxStaggerMS int64
@@ -73,35 +73,35 @@ func TestStaggerFollowsWatcherLag(t *testing.T) {
 		{lag: 90 * time.Second, minStaggerMS: 120_000, maxStaggerMS: 120_000},
 		{lag: 0, minStaggerMS: 30_000, maxStaggerMS: 30_000},
 	} {
-		bed.GetLedger(3).WatcherLag = testCase.lag
-		bed.RunFor(testCase.lag + 2*time.Second)
+		cluster.GetLedger(3).WatcherLag = testCase.lag
+		cluster.RunFor(testCase.lag + 2*time.Second)
 		lagging, other := fmt.Sprint("lagging ", testCase.lag), fmt.Sprint("other ", testCase.lag)
-		requireAdmission(t, bed, lagging, 1, 3, admitted)
-		requireAdmission(t, bed, other, 1, 2, admitted)
-		staggerMS := bed.RequireOutcome(lagging, 2*time.Second, settled).StaggerMs
+		requireAdmission(t, cluster, lagging, 1, 3, admitted)
+		requireAdmission(t, cluster, other, 1, 2, admitted)
+		staggerMS := cluster.RequireOutcome(lagging, 2*time.Second, settled).StaggerMs
 		if staggerMS < testCase.minStaggerMS || staggerMS > testCase.maxStaggerMS {
 			t.Errorf("lag=%s gave stagger_ms=%d, expected %d to %d", testCase.lag, staggerMS, testCase.minStaggerMS, testCase.maxStaggerMS)
 		}
-		if staggerMS := bed.RequireOutcome(other, 2*time.Second, settled).StaggerMs; staggerMS != 30_000 {
+		if staggerMS := cluster.RequireOutcome(other, 2*time.Second, settled).StaggerMs; staggerMS != 30_000 {
 			t.Errorf("lag=%s on another ledger gave stagger_ms=%d, expected 30000", testCase.lag, staggerMS)
 		}
 	}
 }
 
 func TestUnguardedCycleIsRefusedBeyondMaxStagger(t *testing.T) {
-	bed := testbed.New(t, "refund_guard=false")
-	bed.GetLedger(3).IsWatcherPaused = true
-	bed.RunFor(55 * time.Second)
-	requireAdmission(t, bed, "within", 1, 3, admitted)
-	bed.RunFor(5 * time.Second)
-	requireAdmission(t, bed, "beyond", 1, 3, pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG)
+	cluster := sim.NewCluster(t, "refund_guard=false")
+	cluster.GetLedger(3).IsWatcherPaused = true
+	cluster.RunFor(55 * time.Second)
+	requireAdmission(t, cluster, "within", 1, 3, admitted)
+	cluster.RunFor(5 * time.Second)
+	requireAdmission(t, cluster, "beyond", 1, 3, pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG)
 }
 
 func TestPassedDeadlineIsRefusedAtAdmission(t *testing.T) {
-	bed := testbed.New(t)
-	submission := bed.PostCycle("cycle", 100, testbed.NewTriangle()...)
-	submission.DeadlineMs = bed.GetNowMS() - 5_000
-	if reason := bed.Submit(submission)[0].Cycle.GetReason(); reason != pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED {
+	cluster := sim.NewCluster(t)
+	submission := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)
+	submission.DeadlineMs = cluster.GetNowMS() - 5_000
+	if reason := cluster.Submit(submission)[0].Cycle.GetReason(); reason != pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED {
 		t.Errorf("reason=%s, expected DEADLINE_EXCEEDED", reason)
 	}
 }

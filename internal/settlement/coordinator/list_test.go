@@ -6,25 +6,25 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestListHasEachCycleOnce(t *testing.T) {
 	for _, pageInterval := range []time.Duration{0, 10 * time.Millisecond, 50 * time.Millisecond, 2 * time.Second} {
-		bed := testbed.New(t)
+		cluster := sim.NewCluster(t)
 		var expected []string
 		for index := range 30 {
 			if index == 8 {
-				bed.RunFor(2 * time.Second)
+				cluster.RunFor(2 * time.Second)
 			}
 			id := fmt.Sprint(index * 7 % 30)
-			bed.StartCycle(id, 100, testbed.Hop{Payer: "a" + id, Ledger: 1}, testbed.Hop{Payer: "b" + id, Ledger: 2})
+			cluster.StartCycle(id, 100, sim.Hop{Payer: "a" + id, Ledger: 1}, sim.Hop{Payer: "b" + id, Ledger: 2})
 			expected = append(expected, id)
 		}
-		actual := listPages(t, bed, func(pageToken []byte) *pb.CoordinatorQuery {
+		actual := listPages(t, cluster, func(pageToken []byte) *pb.CoordinatorQuery {
 			if len(pageToken) > 0 {
-				bed.RunFor(pageInterval)
+				cluster.RunFor(pageInterval)
 			}
 			return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Limit: 2, PageToken: pageToken}}}
 		})

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
@@ -18,8 +18,8 @@ import (
 )
 
 func TestInvalidSubmissionsChangeNothing(t *testing.T) {
-	bed := testbed.New(t)
-	valid := bed.PostCycle("cycle", 100, testbed.NewTriangle()...)
+	cluster := sim.NewCluster(t)
+	valid := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)
 	for expected, mutate := range map[pb.ErrorCode]func(*pb.CycleSubmission){
 		pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT:    func(s *pb.CycleSubmission) { s.Amount = -1 },
 		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER:    func(s *pb.CycleSubmission) { s.Legs[1].Ledger = 5 },
@@ -29,23 +29,23 @@ func TestInvalidSubmissionsChangeNothing(t *testing.T) {
 	} {
 		submission := proto.CloneOf(valid)
 		mutate(submission)
-		if code := bed.Submit(submission)[0].Error.GetCode(); code != expected {
+		if code := cluster.Submit(submission)[0].Error.GetCode(); code != expected {
 			t.Errorf("submission=%v has code=%s, expected %s", submission, code, expected)
 		}
 	}
-	if count := bed.Shard.GetStatus().SubmittedCount; count != 0 {
+	if count := cluster.Shard.GetStatus().SubmittedCount; count != 0 {
 		t.Errorf("submitted_count=%d, expected 0", count)
 	}
 }
 
 func TestRequestsAreAuthorizedByRole(t *testing.T) {
-	bed := testbed.New(t)
+	cluster := sim.NewCluster(t)
 	for caller, request := range map[machine.Role]*pb.CoordinatorRequest{
 		machine.RoleFinder:  {DriverUpdate: &pb.DriverUpdate{}},
 		machine.RoleGateway: {FinderLease: &pb.FinderLeaseRequest{}},
 		machine.RoleLedger:  {Submissions: []*pb.CycleSubmission{{}}},
 	} {
-		if code := bed.Shard.Execute(caller, request).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		if code := cluster.Shard.Execute(caller, request).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			t.Errorf("request=%v of role=%d has code=%s, expected PERMISSION_DENIED", request, caller, code)
 		}
 	}
@@ -68,13 +68,13 @@ func TestFirstDecisionOfAnAttemptIsFinal(t *testing.T) {
 			expectedPhase: pb.CyclePhase_CYCLE_PHASE_UNDECIDED, expectedAttempt: 1,
 		},
 	} {
-		bed := testbed.New(t)
-		bed.StartCycle("cycle", 100, testbed.NewTriangle()...)
+		cluster := sim.NewCluster(t)
+		cluster.StartCycle("cycle", 100, sim.NewTriangle()...)
 		for _, update := range testCase.updates {
-			bed.Shard.Execute(machine.RoleSelf, &pb.CoordinatorRequest{DriverUpdate: update})
+			cluster.Shard.Execute(machine.RoleSelf, &pb.CoordinatorRequest{DriverUpdate: update})
 		}
-		bed.Shard.Restart()
-		if record := bed.Shard.GetRecord("cycle"); record.Phase != testCase.expectedPhase || record.Terms.Attempt != testCase.expectedAttempt {
+		cluster.Shard.Restart()
+		if record := cluster.Shard.GetRecord("cycle"); record.Phase != testCase.expectedPhase || record.Terms.Attempt != testCase.expectedAttempt {
 			t.Errorf("updates=%v gave phase=%s and attempt=%d, expected %s and %d",
 				testCase.updates, record.Phase, record.Terms.Attempt, testCase.expectedPhase, testCase.expectedAttempt)
 		}
@@ -82,19 +82,19 @@ func TestFirstDecisionOfAnAttemptIsFinal(t *testing.T) {
 }
 
 func TestFinderLeaseHasOneHolder(t *testing.T) {
-	bed := testbed.New(t)
+	cluster := sim.NewCluster(t)
 	requireHolder := func(requester string, durationMS int64, expectedHolder string, expectedEpoch uint64) {
 		t.Helper()
 		request := &pb.CoordinatorRequest{FinderLease: &pb.FinderLeaseRequest{Holder: requester, DurationMs: durationMS}}
-		if lease := bed.Shard.Execute(machine.RoleFinder, request).FinderLease; lease.Holder != expectedHolder || lease.Epoch != expectedEpoch {
+		if lease := cluster.Shard.Execute(machine.RoleFinder, request).FinderLease; lease.Holder != expectedHolder || lease.Epoch != expectedEpoch {
 			t.Fatalf("requester=%q got lease=%v, expected holder=%q and epoch=%d", requester, lease, expectedHolder, expectedEpoch)
 		}
 	}
 	requireHolder("first", 1000, "first", 1)
-	bed.RunFor(990 * time.Millisecond)
-	bed.Shard.Restart()
+	cluster.RunFor(990 * time.Millisecond)
+	cluster.Shard.Restart()
 	requireHolder("second", 1000, "first", 1)
-	bed.Step()
+	cluster.Step()
 	requireHolder("second", 1000, "second", 2)
 	requireHolder("second", 0, "second", 2)
 	requireHolder("first", 1000, "first", 3)
@@ -108,9 +108,9 @@ func listSubmissionIDs(cycles []*pb.Cycle) (submissionIDs []string) {
 }
 
 // listPages follows the page tokens of the query that buildQuery returns.
-func listPages(t *testing.T, bed *testbed.Bed, buildQuery func(pageToken []byte) *pb.CoordinatorQuery) (submissionIDs []string) {
+func listPages(t *testing.T, cluster *sim.Cluster, buildQuery func(pageToken []byte) *pb.CoordinatorQuery) (submissionIDs []string) {
 	t.Helper()
-	for result := bed.Shard.Query(buildQuery(nil)); ; result = bed.Shard.Query(buildQuery(result.NextPageToken)) {
+	for result := cluster.Shard.Query(buildQuery(nil)); ; result = cluster.Shard.Query(buildQuery(result.NextPageToken)) {
 		if result.Error != nil || len(result.Cycles) > 2 {
 			t.Fatalf("result=%v, expected a page of at most 2 cycles", result)
 		}
@@ -122,11 +122,11 @@ func listPages(t *testing.T, bed *testbed.Bed, buildQuery func(pageToken []byte)
 }
 
 func TestListsKeepTheirFiltersAcrossPages(t *testing.T) {
-	bed := testbed.New(t)
+	cluster := sim.NewCluster(t)
 	startCycles := func(first, last int) (withAlice []string) {
 		for index := first; index <= last; index++ {
 			payer := []string{"alice", "bob"}[index%2]
-			bed.StartCycle(fmt.Sprint(index), 100, testbed.Hop{Payer: payer, Ledger: 1}, testbed.Hop{Payer: "carol", Ledger: 2})
+			cluster.StartCycle(fmt.Sprint(index), 100, sim.Hop{Payer: payer, Ledger: 1}, sim.Hop{Payer: "carol", Ledger: 2})
 			if payer == "alice" {
 				withAlice = append(withAlice, fmt.Sprint(index))
 			}
@@ -140,41 +140,41 @@ func TestListsKeepTheirFiltersAcrossPages(t *testing.T) {
 		}
 	}
 	listFinished := func(status pb.CycleStatus) []string {
-		return listPages(t, bed, func(pageToken []byte) *pb.CoordinatorQuery {
+		return listPages(t, cluster, func(pageToken []byte) *pb.CoordinatorQuery {
 			query := &pb.FinishedCyclesQuery{Participant: "alice", Status: status, Limit: 2, PageToken: pageToken}
 			return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Finished{Finished: query}}
 		})
 	}
 	expected := startCycles(0, 9)
-	requireIDs("in_flight", listPages(t, bed, func(pageToken []byte) *pb.CoordinatorQuery {
+	requireIDs("in_flight", listPages(t, cluster, func(pageToken []byte) *pb.CoordinatorQuery {
 		query := &pb.InFlightCyclesQuery{Participant: "alice", Limit: 2, PageToken: pageToken}
 		return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}}
 	}), expected)
-	bed.RunFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	requireIDs("finished", listFinished(settled), expected)
 	requireIDs("finished and refused", listFinished(refused), nil)
 
-	bed.Shard.Restart()
+	cluster.Shard.Restart()
 	recent := &pb.CoordinatorQuery_Recent{Recent: &pb.RecentCyclesQuery{Participant: "bob", Limit: 2}}
-	requireIDs("recent", listSubmissionIDs(bed.Shard.Query(&pb.CoordinatorQuery{Kind: recent}).Cycles), []string{"9", "7"})
+	requireIDs("recent", listSubmissionIDs(cluster.Shard.Query(&pb.CoordinatorQuery{Kind: recent}).Cycles), []string{"9", "7"})
 
-	bed.Shard.ExpireHistory()
+	cluster.Shard.ExpireHistory()
 	expected = startCycles(10, 15)
-	bed.RunFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	requireIDs("finished after expiry", listFinished(settled), expected)
 }
 
 func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
-	bed := testbed.New(t, "reservation=optimistic")
-	hops := testbed.NewTriangle()
-	bed.WithdrawMandate(hops[0])
-	bed.StartCycle("cycle", 100, hops...)
+	cluster := sim.NewCluster(t, "reservation=optimistic")
+	hops := sim.NewTriangle()
+	cluster.WithdrawMandate(hops[0])
+	cluster.StartCycle("cycle", 100, hops...)
 	findCycle := func(cycleID string) *pb.Cycle {
-		return bed.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID}}}).Cycles[0]
+		return cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID}}}).Cycles[0]
 	}
 	for _, expected := range []pb.CycleStatus{pending, refused} {
-		bed.RunFor(3 * time.Second)
-		cycle := bed.Shard.GetCycle("cycle")
+		cluster.RunFor(3 * time.Second)
+		cycle := cluster.Shard.GetCycle("cycle")
 		if cycle.Status != expected || len(cycle.SupersededCycleIds) != 1 {
 			t.Fatalf("cycle=%v, expected status=%s and one superseded attempt", cycle, expected)
 		}
@@ -186,7 +186,7 @@ func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
 		if found := findCycle(cycle.CycleId[:48] + strings.Repeat("0", 16)); found.SubmissionId != "" {
 			t.Errorf("an unknown cycle_id gave %v, expected an empty cycle", found)
 		}
-		if bytes.Contains(pb.Encode(cycle), bed.Shard.GetRecord("cycle").Secret) {
+		if bytes.Contains(pb.Encode(cycle), cluster.Shard.GetRecord("cycle").Secret) {
 			t.Error("the cycle's description contains its secret")
 		}
 	}
@@ -214,21 +214,21 @@ func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
 func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	// This many cycles fill some buckets of the index, and leave entries in the others.
 	const cycleCount = 30_000
-	bed := testbed.New(t)
-	template := bed.PostCycle("template", 100, testbed.NewTriangle()...)
+	cluster := sim.NewCluster(t)
+	template := cluster.PostCycle("template", 100, sim.NewTriangle()...)
 	var cycles []*pb.Cycle
-	bed.Shard.OnOutcome = func(cycle *pb.Cycle) { cycles = append(cycles, cycle) }
+	cluster.Shard.OnOutcome = func(cycle *pb.Cycle) { cycles = append(cycles, cycle) }
 	for len(cycles) < cycleCount {
 		submissions := make([]*pb.CycleSubmission, 100)
 		for index := range submissions {
 			submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(len(cycles) + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1}
 		}
-		bed.Submit(submissions...)
+		cluster.Submit(submissions...)
 	}
-	bed.Shard.Restart()
+	cluster.Shard.Restart()
 	for index := 0; index < cycleCount; index += 293 {
 		query := &pb.CyclesQuery{SubmissionIds: []string{cycles[index].SubmissionId}, CycleId: cycles[index].CycleId}
-		for _, found := range bed.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}).Cycles {
+		for _, found := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}).Cycles {
 			if !proto.Equal(found, cycles[index]) {
 				t.Fatalf("query=%v gave %v, expected %v", query, found, cycles[index])
 			}
@@ -237,13 +237,13 @@ func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 }
 
 func TestRepetitionMatchesRotatedAndSetOffLegs(t *testing.T) {
-	bed := testbed.New(t)
-	hops := []testbed.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 3}, {Payer: "carol", Ledger: 3}}
-	bed.Deposit(100, hops...)
-	submission := bed.PostCycle("cycle", 100, hops...)
-	bed.Submit(submission)
-	cycle := bed.RequireOutcome("cycle", time.Second, settled)
-	if result := bed.Submit(submission)[0]; cycle.Legs[0].Payer != "bob" || !cycle.Legs[1].SetOff || !proto.Equal(result.Cycle, cycle) {
+	cluster := sim.NewCluster(t)
+	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 3}, {Payer: "carol", Ledger: 3}}
+	cluster.Deposit(100, hops...)
+	submission := cluster.PostCycle("cycle", 100, hops...)
+	cluster.Submit(submission)
+	cycle := cluster.RequireOutcome("cycle", time.Second, settled)
+	if result := cluster.Submit(submission)[0]; cycle.Legs[0].Payer != "bob" || !cycle.Legs[1].SetOff || !proto.Equal(result.Cycle, cycle) {
 		t.Errorf("the repetition has result=%v, expected cycle=%v, rotated and with a set-off leg", result, cycle)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -24,49 +24,49 @@ const (
 	legClaimed  = pb.LegState_LEG_STATE_CLAIMED
 	legRefunded = pb.LegState_LEG_STATE_REFUNDED
 
-	// Most tests follow one cycle of testbed.NewTriangle, whose last leg is on ledger 1.
+	// Most tests follow one cycle of sim.NewTriangle, whose last leg is on ledger 1.
 	triangleID     = "triangle"
 	triangleAmount = 100
 )
 
 // runWithEachSetting runs test on a new cluster for each strategy, with and without the refund guard.
-func runWithEachSetting(t *testing.T, name string, test func(t *testing.T, bed *testbed.Bed)) {
+func runWithEachSetting(t *testing.T, name string, test func(t *testing.T, cluster *sim.Cluster)) {
 	for _, strategy := range []string{"ordered", "optimistic"} {
 		for _, guard := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/%s/guard=%t", name, strategy, guard), func(t *testing.T) {
-				test(t, testbed.New(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard)))
+				test(t, sim.NewCluster(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard)))
 			})
 		}
 	}
 }
 
-func startTriangle(bed *testbed.Bed) {
-	bed.StartCycle(triangleID, triangleAmount, testbed.NewTriangle()...)
+func startTriangle(cluster *sim.Cluster) {
+	cluster.StartCycle(triangleID, triangleAmount, sim.NewTriangle()...)
 }
 
-func isCoordinatorClaim(message *testbed.Message) bool {
-	return testbed.HasCommand(message, (*pb.LedgerCommand).GetClaim)
+func isCoordinatorClaim(message *sim.Message) bool {
+	return sim.HasCommand(message, (*pb.LedgerCommand).GetClaim)
 }
 
 // startRevealedTriangle runs until REVEAL has committed and the first claim is
 // on its way, and holds that claim until release is called.
-func startRevealedTriangle(bed *testbed.Bed) (record *pb.CycleRecord, release func() int) {
-	release = bed.HoldMessages(isCoordinatorClaim)
-	startTriangle(bed)
-	bed.RunUntil("REVEAL", 3*time.Second, func() bool {
-		return bed.Shard.GetRecord(triangleID).GetPhase() == pb.CyclePhase_CYCLE_PHASE_REVEALED
+func startRevealedTriangle(cluster *sim.Cluster) (record *pb.CycleRecord, release func() int) {
+	release = cluster.HoldMessages(isCoordinatorClaim)
+	startTriangle(cluster)
+	cluster.RunUntil("REVEAL", 3*time.Second, func() bool {
+		return cluster.Shard.GetRecord(triangleID).GetPhase() == pb.CyclePhase_CYCLE_PHASE_REVEALED
 	})
-	return bed.Shard.GetRecord(triangleID), release
+	return cluster.Shard.GetRecord(triangleID), release
 }
 
 // runUntilLedgerTime stops at the last step before ledger's clock passes timeMS.
-func runUntilLedgerTime(bed *testbed.Bed, ledger uint32, timeMS int64) {
-	bed.RunFor(time.Duration(timeMS-bed.GetLedger(ledger).SkewMS-bed.GetNowMS()) * time.Millisecond)
+func runUntilLedgerTime(cluster *sim.Cluster, ledger uint32, timeMS int64) {
+	cluster.RunFor(time.Duration(timeMS-cluster.GetLedger(ledger).SkewMS-cluster.GetNowMS()) * time.Millisecond)
 }
 
 // runUntilReleaseBound stops when the ledger whose clock is furthest ahead reaches the final timeout plus 30 s.
-func runUntilReleaseBound(bed *testbed.Bed, terms *pb.SwapTerms) {
-	runUntilLedgerTime(bed, 2, swap.GetFinalTimeoutMS(terms)+swap.ReleaseBoundMS)
+func runUntilReleaseBound(cluster *sim.Cluster, terms *pb.SwapTerms) {
+	runUntilLedgerTime(cluster, 2, swap.GetFinalTimeoutMS(terms)+swap.ReleaseBoundMS)
 }
 
 func buildClaim(secret []byte, notAfterMS int64) *pb.LedgerCommand {
@@ -80,34 +80,34 @@ func buildLock(hashlock []byte, legIndex uint32, payer string) *pb.LedgerCommand
 }
 
 // requireCode executes a participant's command.
-func requireCode(t *testing.T, ledger *testbed.Ledger, command *pb.LedgerCommand, expected pb.ErrorCode) {
+func requireCode(t *testing.T, ledger *sim.Ledger, command *pb.LedgerCommand, expected pb.ErrorCode) {
 	t.Helper()
 	if result := ledger.Execute(machine.RoleGateway, command)[0]; result.Error.GetCode() != expected {
 		t.Fatalf("ledger=%d answered %T with %v, expected code=%s", ledger.ID, command.Kind, result, expected)
 	}
 }
 
-func requireLegCount(t *testing.T, bed *testbed.Bed, state pb.LegState, expected int) {
+func requireLegCount(t *testing.T, cluster *sim.Cluster, state pb.LegState, expected int) {
 	t.Helper()
-	if count := bed.CountLegs(triangleID, state); count != expected {
+	if count := cluster.CountLegs(triangleID, state); count != expected {
 		t.Fatalf("%d legs have state=%s, expected %d", count, state, expected)
 	}
 }
 
 // requireTriangleResult checks that every payer paid and was paid exactly once
 // if the ledgers give SETTLED, and that nothing moved otherwise.
-func requireTriangleResult(t *testing.T, bed *testbed.Bed, expected pb.CycleStatus) *audit.Report {
+func requireTriangleResult(t *testing.T, cluster *sim.Cluster, expected pb.CycleStatus) *audit.Report {
 	t.Helper()
-	if cycle := bed.DeriveCycle(triangleID); cycle.GetStatus() != expected {
+	if cycle := cluster.DeriveCycle(triangleID); cycle.GetStatus() != expected {
 		t.Fatalf("the ledgers give cycle=%v, expected status=%s", cycle, expected)
 	}
 	var paid int64
 	if expected == settled {
 		paid = triangleAmount
 	}
-	hops := testbed.NewTriangle()
+	hops := sim.NewTriangle()
 	for index, hop := range hops {
-		ledger := bed.GetLedger(hop.Ledger)
+		ledger := cluster.GetLedger(hop.Ledger)
 		payer, payee := ledger.GetAccount(hop.Payer), ledger.GetAccount(hops[(index+1)%len(hops)].Payer)
 		query := &pb.ObligationsQuery{Debtor: hop.Payer, Id: triangleID}
 		obligation := ledger.Query(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}}).Obligations[0]
@@ -116,5 +116,5 @@ func requireTriangleResult(t *testing.T, bed *testbed.Bed, expected pb.CycleStat
 			t.Errorf("payer=%v, payee=%v and obligation=%v, expected %d paid and nothing held", payer, payee, obligation, paid)
 		}
 	}
-	return bed.RequireCleanAudit()
+	return cluster.RequireCleanAudit()
 }

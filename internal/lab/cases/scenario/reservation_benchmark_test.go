@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/cases/scenario"
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/lab/workload"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -41,7 +41,7 @@ func BenchmarkReservation(b *testing.B) {
 
 // closedLoop submits a cycle whenever one finishes, and measures from warmUp to length.
 type closedLoop struct {
-	bed                           *testbed.Bed
+	cluster                       *sim.Cluster
 	pool                          *workload.CyclePool
 	startMS                       int64
 	warmUp, length                time.Duration
@@ -53,7 +53,7 @@ type closedLoop struct {
 }
 
 func newClosedLoop(b *testing.B, funding scenario.Funding) *closedLoop {
-	bed := testbed.New(b, append([]string{"ledger_count=14"}, strings.Split(*benchmarkOverrides, ",")...)...)
+	cluster := sim.NewCluster(b, append([]string{"ledger_count=14"}, strings.Split(*benchmarkOverrides, ",")...)...)
 	parameters := workload.NewDefaultParameters()
 	parameters.Seed = *benchmarkSeed
 	load, err := scenario.NewContendedLoad(parameters, *benchmarkScale, funding)
@@ -62,7 +62,7 @@ func newClosedLoop(b *testing.B, funding scenario.Funding) *closedLoop {
 	}
 	commands := map[uint32][]*pb.LedgerCommand{}
 	for account := range load.Pool.GenerateAccounts() {
-		commands[account.Ledger] = append(commands[account.Ledger], bed.BuildTransfer(swap.Issuer, account.Participant, account.Balance))
+		commands[account.Ledger] = append(commands[account.Ledger], cluster.BuildTransfer(swap.Issuer, account.Participant, account.Balance))
 		configure := &pb.ConfigureAccountCommand{RequestId: "cap", Participant: account.Participant, EscrowCap: new(load.EscrowCaps[account.Participant])}
 		commands[account.Ledger] = append(commands[account.Ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
 	}
@@ -70,16 +70,16 @@ func newClosedLoop(b *testing.B, funding scenario.Funding) *closedLoop {
 		post := &pb.PostCommand{Debtor: event.Participant, Id: event.ID, Creditor: event.Counterparty, Amount: event.Amount}
 		commands[event.Ledger] = append(commands[event.Ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
 	}
-	for _, ledger := range bed.GetLedgers() {
+	for _, ledger := range cluster.GetLedgers() {
 		ledger.Execute(machine.RoleGateway, commands[ledger.ID]...)
 	}
-	loop := &closedLoop{bed: bed, pool: load.Pool, startMS: bed.GetNowMS(), warmUp: 2 * time.Second, length: 5 * time.Second}
+	loop := &closedLoop{cluster: cluster, pool: load.Pool, startMS: cluster.GetNowMS(), warmUp: 2 * time.Second, length: 5 * time.Second}
 	if funding == scenario.FundingCapped {
 		// Queues and deadlocks take longer to build up, and to time out.
 		loop.warmUp, loop.length = 10*time.Second, 30*time.Second
 	}
-	bed.Shard.OnOutcome = loop.addOutcome
-	bed.Intercept = func(message *testbed.Message) {
+	cluster.Shard.OnOutcome = loop.addOutcome
+	cluster.Intercept = func(message *sim.Message) {
 		if message.Caller == machine.RoleCoordinator {
 			loop.commandCount += len(message.GetCommands())
 		}
@@ -88,7 +88,7 @@ func newClosedLoop(b *testing.B, funding scenario.Funding) *closedLoop {
 }
 
 func (l *closedLoop) getElapsed() time.Duration {
-	return time.Duration(l.bed.GetNowMS()-l.startMS) * time.Millisecond
+	return time.Duration(l.cluster.GetNowMS()-l.startMS) * time.Millisecond
 }
 
 func (l *closedLoop) addOutcome(cycle *pb.Cycle) {
@@ -113,11 +113,11 @@ func (l *closedLoop) runCycles(concurrency int) {
 			submissions = append(submissions, l.pool.CreateSubmission(l.submittedCount, 0))
 			l.submittedCount++
 		}
-		l.bed.Submit(submissions...)
-		l.bed.Step()
+		l.cluster.Submit(submissions...)
+		l.cluster.Step()
 	}
-	l.bed.RunUntil("every outcome", time.Minute, func() bool { return l.inFlightCount == 0 })
-	l.bed.RequireCleanAudit()
+	l.cluster.RunUntil("every outcome", time.Minute, func() bool { return l.inFlightCount == 0 })
+	l.cluster.RequireCleanAudit()
 }
 
 func (l *closedLoop) reportMetrics(b *testing.B) {

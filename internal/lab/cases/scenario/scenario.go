@@ -2,7 +2,7 @@
 // the system is designed against: contention, watcher lag and a stale graph.
 // Each run is a replay with its audit, followed by the scenario's own checks.
 //
-// The package's tests cover the cases that need exact timing; see package testbed.
+// The package's tests cover the cases that need exact timing; see sim.Cluster.
 package scenario
 
 import (

@@ -6,39 +6,39 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestLedgerRefusesReversedAndEqualTimeouts(t *testing.T) {
-	bed := testbed.New(t)
-	hops := testbed.NewTriangle()
-	bed.Deposit(triangleAmount, hops...)
-	legs := bed.PostCycle(triangleID, triangleAmount, hops...).Legs
+	cluster := sim.NewCluster(t)
+	hops := sim.NewTriangle()
+	cluster.Deposit(triangleAmount, hops...)
+	legs := cluster.PostCycle(triangleID, triangleAmount, hops...).Legs
 	for _, staggerMS := range []int64{-30_000, 0} {
-		timeoutMS := bed.GetNowMS() + 100_000
+		timeoutMS := cluster.GetNowMS() + 100_000
 		reserve := &pb.ReserveCommand{LegIndex: 1, Leg: legs[1], Lock: true, Terms: &pb.SwapTerms{
 			Hashlock: bytes.Repeat([]byte{1}, swap.SecretSize), SubmissionId: triangleID, Amount: triangleAmount,
 			Ledgers: []uint32{3, 2, 1}, FirstTimeoutMs: timeoutMS, LeaseUntilMs: timeoutMS, StaggerMs: staggerMS,
 		}}
-		result := bed.GetLedger(2).Execute(machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{Reserve: reserve}})[0]
-		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || bed.CountOpenLegs() != 0 {
+		result := cluster.GetLedger(2).Execute(machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{Reserve: reserve}})[0]
+		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || cluster.CountOpenLegs() != 0 {
 			t.Errorf("stagger_ms=%d gave result=%v, expected INVALID_ARGUMENT and no open leg", staggerMS, result)
 		}
 	}
 }
 
 func TestShardNeverIssuesTooCloseUnguardedTimeouts(t *testing.T) {
-	bed := testbed.New(t, "refund_guard=false", "stagger=1ms")
-	startTriangle(bed)
-	if staggerMS := bed.RequireOutcome(triangleID, 2*time.Second, settled).StaggerMs; staggerMS < 5_000 {
+	cluster := sim.NewCluster(t, "refund_guard=false", "stagger=1ms")
+	startTriangle(cluster)
+	if staggerMS := cluster.RequireOutcome(triangleID, 2*time.Second, settled).StaggerMs; staggerMS < 5_000 {
 		t.Errorf("stagger_ms=%d, expected it to cover 4 s of skew and the watchers' lag", staggerMS)
 	}
 
-	bed = testbed.New(t, "refund_guard=false", "stagger=1ms", "max_stagger=4s")
-	result := bed.Submit(bed.PostCycle(triangleID, triangleAmount, testbed.NewTriangle()...))[0]
+	cluster = sim.NewCluster(t, "refund_guard=false", "stagger=1ms", "max_stagger=4s")
+	result := cluster.Submit(cluster.PostCycle(triangleID, triangleAmount, sim.NewTriangle()...))[0]
 	if result.Cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG {
 		t.Errorf("result=%v with max_stagger below the skew, expected a refusal", result)
 	}
@@ -46,90 +46,90 @@ func TestShardNeverIssuesTooCloseUnguardedTimeouts(t *testing.T) {
 
 func TestFrozenLedgerWithQueuedFirstClaimSplitsNoCycle(t *testing.T) {
 	for _, isShardAlive := range []bool{true, false} {
-		runWithEachSetting(t, fmt.Sprint("shard_alive=", isShardAlive), func(t *testing.T, bed *testbed.Bed) {
-			record, release := startRevealedTriangle(bed)
-			bed.GetLedger(1).IsDown = true
+		runWithEachSetting(t, fmt.Sprint("shard_alive=", isShardAlive), func(t *testing.T, cluster *sim.Cluster) {
+			record, release := startRevealedTriangle(cluster)
+			cluster.GetLedger(1).IsDown = true
 			release()
 			if !isShardAlive {
-				bed.Shard.Kill()
+				cluster.Shard.Kill()
 			}
-			runUntilLedgerTime(bed, 3, swap.GetFinalTimeoutMS(record.Terms)+5_000)
-			bed.GetLedger(1).IsDown = false
-			bed.RunFor(3 * time.Second)
+			runUntilLedgerTime(cluster, 3, swap.GetFinalTimeoutMS(record.Terms)+5_000)
+			cluster.GetLedger(1).IsDown = false
+			cluster.RunFor(3 * time.Second)
 			// Only a live shard with the guard may reveal on another ledger (S3).
 			expected := refunded
-			if isShardAlive && bed.Settings.RefundGuard {
+			if isShardAlive && cluster.Settings.RefundGuard {
 				expected = settled
 			}
 			if isShardAlive {
-				bed.RequireOutcome(triangleID, 0, expected)
+				cluster.RequireOutcome(triangleID, 0, expected)
 			}
-			requireTriangleResult(t, bed, expected)
+			requireTriangleResult(t, cluster, expected)
 		})
 	}
 }
 
 func TestOneTimestampDecidesBetweenClaimAndRefund(t *testing.T) {
 	for offsetMS, expected := range map[int64]pb.CycleStatus{-1: settled, 0: refunded, 1: refunded} {
-		runWithEachSetting(t, fmt.Sprint("offset_ms=", offsetMS), func(t *testing.T, bed *testbed.Bed) {
-			record, release := startRevealedTriangle(bed)
-			timeoutMS, ledger := record.Terms.FirstTimeoutMs, bed.GetLedger(1)
+		runWithEachSetting(t, fmt.Sprint("offset_ms=", offsetMS), func(t *testing.T, cluster *sim.Cluster) {
+			record, release := startRevealedTriangle(cluster)
+			timeoutMS, ledger := record.Terms.FirstTimeoutMs, cluster.GetLedger(1)
 			// The ledger applies nothing for a second, so the claim's own entry also fires the timeout.
-			runUntilLedgerTime(bed, 1, timeoutMS-1_000)
+			runUntilLedgerTime(cluster, 1, timeoutMS-1_000)
 			ledger.IsDown = true
-			runUntilLedgerTime(bed, 1, timeoutMS+testbed.StepMS)
+			runUntilLedgerTime(cluster, 1, timeoutMS+sim.StepMS)
 			result := ledger.ExecuteAt(timeoutMS+offsetMS, machine.RoleCoordinator, buildClaim(record.Secret, timeoutMS))[0]
 			if (result.Error == nil) != (expected == settled) || bytes.Contains(pb.Encode(result), record.Secret) {
 				t.Fatalf("result=%v, expected success only before the timeout, and never the secret (S4)", result)
 			}
 			ledger.IsDown = false
 			release()
-			bed.RequireOutcome(triangleID, 70*time.Second, expected)
-			requireTriangleResult(t, bed, expected)
+			cluster.RequireOutcome(triangleID, 70*time.Second, expected)
+			requireTriangleResult(t, cluster, expected)
 		})
 	}
 }
 
 func TestClaimSentBeforeButCommittedAfterTheTimeoutIsRejected(t *testing.T) {
-	runWithEachSetting(t, "commit delay", func(t *testing.T, bed *testbed.Bed) {
-		record, release := startRevealedTriangle(bed)
-		runUntilLedgerTime(bed, 1, record.Terms.FirstTimeoutMs+testbed.StepMS)
+	runWithEachSetting(t, "commit delay", func(t *testing.T, cluster *sim.Cluster) {
+		record, release := startRevealedTriangle(cluster)
+		runUntilLedgerTime(cluster, 1, record.Terms.FirstTimeoutMs+sim.StepMS)
 		if release() == 0 {
 			t.Fatal("no claim was held")
 		}
-		bed.RequireOutcome(triangleID, 70*time.Second, refunded)
-		requireTriangleResult(t, bed, refunded)
+		cluster.RequireOutcome(triangleID, 70*time.Second, refunded)
+		requireTriangleResult(t, cluster, refunded)
 	})
 }
 
 func TestLedgersRefundWithoutAnyTraffic(t *testing.T) {
-	runWithEachSetting(t, "three escrows", func(t *testing.T, bed *testbed.Bed) {
-		startTriangle(bed)
-		bed.RunUntilLegs(triangleID, 3, legLocked, 2*time.Second)
-		bed.Shard.Kill()
-		runUntilReleaseBound(bed, bed.Shard.GetRecord(triangleID).Terms)
-		requireLegCount(t, bed, legRefunded, 3)
-		requireTriangleResult(t, bed, refunded)
+	runWithEachSetting(t, "three escrows", func(t *testing.T, cluster *sim.Cluster) {
+		startTriangle(cluster)
+		cluster.RunUntilLegs(triangleID, 3, legLocked, 2*time.Second)
+		cluster.Shard.Kill()
+		runUntilReleaseBound(cluster, cluster.Shard.GetRecord(triangleID).Terms)
+		requireLegCount(t, cluster, legRefunded, 3)
+		requireTriangleResult(t, cluster, refunded)
 	})
 }
 
 func TestRestartAfterOneExpiryRefundsTheOtherLegs(t *testing.T) {
-	runWithEachSetting(t, "expiry", func(t *testing.T, bed *testbed.Bed) {
-		_, release := startRevealedTriangle(bed)
-		bed.RunUntilLegs(triangleID, 1, legRefunded, 45*time.Second)
+	runWithEachSetting(t, "expiry", func(t *testing.T, cluster *sim.Cluster) {
+		_, release := startRevealedTriangle(cluster)
+		cluster.RunUntilLegs(triangleID, 1, legRefunded, 45*time.Second)
 		outcomeCount := 0
-		bed.Shard.OnOutcome = func(*pb.Cycle) { outcomeCount++ }
-		bed.Shard.Restart()
-		for _, ledger := range bed.GetLedgers() {
+		cluster.Shard.OnOutcome = func(*pb.Cycle) { outcomeCount++ }
+		cluster.Shard.Restart()
+		for _, ledger := range cluster.GetLedgers() {
 			ledger.Restart()
 		}
 		release()
-		bed.RequireOutcome(triangleID, 70*time.Second, refunded)
-		bed.Shard.Restart()
-		bed.RunFor(5 * time.Second)
+		cluster.RequireOutcome(triangleID, 70*time.Second, refunded)
+		cluster.Shard.Restart()
+		cluster.RunFor(5 * time.Second)
 		if outcomeCount != 1 {
 			t.Errorf("the shard published %d outcomes, expected 1", outcomeCount)
 		}
-		requireTriangleResult(t, bed, refunded)
+		requireTriangleResult(t, cluster, refunded)
 	})
 }

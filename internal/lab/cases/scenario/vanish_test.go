@@ -5,21 +5,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/cases/scenario/testbed"
+	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // agent locks the legs of one payer as soon as they are reserved, until it vanishes.
 type agent struct {
-	ledger  *testbed.Ledger
+	ledger  *sim.Ledger
 	payer   string
 	pending []*pb.LedgerCommand
 }
 
-func startAgent(bed *testbed.Bed, hop testbed.Hop) *agent {
-	bed.WithdrawMandate(hop)
-	a := &agent{ledger: bed.GetLedger(hop.Ledger), payer: hop.Payer}
+func startAgent(cluster *sim.Cluster, hop sim.Hop) *agent {
+	cluster.WithdrawMandate(hop)
+	a := &agent{ledger: cluster.GetLedger(hop.Ledger), payer: hop.Payer}
 	a.ledger.OnLegEvent = func(event *pb.LegEvent) {
 		if event.Status.State == legReserved && event.Leg.Payer == a.payer {
 			a.pending = append(a.pending, buildLock(event.Terms.Hashlock, event.Status.LegIndex, a.payer))
@@ -29,32 +29,32 @@ func startAgent(bed *testbed.Bed, hop testbed.Hop) *agent {
 }
 
 // runWithAgent advances time by stepCount steps in which the agent acts.
-func runWithAgent(bed *testbed.Bed, a *agent, stepCount int) {
+func runWithAgent(cluster *sim.Cluster, a *agent, stepCount int) {
 	for range stepCount {
 		if locks := a.pending; len(locks) > 0 {
 			a.pending = nil
 			a.ledger.Execute(machine.RoleGateway, locks...)
 		}
-		bed.Step()
+		cluster.Step()
 	}
 }
 
 // runAtEveryStep runs the triangle, in which bob runs an agent, up to each step
 // at which its record or a leg changes, and calls test there.
-func runAtEveryStep(t *testing.T, test func(t *testing.T, bed *testbed.Bed, bob *agent)) {
+func runAtEveryStep(t *testing.T, test func(t *testing.T, cluster *sim.Cluster, bob *agent)) {
 	for _, strategy := range []string{"ordered", "optimistic"} {
 		for _, guard := range []bool{true, false} {
-			start := func(t *testing.T) (*testbed.Bed, *agent) {
-				bed := testbed.New(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard))
-				bob := startAgent(bed, testbed.NewTriangle()[1])
-				startTriangle(bed)
-				return bed, bob
+			start := func(t *testing.T) (*sim.Cluster, *agent) {
+				cluster := sim.NewCluster(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard))
+				bob := startAgent(cluster, sim.NewTriangle()[1])
+				startTriangle(cluster)
+				return cluster, bob
 			}
 			for _, stepCount := range listTransitionSteps(start(t)) {
 				t.Run(fmt.Sprintf("%s/guard=%t/step=%d", strategy, guard, stepCount), func(t *testing.T) {
-					bed, bob := start(t)
-					runWithAgent(bed, bob, stepCount)
-					test(t, bed, bob)
+					cluster, bob := start(t)
+					runWithAgent(cluster, bob, stepCount)
+					test(t, cluster, bob)
 				})
 			}
 		}
@@ -62,14 +62,14 @@ func runAtEveryStep(t *testing.T, test func(t *testing.T, bed *testbed.Bed, bob 
 }
 
 // listTransitionSteps returns the steps of an undisturbed run just before and just after each change.
-func listTransitionSteps(bed *testbed.Bed, bob *agent) []int {
+func listTransitionSteps(cluster *sim.Cluster, bob *agent) []int {
 	describeProgress := func() string {
-		return fmt.Sprint(bed.Shard.GetRecord(triangleID).GetPhase(), bed.Auditor.GetCounts().Events)
+		return fmt.Sprint(cluster.Shard.GetRecord(triangleID).GetPhase(), cluster.Auditor.GetCounts().Events)
 	}
 	steps := []int{0}
-	for step := 1; !testbed.IsFinal(bed.Shard.GetCycle(triangleID)); step++ {
+	for step := 1; !sim.IsFinal(cluster.Shard.GetCycle(triangleID)); step++ {
 		previous := describeProgress()
-		if runWithAgent(bed, bob, 1); describeProgress() != previous {
+		if runWithAgent(cluster, bob, 1); describeProgress() != previous {
 			if steps[len(steps)-1] != step-1 {
 				steps = append(steps, step-1)
 			}
@@ -81,16 +81,16 @@ func listTransitionSteps(bed *testbed.Bed, bob *agent) []int {
 
 func TestParticipantVanishesAtEveryStep(t *testing.T) {
 	outcomeCounts := map[pb.CycleStatus]int{}
-	runAtEveryStep(t, func(t *testing.T, bed *testbed.Bed, _ *agent) {
-		bed.RunUntil("an outcome", 5*time.Second, func() bool { return testbed.IsFinal(bed.Shard.GetCycle(triangleID)) })
-		cycle := bed.Shard.GetCycle(triangleID)
+	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
+		cluster.RunUntil("an outcome", 5*time.Second, func() bool { return sim.IsFinal(cluster.Shard.GetCycle(triangleID)) })
+		cycle := cluster.Shard.GetCycle(triangleID)
 		outcomeCounts[cycle.Status]++
 		if cycle.Status != settled &&
 			(cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT || cycle.Legs[cycle.GetBlockingLegIndex()].Payer != "bob") {
 			t.Errorf("cycle=%v, expected SETTLED or a PARTICIPANT_TIMEOUT of bob", cycle)
 		}
-		bed.RunFor(time.Second)
-		requireTriangleResult(t, bed, cycle.Status)
+		cluster.RunFor(time.Second)
+		requireTriangleResult(t, cluster, cycle.Status)
 	})
 	if outcomeCounts[settled] == 0 || outcomeCounts[refused] == 0 {
 		t.Errorf("outcome_counts=%v, expected both SETTLED and REFUSED", outcomeCounts)
@@ -98,35 +98,35 @@ func TestParticipantVanishesAtEveryStep(t *testing.T) {
 }
 
 func TestCoordinatorLeaderVanishesAtEveryStep(t *testing.T) {
-	runAtEveryStep(t, func(t *testing.T, bed *testbed.Bed, bob *agent) {
-		bed.Shard.Kill()
-		runWithAgent(bed, bob, 1_000/testbed.StepMS)
-		bed.Shard.Restart()
-		runWithAgent(bed, bob, 2_000/testbed.StepMS)
-		bed.RequireOutcome(triangleID, 0, settled)
-		requireTriangleResult(t, bed, settled)
+	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, bob *agent) {
+		cluster.Shard.Kill()
+		runWithAgent(cluster, bob, 1_000/sim.StepMS)
+		cluster.Shard.Restart()
+		runWithAgent(cluster, bob, 2_000/sim.StepMS)
+		cluster.RequireOutcome(triangleID, 0, settled)
+		requireTriangleResult(t, cluster, settled)
 	})
 }
 
 func TestEveryCoordinatorAndParticipantVanishesAtEveryStep(t *testing.T) {
 	outcomeCounts := map[pb.CycleStatus]int{}
-	runAtEveryStep(t, func(t *testing.T, bed *testbed.Bed, _ *agent) {
-		bed.Shard.Kill()
-		bed.RunFor(115 * time.Second)
-		if count := bed.CountOpenLegs(); count != 0 {
+	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
+		cluster.Shard.Kill()
+		cluster.RunFor(115 * time.Second)
+		if count := cluster.CountOpenLegs(); count != 0 {
 			t.Fatalf("%d legs are open after the final timeout, expected 0", count)
 		}
 		// A gateway does this for a submission that it accepted and that no ledger has seen.
-		if bed.DeriveCycle(triangleID) == nil {
+		if cluster.DeriveCycle(triangleID) == nil {
 			abandon := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: &pb.AbandonCommand{SubmissionId: triangleID}}}
-			bed.GetLedger(1).Execute(machine.RoleGateway, abandon)
+			cluster.GetLedger(1).Execute(machine.RoleGateway, abandon)
 		}
-		status := bed.DeriveCycle(triangleID).GetStatus()
+		status := cluster.DeriveCycle(triangleID).GetStatus()
 		outcomeCounts[status]++
 		// An outcome never changes, even if the shard returns after all.
-		bed.Shard.Restart()
-		bed.RequireOutcome(triangleID, 3*time.Second, status)
-		requireTriangleResult(t, bed, status)
+		cluster.Shard.Restart()
+		cluster.RequireOutcome(triangleID, 3*time.Second, status)
+		requireTriangleResult(t, cluster, status)
 	})
 	if len(outcomeCounts) != 3 || outcomeCounts[settled] == 0 || outcomeCounts[refused] == 0 || outcomeCounts[refunded] == 0 {
 		t.Errorf("outcome_counts=%v, expected SETTLED, REFUSED and REFUNDED", outcomeCounts)

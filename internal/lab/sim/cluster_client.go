@@ -1,4 +1,4 @@
-package testbed
+package sim
 
 import (
 	"strconv"
@@ -21,48 +21,48 @@ func NewTriangle() []Hop {
 	return []Hop{{"alice", 3}, {"bob", 2}, {"carol", 1}}
 }
 
-func (b *Bed) createRequestID() string {
-	b.requestCount++
-	return strconv.FormatUint(b.requestCount, 10)
+func (c *Cluster) createRequestID() string {
+	c.requestCount++
+	return strconv.FormatUint(c.requestCount, 10)
 }
 
-func (b *Bed) executeAccepted(ledger uint32, command *pb.LedgerCommand) {
-	b.t.Helper()
-	if err := b.GetLedger(ledger).Execute(machine.RoleGateway, command)[0].Error; err != nil {
-		b.t.Fatalf("ledger=%d rejected %v: %v", ledger, command, err)
+func (c *Cluster) executeAccepted(ledger uint32, command *pb.LedgerCommand) {
+	c.t.Helper()
+	if err := c.GetLedger(ledger).Execute(machine.RoleGateway, command)[0].Error; err != nil {
+		c.t.Fatalf("ledger=%d rejected %v: %v", ledger, command, err)
 	}
 }
 
 // BuildTransfer returns a transfer with a new request ID.
-func (b *Bed) BuildTransfer(payer, payee string, amount int64) *pb.LedgerCommand {
-	transfer := &pb.TransferCommand{RequestId: b.createRequestID(), Payer: payer, Payee: payee, Amount: amount}
+func (c *Cluster) BuildTransfer(payer, payee string, amount int64) *pb.LedgerCommand {
+	transfer := &pb.TransferCommand{RequestId: c.createRequestID(), Payer: payer, Payee: payee, Amount: amount}
 	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: transfer}}
 }
 
 // Deposit adds amount to the account of each hop's payer.
-func (b *Bed) Deposit(amount int64, hops ...Hop) {
-	b.t.Helper()
+func (c *Cluster) Deposit(amount int64, hops ...Hop) {
+	c.t.Helper()
 	for _, hop := range hops {
-		b.executeAccepted(hop.Ledger, b.BuildTransfer(swap.Issuer, hop.Payer, amount))
+		c.executeAccepted(hop.Ledger, c.BuildTransfer(swap.Issuer, hop.Payer, amount))
 	}
 }
 
 // WithdrawMandate makes the payer of hop lock its own legs.
-func (b *Bed) WithdrawMandate(hop Hop) {
-	b.t.Helper()
-	configure := &pb.ConfigureAccountCommand{RequestId: b.createRequestID(), Participant: hop.Payer, SelfLocking: new(true)}
-	b.executeAccepted(hop.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
+func (c *Cluster) WithdrawMandate(hop Hop) {
+	c.t.Helper()
+	configure := &pb.ConfigureAccountCommand{RequestId: c.createRequestID(), Participant: hop.Payer, SelfLocking: new(true)}
+	c.executeAccepted(hop.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
 }
 
 // PostCycle posts one obligation for each hop, with submissionID as its ID, and
 // returns the submission that settles them all.
-func (b *Bed) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.CycleSubmission {
-	b.t.Helper()
+func (c *Cluster) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.CycleSubmission {
+	c.t.Helper()
 	submission := &pb.CycleSubmission{SubmissionId: submissionID, Amount: amount}
 	for index, hop := range hops {
 		payee := hops[(index+1)%len(hops)].Payer
 		post := &pb.PostCommand{Debtor: hop.Payer, Id: submissionID, Creditor: payee, Amount: amount}
-		b.executeAccepted(hop.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+		c.executeAccepted(hop.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
 		submission.Legs = append(submission.Legs, &pb.Leg{
 			Ledger: hop.Ledger, Payer: hop.Payer, Payee: payee,
 			Allocations: []*pb.Allocation{{ObligationId: submissionID, Amount: amount}},
@@ -72,26 +72,26 @@ func (b *Bed) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.Cycl
 }
 
 // Submit commits submissions as a gateway does, and returns their results.
-func (b *Bed) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionResult {
-	b.t.Helper()
-	response := b.Shard.Execute(machine.RoleGateway, &pb.CoordinatorRequest{Submissions: submissions})
+func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionResult {
+	c.t.Helper()
+	response := c.Shard.Execute(machine.RoleGateway, &pb.CoordinatorRequest{Submissions: submissions})
 	if response.Error != nil {
-		b.t.Fatal(response.Error)
+		c.t.Fatal(response.Error)
 	}
 	for index, result := range response.Results {
 		if result.Error == nil && !result.Duplicate {
-			b.Auditor.ObserveSubmission(submissions[index], b.nowMS)
+			c.Auditor.ObserveSubmission(submissions[index], c.GetNowMS())
 		}
 	}
 	return response.Results
 }
 
 // StartCycle funds, posts and submits a cycle, and fails the test unless it is admitted.
-func (b *Bed) StartCycle(submissionID string, amount int64, hops ...Hop) {
-	b.t.Helper()
-	b.Deposit(amount, hops...)
-	if result := b.Submit(b.PostCycle(submissionID, amount, hops...))[0]; result.Error != nil || result.Cycle != nil {
-		b.t.Fatalf("submission_id=%q has result=%v, expected it to be admitted", submissionID, result)
+func (c *Cluster) StartCycle(submissionID string, amount int64, hops ...Hop) {
+	c.t.Helper()
+	c.Deposit(amount, hops...)
+	if result := c.Submit(c.PostCycle(submissionID, amount, hops...))[0]; result.Error != nil || result.Cycle != nil {
+		c.t.Fatalf("submission_id=%q has result=%v, expected it to be admitted", submissionID, result)
 	}
 }
 
@@ -102,25 +102,25 @@ func IsFinal(cycle *pb.Cycle) bool {
 
 // RequireOutcome runs until the shard reports an outcome, which must be
 // expected, and the same as that which the ledgers alone give (S6).
-func (b *Bed) RequireOutcome(submissionID string, timeout time.Duration, expected pb.CycleStatus) *pb.Cycle {
-	b.t.Helper()
-	b.RunUntil("an outcome of "+submissionID, timeout, func() bool { return IsFinal(b.Shard.GetCycle(submissionID)) })
-	cycle := b.Shard.GetCycle(submissionID)
+func (c *Cluster) RequireOutcome(submissionID string, timeout time.Duration, expected pb.CycleStatus) *pb.Cycle {
+	c.t.Helper()
+	c.RunUntil("an outcome of "+submissionID, timeout, func() bool { return IsFinal(c.Shard.GetCycle(submissionID)) })
+	cycle := c.Shard.GetCycle(submissionID)
 	if cycle.Status != expected {
-		b.t.Fatalf("submission_id=%q has status=%s with reason=%s, expected %s", submissionID, cycle.Status, cycle.Reason, expected)
+		c.t.Fatalf("submission_id=%q has status=%s with reason=%s, expected %s", submissionID, cycle.Status, cycle.Reason, expected)
 	}
-	if derived := b.DeriveCycle(submissionID); IsFinal(derived) && derived.Status != expected {
-		b.t.Fatalf("the ledgers give submission_id=%q status=%s, and the shard %s", submissionID, derived.Status, expected)
+	if derived := c.DeriveCycle(submissionID); IsFinal(derived) && derived.Status != expected {
+		c.t.Fatalf("the ledgers give submission_id=%q status=%s, and the shard %s", submissionID, derived.Status, expected)
 	}
 	return cycle
 }
 
 // DeriveCycle returns the state of a submission as a gateway derives it from
 // the ledgers that are up, and tells it to the auditor.
-func (b *Bed) DeriveCycle(submissionID string) *pb.Cycle {
+func (c *Cluster) DeriveCycle(submissionID string) *pb.Cycle {
 	query := &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}
 	views := map[uint32]swap.LedgerView{}
-	for _, ledger := range b.ledgers {
+	for _, ledger := range c.ledgers {
 		if !ledger.IsDown {
 			result := ledger.Query(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
 			views[ledger.ID] = swap.LedgerView{TimeMS: result.TimeMs, Record: result.Submissions[0]}
@@ -128,36 +128,39 @@ func (b *Bed) DeriveCycle(submissionID string) *pb.Cycle {
 	}
 	cycle := swap.DeriveCycle(submissionID, views)
 	if IsFinal(cycle) {
-		b.Auditor.ObserveOutcome(cycle, b.nowMS)
+		c.world.observeOutcome(cycle)
 	}
 	return cycle
 }
 
 // CountLegs returns the number of legs of a submission, over all its attempts,
 // whose last event has state.
-func (b *Bed) CountLegs(submissionID string, state pb.LegState) int {
-	return b.monitor.countLegs(submissionID, state)
+func (c *Cluster) CountLegs(submissionID string, state pb.LegState) (count int) {
+	for _, a := range c.world.rules.bySubmission[submissionID] {
+		count += a.countLegs(state)
+	}
+	return count
 }
 
 // RunUntilLegs advances time until CountLegs reaches count.
-func (b *Bed) RunUntilLegs(submissionID string, count int, state pb.LegState, timeout time.Duration) {
-	b.t.Helper()
-	b.RunUntil(strconv.Itoa(count)+" legs of "+submissionID+" in "+state.String(), timeout,
-		func() bool { return b.CountLegs(submissionID, state) >= count })
+func (c *Cluster) RunUntilLegs(submissionID string, count int, state pb.LegState, timeout time.Duration) {
+	c.t.Helper()
+	c.RunUntil(strconv.Itoa(count)+" legs of "+submissionID+" in "+state.String(), timeout,
+		func() bool { return c.CountLegs(submissionID, state) >= count })
 }
 
 // HoldMessages holds each later message that matches, until the result is
 // called. That ends the interception and returns the number that were held.
-func (b *Bed) HoldMessages(matches func(message *Message) bool) (release func() int) {
+func (c *Cluster) HoldMessages(matches func(message *Message) bool) (release func() int) {
 	var held []*Message
-	b.Intercept = func(message *Message) {
+	c.Intercept = func(message *Message) {
 		if matches(message) {
 			message.IsHeld = true
 			held = append(held, message)
 		}
 	}
 	return func() int {
-		b.Intercept = nil
+		c.Intercept = nil
 		for _, message := range held {
 			message.IsHeld = false
 		}

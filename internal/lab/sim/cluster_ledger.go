@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/watcher"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Ledger is one ledger of a Cluster, with its watcher.
+type Ledger struct {
+	steppedGroup
+	ID uint32
+	// WatcherLag delays what the watcher reads from the other ledgers.
+	WatcherLag time.Duration
+	// IsWatcherPaused stops the watcher's polls.
+	IsWatcherPaused bool
+	// OnLegEvent, if set, receives each committed leg event.
+	OnLegEvent func(event *pb.LegEvent)
+
+	process *process
+	role    *ledgerRole
+}
+
+func newSteppedLedger(cluster *Cluster, id uint32) *Ledger {
+	g := cluster.world.ledgers[id-1]
+	l := &Ledger{ID: id, process: cluster.world.newProcess(g.name)}
+	l.attachGroup(cluster, g, id)
+	l.Restart()
+	return l
+}
+
+// Restart replaces the ledger with one restored from a snapshot, and its
+// watcher with a new one. Requests that are on their way still arrive.
+func (l *Ledger) Restart() {
+	l.role = newLedgerRole(host{l.process, l.submitToSelf}, l.ID)
+	l.cluster.world.replaceStateMachine(l.group.reference, l.role.state)
+}
+
+// GetStatus returns the ledger's totals.
+func (l *Ledger) GetStatus() *pb.LedgerStatus { return l.role.state.GetStatus() }
+
+func (l *Ledger) runStep() {
+	if l.IsDown {
+		return
+	}
+	l.commitDueMessages()
+	if !l.IsWatcherPaused && l.cluster.GetNowMS()%watcher.PollInterval.Milliseconds() == 0 {
+		l.role.pollSources(l.WatcherLag)
+	}
+}
+
+// Execute commits commands now, without the commit delay, and returns their results.
+func (l *Ledger) Execute(caller machine.Role, commands ...*pb.LedgerCommand) []*pb.LedgerResult {
+	return l.ExecuteAt(l.readClockMS(), caller, commands...)
+}
+
+// ExecuteAt is Execute in an entry whose ledger time is exactly timeMS.
+func (l *Ledger) ExecuteAt(timeMS int64, caller machine.Role, commands ...*pb.LedgerCommand) []*pb.LedgerResult {
+	l.cluster.t.Helper()
+	if timeMS < l.GetTimeMS() && timeMS != l.readClockMS() {
+		l.cluster.t.Fatalf("ledger=%d has time_ms=%d, which is past the requested %d", l.ID, l.GetTimeMS(), timeMS)
+	}
+	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: commands})}
+	return decodeMessage[pb.LedgerResponse](l.cluster.world, l.applyEntry(timeMS, request)[0]).Results
+}
+
+// Query answers a query, also while the ledger is down.
+func (l *Ledger) Query(query *pb.LedgerQuery) *pb.LedgerQueryResult {
+	l.cluster.t.Helper()
+	result := l.group.reference.queryLedger(query)
+	if result.Error != nil {
+		l.cluster.t.Fatalf("query of ledger=%d: %v", l.ID, result.Error)
+	}
+	return result
+}
+
+// GetAccount returns the account of participant.
+func (l *Ledger) GetAccount(participant string) *pb.Account {
+	l.cluster.t.Helper()
+	query := &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Participant: participant}}
+	accounts := l.Query(&pb.LedgerQuery{Kind: query}).Accounts
+	if len(accounts) != 1 {
+		l.cluster.t.Fatalf("ledger=%d has %d accounts of participant=%q, expected 1", l.ID, len(accounts), participant)
+	}
+	return accounts[0]
+}
