@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -45,10 +46,9 @@ func EncodeError(apiError *pb.Error) *connect.Error {
 	// A message may quote a client's bytes, and the detail must be valid UTF-8.
 	message := strings.ToValidUTF8(apiError.Message, "\uFFFD")
 	encoded := connect.NewError(code, errors.New(message))
-	detail, err := connect.NewErrorDetail(&pb.Error{
-		Code: apiError.Code, Message: message, Retryable: apiError.Retryable, BackupCursor: apiError.BackupCursor,
-	})
-	if err == nil {
+	described := proto.CloneOf(apiError)
+	described.Message = message
+	if detail, err := connect.NewErrorDetail(described); err == nil {
 		encoded.AddDetail(detail)
 	}
 	encoded.Meta().Set(ErrorCodeHeader, apiError.Code.String())

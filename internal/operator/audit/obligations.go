@@ -28,6 +28,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	if !isOpen && l.isTruncated() && event.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		state, isOpen = adoptObligation(reported.GetCreditor(), progress), true
 	}
+	previousAmount := state.amount
 	applied := write{actor: reported.GetDebtor(), id: reported.GetId(), amount: reported.GetAmount()}
 	switch event.Action {
 	case pb.ObligationAction_OBLIGATION_ACTION_POSTED:
@@ -50,6 +51,10 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	if !isOpen {
 		l.addViolation(checkDebt, "the %s names no open obligation", applied)
 		return
+	}
+	if state.amount < previousAmount {
+		l.batchCounts.WriteOffs++
+		l.batchCounts.ValueWrittenOff = addSaturating(l.batchCounts.ValueWrittenOff, previousAmount-state.amount)
 	}
 	l.storeObligation(key, state, applied.actor, applied.id, progress)
 }
@@ -83,6 +88,7 @@ func (l *ledgerAudit) applyAllocations(event *pb.LegEvent, previous pb.LegState)
 			// In a truncated history, the cancellation may not have been read.
 			if state.cancelled || l.isTruncated() && reported.Amount == state.amount-allocation.Amount {
 				state.amount -= allocation.Amount
+				l.batchCounts.ValueWrittenOff = addSaturating(l.batchCounts.ValueWrittenOff, allocation.Amount)
 			}
 		}
 		if next == pb.LegState_LEG_STATE_CLAIMED && state.isClosed() && !state.cancelled {

@@ -85,6 +85,10 @@ type Counts struct {
 	PostedObligations     int64 `json:"posted_obligations"`
 	DischargedObligations int64 `json:"discharged_obligations"`
 	ValuePosted           int64 `json:"value_posted"`
+	// WriteOffs counts the amendments and cancellations that reduced a debt. ValueWrittenOff
+	// is the sum of the reductions, with the parts that a cycle released after a cancellation.
+	WriteOffs       int64 `json:"write_offs"`
+	ValueWrittenOff int64 `json:"value_written_off"`
 	// ValueCleared is the sum of all claimed legs.
 	ValueCleared int64 `json:"value_cleared"`
 	LockedLegs   int64 `json:"locked_legs"`
@@ -98,6 +102,8 @@ func (c *Counts) Add(other Counts) {
 	c.PostedObligations += other.PostedObligations
 	c.DischargedObligations += other.DischargedObligations
 	c.ValuePosted = addSaturating(c.ValuePosted, other.ValuePosted)
+	c.WriteOffs += other.WriteOffs
+	c.ValueWrittenOff = addSaturating(c.ValueWrittenOff, other.ValueWrittenOff)
 	c.ValueCleared = addSaturating(c.ValueCleared, other.ValueCleared)
 	c.LockedLegs += other.LockedLegs
 	c.ClaimedLegs += other.ClaimedLegs

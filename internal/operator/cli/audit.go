@@ -53,8 +53,10 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 		}
 		report := result.Report
 		err = printResult(command, report, func(writer io.Writer) {
-			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged; %d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
-				report.Counts.Events, formatTime(report.SinceMS), report.Counts.PostedObligations, report.Counts.DischargedObligations,
+			counts := report.Counts
+			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged, %d write-offs; ",
+				counts.Events, formatTime(report.SinceMS), counts.PostedObligations, counts.DischargedObligations, counts.WriteOffs)
+			fmt.Fprintf(writer, "%d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
 				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"], report.InFlightCycleCount)
 			_ = audit.WriteReport(writer, report) // printResult reports the writer's error.
 		})

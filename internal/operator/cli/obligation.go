@@ -23,6 +23,9 @@ var obligationTable = messageTable[*pb.Obligation]{
 		if o.CancelRequested && o.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
 			state += " (cancelling)"
 		}
+		if o.Cancelled > 0 {
+			state += " (" + s.formatAmount(o.Ledger, o.Cancelled) + " written off)"
+		}
 		return []any{
 			o.Ledger, o.Id, o.Debtor, o.Creditor, s.getCurrency(o.Ledger),
 			s.formatAmount(o.Ledger, o.Amount), s.formatAmount(o.Ledger, o.Pending), s.formatAmount(o.Ledger, o.Settled), state,
@@ -106,6 +109,10 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		result, err := s.api.PostObligation(s.ctx, request)
+		if attempt := client.NewPostAttempt(request, client.GetError(err)); attempt != nil {
+			// The rejection may be that of an earlier run.
+			result, err = s.api.PostObligation(s.ctx, attempt)
+		}
 		if err != nil {
 			return err
 		}
@@ -136,7 +143,7 @@ func newObligationAmendCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return requestID.explainError(err)
 			}
-			return obligationTable.printOne(s, result.Obligation)
+			return printChangeResult(s, result)
 		})
 	addAmountFlag(command, &amountText, "the new total")
 	requestID = addRequestIDFlag(command, "request-id")
@@ -153,10 +160,21 @@ func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return requestID.explainError(err)
 			}
-			return obligationTable.printOne(s, result.Obligation)
+			return printChangeResult(s, result)
 		})
 	requestID = addRequestIDFlag(command, "request-id")
 	return command
+}
+
+// printChangeResult prints the obligation of an amendment or a cancellation, unless it has expired from history.
+func printChangeResult(s *session, result *pb.WriteResult) error {
+	if result.Obligation != nil {
+		return obligationTable.printOne(s, result.Obligation)
+	}
+	return printResult(s.command, result, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Already applied. The debt closed as %s, and has expired from history.\n",
+			formatEnum(result.ObligationState, "OBLIGATION_STATE_"))
+	})
 }
 
 func newObligationGetCommand(connection *connectionFlags) *cobra.Command {

@@ -90,6 +90,8 @@ type importJob struct {
 	*session
 	path    string
 	summary importSummary
+	// attempts holds the second attempt of each row whose first was rejected, by row number.
+	attempts map[int]*pb.PostObligationRequest
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
@@ -150,6 +152,7 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
 
+	j.attempts = map[int]*pb.PostObligationRequest{}
 	unanswered := make([]*dayfile.Obligation, len(obligations))
 	for index := range obligations {
 		unanswered[index] = &obligations[index]
@@ -171,14 +174,21 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	return nil
 }
 
-// postRound sends rows and returns those whose error is retryable.
+// postRound sends rows and returns those whose error is retryable. It also returns
+// a row at its first rejection, which may be that of an earlier import, for one new attempt.
 func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, onAnswer func()) (unanswered []*dayfile.Obligation, err error) {
+	// The handlers add to j.attempts while the rows are sent.
+	attempts := maps.Clone(j.attempts)
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
 	for _, row := range rows {
 		post := &pb.PostObligationRequest{Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount}
+		post = cmp.Or(attempts[row.Row], post)
 		err = writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: post}}, func(result *pb.WriteResult) {
-			switch {
+			switch next := client.NewPostAttempt(post, result.Error); {
+			case next != nil && post.Attempt == 0:
+				j.attempts[row.Row], unanswered = next, append(unanswered, row)
+				return
 			case result.Error.GetRetryable():
 				unanswered = append(unanswered, row)
 				return

@@ -47,6 +47,7 @@ func (g *Gateway) checkCurrency(ledger uint32, currency string) *pb.Error {
 
 func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
 	command := &pb.PostCommand{Debtor: request.Debtor, Id: request.Id, Creditor: request.Creditor, Amount: request.Amount}
+	command.Attempt = request.Attempt
 	err := client.resolveOwner("debtor", &command.Debtor)
 	err = getFirstError(err,
 		swap.ValidateNewID("id", command.Id),
@@ -62,6 +63,7 @@ func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedC
 		swap.ValidateID("id", command.Id),
 		swap.ValidateAmount("amount", command.Amount),
 		swap.ValidateNewID("request_id", command.RequestId))
+	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}
 	return routedCommand{request.Ledger, request.Currency, &pb.LedgerCommand{Kind: kind}}, err
 }
@@ -72,8 +74,17 @@ func routeCancellation(client *caller, request *pb.CancelObligationRequest) (rou
 		client.resolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
 		swap.ValidateNewID("request_id", command.RequestId))
+	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
 	return routedCommand{request.Ledger, "", &pb.LedgerCommand{Kind: kind}}, err
+}
+
+// getOperatorName returns "" for a participant.
+func getOperatorName(client *caller) string {
+	if !client.isOperator() {
+		return ""
+	}
+	return client.claims.Subject
 }
 
 // routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.

@@ -22,16 +22,12 @@ func TestMemberPostsOnlyToMembers(t *testing.T) {
 	ctx, alice := newTestContext(t), f.newParticipantClient("alice")
 	f.applyWrites(t, newDeposit(2, "acme", "wire", 5))
 
+	corrected := newPost(1, "", "1", "acme", 5)
+	corrected.GetPost().Attempt = 1
 	response, err := alice.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{
-		newPost(
-			1,
-			"",
-			"1",
-			"amce",
-			5,
-		),
+		newPost(1, "", "1", "amce", 5),
 		newPost(1, "", "1", "Acme", 5),
-		newPost(1, "", "1", "acme", 5),
+		corrected,
 		newPost(1, "", "1", "acme", 6),
 	}})
 	requireNoError(t, err)
@@ -54,8 +50,12 @@ func TestMemberPostsOnlyToMembers(t *testing.T) {
 		pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 	)
 
+	early := newPost(1, "", "early", "bob", 5).GetPost()
+	_, rejection := alice.PostObligation(ctx, early)
 	tokenRequest := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "bob"}
 	requireNoError(t, getError(f.operator.IssueToken(ctx, tokenRequest)))
+	expectError(t, getError(alice.PostObligation(ctx, early)), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "attempt=1")
+	requireNoError(t, getError(alice.PostObligation(ctx, client.NewPostAttempt(early, client.GetError(rejection)))))
 	requireNoError(t, getError(alice.PostObligation(ctx, newPost(1, "", "2", "bob", 5).GetPost())))
 }
 

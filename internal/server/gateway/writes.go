@@ -165,7 +165,7 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 				metrics.countWrite(result.Error)
 				storage[offset] = pb.WriteResult{
 					Index: indexes[offset], Error: result.Error, Duplicate: result.Duplicate,
-					Obligation: result.Obligation, Account: result.Account,
+					Obligation: result.Obligation, ObligationState: result.ObligationState, Account: result.Account,
 					Cursor: response.Cursor, TimeMs: response.TimeMs,
 				}
 				results[offset] = &storage[offset]

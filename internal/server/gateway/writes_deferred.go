@@ -41,7 +41,12 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	}
 	checkMember := p.gateway.members.resolveMembers(ctx, references)
 	for _, write := range p.deferred {
-		if err := getFirstError(checkMember(write.references[0]), checkMember(write.references[1])); err != nil {
+		err := getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		if post := write.command.GetPost(); post != nil && err.GetCode() == codeNotFound {
+			// Unless the ledger records the rejection, a delayed duplicate succeeds once the member exists.
+			post.Rejection, err = err, nil
+		}
+		if err != nil {
 			p.gateway.metrics.countWrite(err)
 			queue.addResults(&pb.WriteResult{Index: write.index, Error: err})
 		} else {

@@ -163,6 +163,7 @@ func (e *Environment) pollSettings(ctx context.Context, group *replica.Client) (
 func (e *Environment) setGroupSettings(replicaConfig *replica.Config, settings config.Settings) {
 	replicaConfig.SettingValues = settings.ListStoredValues()
 	replicaConfig.Retention, replicaConfig.MinRetention = settings.HistoryRetention, settings.GetMinRetention()
+	replicaConfig.IDRetention = settings.IDRetention
 	if e.ID.Role == config.RoleLedger {
 		ledger := settings.GetLedger(e.ID.Group)
 		replicaConfig.CommitDelay = ledger.CommitDelay

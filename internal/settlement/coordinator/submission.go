@@ -29,6 +29,9 @@ func (a *application) applySubmission(
 		result.Duplicate = result.Error == nil
 		return
 	}
+	if a.repeatExpiredSubmission(submission, result) {
+		return
+	}
 	record := a.beginCycle(submission)
 	reason := knownReason
 	if reason == reasonNone {

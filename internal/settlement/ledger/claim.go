@@ -83,7 +83,7 @@ func (l *Ledger) payLeg(target *leg, transition legTransition) {
 		paid.pending -= amount
 		paid.settled += amount
 		l.updateObligation(paid)
-		if paid.closed && paid.cancelled == 0 {
+		if paid.closed && !paid.cancelRequested {
 			l.totals.dischargedObligationCount++
 		}
 	}

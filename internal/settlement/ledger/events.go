@@ -66,9 +66,9 @@ func (l *Ledger) recordActivity(target *account) {
 	}
 }
 
-func (l *Ledger) emitObligation(action pb.ObligationAction, source *obligation) {
+func (l *Ledger) emitObligation(action pb.ObligationAction, source *obligation, operator string) {
 	out := l.output
-	out.obligationEvent.Action = action
+	out.obligationEvent.Action, out.obligationEvent.Operator = action, operator
 	out.obligationEvent.Obligation = source.fillMessage(&out.obligation, l.config.ID)
 	out.obligationKind.Obligation = &out.obligationEvent
 	out.event.Kind = &out.obligationKind

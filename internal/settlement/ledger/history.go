@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -18,8 +16,6 @@ const (
 	keyClosing = 'q'
 	// keyRequest, owner, request ID: a pb.RequestRecord.
 	keyRequest = 'r'
-	// keyRejectedPost, debtor, ID: the pb.RequestRecord of a post that was rejected for good.
-	keyRejectedPost = 'p'
 	// keySubmission, submission ID: a pb.SubmissionRecord with no open leg.
 	keySubmission = 's'
 	// keyHashlock, hashlock: the submission ID of a swap that ended without its coordinator.
@@ -73,52 +69,6 @@ func loadMessage[T any, Message interface {
 		panic(fmt.Sprintf("decode history key=%q: %v", key, err))
 	}
 	return message
-}
-
-// digestSize is long enough that a client cannot find two commands with one digest by accident.
-const digestSize = 16
-
-// applyOnce runs execute for the first command with (owner, requestID) and
-// repeats that result afterwards (S7). Rejections are repeated too; otherwise a
-// delayed duplicate could succeed after its client was told that it had failed.
-func (l *Ledger) applyOnce(owner, requestID string, command *pb.LedgerCommand, execute func() *pb.LedgerResult) *pb.LedgerResult {
-	if err := swap.ValidateID("participant", owner); err != nil {
-		return &pb.LedgerResult{Error: err}
-	}
-	if err := swap.ValidateID("request_id", requestID); err != nil {
-		return &pb.LedgerResult{Error: err}
-	}
-	if repeated := l.repeatResult(keyRequest, owner, requestID, command); repeated != nil {
-		return repeated
-	}
-	return l.recordResult(keyRequest, owner, requestID, command, execute())
-}
-
-func computeDigest(command pb.Marshaler) []byte {
-	digest := sha256.Sum256(pb.Encode(command))
-	return digest[:digestSize]
-}
-
-// repeatResult returns the answer to a command whose ID recordResult has stored, or nil.
-func (l *Ledger) repeatResult(kind byte, owner, id string, command pb.Marshaler) *pb.LedgerResult {
-	record := loadMessage[pb.RequestRecord](l, l.buildKey(kind, owner, id))
-	switch {
-	case record == nil:
-		return nil
-	case !bytes.Equal(record.CommandDigest, computeDigest(command)):
-		return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-			"%q has used the ID %q with other fields on ledger=%d", owner, id, l.config.ID)
-	}
-	record.Result.Duplicate = true
-	return record.Result
-}
-
-// recordResult returns result, and makes it final unless it is a retryable error.
-func (l *Ledger) recordResult(kind byte, owner, id string, command pb.Marshaler, result *pb.LedgerResult) *pb.LedgerResult {
-	if !result.Error.GetRetryable() {
-		l.storeMessage(l.buildKey(kind, owner, id), &pb.RequestRecord{CommandDigest: computeDigest(command), Result: result})
-	}
-	return result
 }
 
 // storeMessage writes message to history under key.

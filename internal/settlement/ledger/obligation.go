@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -12,6 +13,8 @@ const (
 	// The limits of one debtor keep it from using up the ledger's.
 	maxOpenDebts              = 1_000_000
 	maxOpenedCreditorAccounts = 500_000
+	// maxAttempt keeps the next attempt of a post within 32 bits.
+	maxAttempt = 1<<31 - 1
 )
 
 // obligation mirrors pb.Obligation, which documents the fields.
@@ -69,12 +72,17 @@ func (t *obligationTable) closeObligation(target *obligation, timeMS int64) {
 	}
 }
 
-// findObligation returns an open or closed obligation, or nil.
-func (l *Ledger) findObligation(debtor, id string) *pb.Obligation {
+// findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
+// The message is nil if the obligation has expired from history.
+func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
 	if open := l.obligations.findOpen(debtor, id); open != nil {
-		return open.fillMessage(&pb.Obligation{}, l.config.ID)
+		return open.fillMessage(&pb.Obligation{}, l.config.ID), pb.ObligationState_OBLIGATION_STATE_OPEN
 	}
-	return loadMessage[pb.Obligation](l, l.buildKey(keyObligation, id, debtor))
+	if closed := loadMessage[pb.Obligation](l, l.buildKey(keyObligation, id, debtor)); closed != nil {
+		return closed, closed.State
+	}
+	record, _ := l.history.GetID(machine.NewIDKey(idObligation, debtor, id))
+	return nil, getClosedState(record)
 }
 
 func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32) *pb.Obligation {
@@ -110,26 +118,33 @@ func (l *Ledger) postObligation(command *pb.PostCommand) *pb.LedgerResult {
 	if err := swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if existing := l.findObligation(command.Debtor, command.Id); existing != nil {
-		if existing.Creditor != command.Creditor || existing.PostedAmount != command.Amount {
-			return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-				"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
-				command.Id, command.Debtor, l.config.ID, existing.Creditor, existing.PostedAmount)
-		}
-		return &pb.LedgerResult{Duplicate: true}
+	if command.Attempt > maxAttempt {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"attempt=%d, expected at most %d", command.Attempt, maxAttempt)
 	}
-	if repeated := l.repeatResult(keyRejectedPost, command.Debtor, command.Id, command); repeated != nil {
-		return repeated
+	if open := l.obligations.findOpen(command.Debtor, command.Id); open != nil {
+		if open.creditor.name != command.Creditor || open.postedAmount != command.Amount {
+			return l.rejectOtherDebt(command, open.creditor.name, open.postedAmount)
+		}
+		return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
+	}
+	key := machine.NewIDKey(idObligation, command.Debtor, command.Id)
+	if record, isUsed := l.getUsedID(key, idObligation, command.Debtor, command.Id); isUsed {
+		if repeated := l.repeatPost(command, record); repeated != nil {
+			return repeated
+		}
 	}
 	if rejection := l.addObligation(command); rejection != nil {
-		// Otherwise a delayed duplicate could create a debt that its client was told had been rejected.
-		return l.recordResult(keyRejectedPost, command.Debtor, command.Id, command, rejection)
+		return l.recordRejectedPost(key, command, rejection)
 	}
 	return accepted
 }
 
 // addObligation opens the obligation of a valid command with a new ID, or returns a rejection.
 func (l *Ledger) addObligation(command *pb.PostCommand) *pb.LedgerResult {
+	if command.Rejection != nil {
+		return &pb.LedgerResult{Error: command.Rejection}
+	}
 	if l.obligations.openCount >= maxOpenObligations {
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxOpenObligations)
@@ -139,9 +154,7 @@ func (l *Ledger) addObligation(command *pb.PostCommand) *pb.LedgerResult {
 		return rejection
 	}
 	if debtor.suspended {
-		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED,
-			"debtor=%q was suspended on ledger=%d when id=%q was first posted; post it with a new ID after the suspension",
-			command.Debtor, l.config.ID, command.Id)
+		return l.rejectSuspended(command.Debtor)
 	}
 	creditor, rejection := l.admitDebt(debtor, command.Creditor)
 	if rejection != nil {
@@ -158,7 +171,7 @@ func (l *Ledger) addObligation(command *pb.PostCommand) *pb.LedgerResult {
 		sequence:     l.obligations.lastSequence,
 	}
 	l.obligations.addOpen(posted)
-	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, posted)
+	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, posted, "")
 	return nil
 }
 
@@ -183,58 +196,6 @@ func (l *Ledger) admitDebt(debtor *account, creditorName string) (*account, *pb.
 	return creditor, rejection
 }
 
-func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
-	if err := swap.ValidateAmount("amount", command.Amount); err != nil {
-		return &pb.LedgerResult{Error: err}
-	}
-	target := l.obligations.findOpen(command.Debtor, command.Id)
-	switch {
-	case target == nil || target.cancelRequested:
-		return l.rejectChange(command.Debtor, command.Id)
-	case target.debtor.suspended && command.Amount > target.amount:
-		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "debtor=%q is suspended on ledger=%d", command.Debtor, l.config.ID)
-	case command.Amount < target.pending+target.settled:
-		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED, "amount=%d is below pending=%d plus settled=%d of id=%q",
-			command.Amount, target.pending, target.settled, command.Id)
-	}
-	target.amount = command.Amount
-	return l.finishChange(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, target)
-}
-
-func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	target := l.obligations.findOpen(command.Debtor, command.Id)
-	if target == nil || target.cancelRequested {
-		if earlier := l.findObligation(command.Debtor, command.Id); earlier.GetCancelRequested() {
-			return &pb.LedgerResult{Duplicate: true, Obligation: earlier}
-		}
-		return l.rejectChange(command.Debtor, command.Id)
-	}
-	target.cancelRequested = true
-	return l.finishChange(pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, target)
-}
-
-// rejectChange explains why an obligation can be neither amended nor cancelled.
-func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
-	if err := swap.ValidateID("id", id); err != nil {
-		return &pb.LedgerResult{Error: err}
-	}
-	existing := l.findObligation(debtor, id)
-	if existing == nil {
-		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "debtor=%q has no obligation id=%q on ledger=%d", debtor, id, l.config.ID)
-	}
-	state := "settled"
-	if existing.CancelRequested {
-		state = "cancelled"
-	}
-	return newRejection(pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED, "id=%q of debtor=%q is already %s", id, debtor, state)
-}
-
-func (l *Ledger) finishChange(action pb.ObligationAction, target *obligation) *pb.LedgerResult {
-	l.updateObligation(target)
-	l.emitObligation(action, target)
-	return &pb.LedgerResult{Obligation: target.fillMessage(&pb.Obligation{}, l.config.ID)}
-}
-
 // updateObligation follows every change of an obligation's amounts. It cancels
 // what a cancelled obligation no longer has pending, and moves an obligation
 // with nothing left to pay into history.
@@ -250,5 +211,6 @@ func (l *Ledger) updateObligation(target *obligation) {
 	}
 	l.obligations.closeObligation(target, l.timeMS)
 	l.storeMessage(l.buildKey(keyObligation, target.id, target.debtor.name), target.fillMessage(&l.output.obligation, l.config.ID))
+	recordClosedObligation(l.history, &l.output.obligation, l.cursor)
 	l.indexClosing(&l.output.obligation)
 }

@@ -139,7 +139,10 @@ type PostObligationRequest struct {
 	Creditor string `protobuf:"bytes,4,opt,name=creditor,proto3" json:"creditor,omitempty"`
 	Amount   int64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Optional in every write with an amount: the write is refused unless this is the ledger's currency.
-	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	Currency string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// A rejected attempt stays rejected when it is repeated. To post the ID anew, with the same or other fields,
+	// set this to the rejection's next_attempt. It is not compared once the ID has been accepted.
+	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,13 @@ func (x *PostObligationRequest) GetCurrency() string {
 		return x.Currency
 	}
 	return ""
+}
+
+func (x *PostObligationRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type PostObligationsRequest struct {
@@ -736,10 +746,12 @@ type WriteResult struct {
 	// Set by transfer, deposit and withdraw: the account of the payer or participant.
 	Account *Account `protobuf:"bytes,5,opt,name=account,proto3" json:"account,omitempty"`
 	// The ledger's cursor and time when it applied the write, or its duplicate.
-	Cursor        uint64 `protobuf:"varint,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	TimeMs        int64  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor uint64 `protobuf:"varint,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	TimeMs int64  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Set by amend, cancel and a duplicate post, also after the obligation has expired from history.
+	ObligationState ObligationState `protobuf:"varint,8,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -819,6 +831,13 @@ func (x *WriteResult) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *WriteResult) GetObligationState() ObligationState {
+	if x != nil {
+		return x.ObligationState
+	}
+	return ObligationState_OBLIGATION_STATE_UNSPECIFIED
 }
 
 type WriteBatchRequest struct {
@@ -2781,7 +2800,7 @@ type Network struct {
 	FirstTimeoutMs int64                  `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
 	MinStaggerMs   int64                  `protobuf:"varint,4,opt,name=min_stagger_ms,json=minStaggerMs,proto3" json:"min_stagger_ms,omitempty"`
 	RefundGuard    bool                   `protobuf:"varint,5,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
-	// How long events, closed obligations, outcomes and IDs are kept.
+	// How long events, closed obligations and outcomes are kept.
 	RetentionMs int64 `protobuf:"varint,6,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// True if InjectFault is available.
 	FaultInjection bool `protobuf:"varint,7,opt,name=fault_injection,json=faultInjection,proto3" json:"fault_injection,omitempty"`
@@ -3950,14 +3969,16 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x01\n" +
+	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xc1\x01\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x04 \x01(\tR\bcreditor\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"]\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x18\n" +
+	"\aattempt\x18\n" +
+	" \x01(\rR\aattempt\"]\n" +
 	"\x16PostObligationsRequest\x12C\n" +
 	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xab\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
@@ -3996,7 +4017,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\btransfer\x18\x04 \x01(\v2\x1b.cervane.v1.TransferRequestH\x00R\btransfer\x124\n" +
 	"\adeposit\x18\x05 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\adeposit\x126\n" +
 	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdrawB\x06\n" +
-	"\x04kind\"\x82\x02\n" +
+	"\x04kind\"\xca\x02\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
@@ -4006,7 +4027,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"obligation\x12-\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\x04R\x06cursor\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\">\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12F\n" +
+	"\x10obligation_state\x18\b \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\">\n" +
 	"\x11WriteBatchRequest\x12)\n" +
 	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"G\n" +
 	"\x12WriteBatchResponse\x121\n" +
@@ -4378,10 +4400,10 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*Error)(nil),                          // 61: cervane.v1.Error
 	(*Obligation)(nil),                     // 62: cervane.v1.Obligation
 	(*Account)(nil),                        // 63: cervane.v1.Account
-	(*CycleSubmission)(nil),                // 64: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 65: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 66: cervane.v1.CycleStatus
-	(ObligationState)(0),                   // 67: cervane.v1.ObligationState
+	(ObligationState)(0),                   // 64: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 65: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 66: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 67: cervane.v1.CycleStatus
 	(*ObligationExplanation)(nil),          // 68: cervane.v1.ObligationExplanation
 	(*Statement)(nil),                      // 69: cervane.v1.Statement
 	(*SwapTerms)(nil),                      // 70: cervane.v1.SwapTerms
@@ -4403,123 +4425,124 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	61, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
 	62, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
 	63, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	8,  // 10: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
-	9,  // 11: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	64, // 12: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	61, // 13: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	65, // 14: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
-	13, // 15: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	66, // 16: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
-	0,  // 17: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	65, // 18: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	67, // 19: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	62, // 20: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	62, // 21: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	68, // 22: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	63, // 23: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	69, // 24: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	70, // 25: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	71, // 26: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	72, // 27: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	28, // 28: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	72, // 29: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	60, // 30: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	65, // 31: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,  // 32: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	40, // 33: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	40, // 34: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	43, // 35: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	73, // 36: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	43, // 37: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	74, // 38: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	75, // 39: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	44, // 40: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	45, // 41: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	46, // 42: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	63, // 43: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,  // 44: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	38, // 45: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	2,  // 46: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,  // 47: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,  // 48: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,  // 49: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,  // 50: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	7,  // 51: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	7,  // 52: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	10, // 53: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	10, // 54: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	64, // 55: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	12, // 56: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	12, // 57: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	15, // 58: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	16, // 59: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	15, // 60: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	18, // 61: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	19, // 62: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	18, // 63: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	18, // 64: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	22, // 65: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	23, // 66: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	22, // 67: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	25, // 68: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	27, // 69: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	30, // 70: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	31, // 71: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	33, // 72: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	34, // 73: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	35, // 74: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	37, // 75: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	39, // 76: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	42, // 77: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	48, // 78: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	50, // 79: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	52, // 80: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	54, // 81: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	56, // 82: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	58, // 83: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	9,  // 84: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	11, // 85: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	9,  // 86: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	9,  // 87: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	9,  // 88: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	9,  // 89: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	9,  // 90: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11, // 91: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	11, // 92: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	65, // 93: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	14, // 94: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	14, // 95: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	65, // 96: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	17, // 97: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	65, // 98: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	62, // 99: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	20, // 100: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	62, // 101: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	21, // 102: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	63, // 103: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	24, // 104: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	63, // 105: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	26, // 106: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	29, // 107: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	32, // 108: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	32, // 109: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	76, // 110: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	76, // 111: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	36, // 112: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	38, // 113: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	41, // 114: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	47, // 115: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	49, // 116: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	51, // 117: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	53, // 118: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	55, // 119: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	57, // 120: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	59, // 121: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	84, // [84:122] is the sub-list for method output_type
-	46, // [46:84] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	64, // 10: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	8,  // 11: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
+	9,  // 12: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
+	65, // 13: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	61, // 14: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	66, // 15: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	13, // 16: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
+	67, // 17: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	0,  // 18: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
+	66, // 19: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	64, // 20: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	62, // 21: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	62, // 22: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	68, // 23: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	63, // 24: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	69, // 25: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	70, // 26: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	71, // 27: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	72, // 28: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	28, // 29: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	72, // 30: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	60, // 31: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	66, // 32: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,  // 33: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	40, // 34: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	40, // 35: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	43, // 36: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	73, // 37: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	43, // 38: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	74, // 39: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	75, // 40: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	44, // 41: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	45, // 42: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	46, // 43: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	63, // 44: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,  // 45: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	38, // 46: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	2,  // 47: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,  // 48: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,  // 49: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,  // 50: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,  // 51: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	7,  // 52: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	7,  // 53: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	10, // 54: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	10, // 55: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	65, // 56: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	12, // 57: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	12, // 58: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	15, // 59: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	16, // 60: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	15, // 61: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	18, // 62: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	19, // 63: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	18, // 64: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	18, // 65: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	22, // 66: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	23, // 67: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	22, // 68: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	25, // 69: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	27, // 70: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	30, // 71: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	31, // 72: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	33, // 73: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	34, // 74: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	35, // 75: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	37, // 76: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	39, // 77: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	42, // 78: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	48, // 79: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	50, // 80: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	52, // 81: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	54, // 82: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	56, // 83: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	58, // 84: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	9,  // 85: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	11, // 86: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	9,  // 87: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	9,  // 88: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	9,  // 89: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	9,  // 90: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	9,  // 91: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11, // 92: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	11, // 93: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	66, // 94: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	14, // 95: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	14, // 96: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	66, // 97: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	17, // 98: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	66, // 99: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	62, // 100: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	20, // 101: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	62, // 102: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	21, // 103: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	63, // 104: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	24, // 105: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	63, // 106: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	26, // 107: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	29, // 108: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	32, // 109: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	32, // 110: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	76, // 111: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	76, // 112: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	36, // 113: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	38, // 114: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	41, // 115: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	47, // 116: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	49, // 117: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	51, // 118: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	53, // 119: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	55, // 120: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	57, // 121: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	59, // 122: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	85, // [85:123] is the sub-list for method output_type
+	47, // [47:85] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }

@@ -432,9 +432,11 @@ func (*LedgerEvent_Account) isLedgerEvent_Kind() {}
 func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
 
 type ObligationEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.v1.ObligationAction" json:"action,omitempty"`
-	Obligation    *Obligation            `protobuf:"bytes,2,opt,name=obligation,proto3" json:"obligation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Action     ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.v1.ObligationAction" json:"action,omitempty"`
+	Obligation *Obligation            `protobuf:"bytes,2,opt,name=obligation,proto3" json:"obligation,omitempty"`
+	// The operator who amended or cancelled the obligation in its debtor's name. Empty if the debtor did.
+	Operator      string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *ObligationEvent) GetObligation() *Obligation {
 		return x.Obligation
 	}
 	return nil
+}
+
+func (x *ObligationEvent) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
 }
 
 // TransferEvent is a payment outside any cycle. Deposits and withdrawals are transfers with the issuer account
@@ -975,12 +984,13 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x03leg\x18\x04 \x01(\v2\x14.cervane.v1.LegEventH\x00R\x03leg\x12/\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
 	"\x06paused\x18\x06 \x01(\bH\x00R\x06pausedB\x06\n" +
-	"\x04kind\"\x7f\n" +
+	"\x04kind\"\x9b\x01\n" +
 	"\x0fObligationEvent\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.cervane.v1.ObligationActionR\x06action\x126\n" +
 	"\n" +
 	"obligation\x18\x02 \x01(\v2\x16.cervane.v1.ObligationR\n" +
-	"obligation\"\xbc\x01\n" +
+	"obligation\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator\"\xbc\x01\n" +
 	"\rTransferEvent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +

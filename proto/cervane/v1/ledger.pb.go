@@ -419,9 +419,11 @@ type LedgerResult struct {
 	// an error. A refused reservation is a leg state, not an error.
 	Legs []*LegStatus `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
 	// Set by cancel_swap and abandon: the ledger durably holds the submission's refusal marker, with this reason.
-	Refusal       RefusalReason `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal RefusalReason `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
+	// See WriteResult.obligation_state.
+	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerResult) Reset() {
@@ -496,12 +498,23 @@ func (x *LedgerResult) GetRefusal() RefusalReason {
 	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+func (x *LedgerResult) GetObligationState() ObligationState {
+	if x != nil {
+		return x.ObligationState
+	}
+	return ObligationState_OBLIGATION_STATE_UNSPECIFIED
+}
+
 type PostCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Debtor        string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Creditor      string                 `protobuf:"bytes,3,opt,name=creditor,proto3" json:"creditor,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Debtor   string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id       string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Creditor string                 `protobuf:"bytes,3,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	Amount   int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// See PostObligationRequest.attempt.
+	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Set by a gateway that found no member with the creditor's name. The ledger makes it the attempt's final result.
+	Rejection     *Error `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +577,20 @@ func (x *PostCommand) GetAmount() int64 {
 	return 0
 }
 
+func (x *PostCommand) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *PostCommand) GetRejection() *Error {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
 // A request_id is scoped to the participant that acts. Its first result, a rejection included, is final.
 type AmendCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -571,7 +598,9 @@ type AmendCommand struct {
 	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The new total.
-	Amount        int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The name of the operator who acts for the debtor, or empty. It is not compared when request_id is reused.
+	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,11 +663,20 @@ func (x *AmendCommand) GetAmount() int64 {
 	return 0
 }
 
+func (x *AmendCommand) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 type CancelObligationCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// See AmendCommand.operator.
+	Operator      string `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +728,13 @@ func (x *CancelObligationCommand) GetDebtor() string {
 func (x *CancelObligationCommand) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelObligationCommand) GetOperator() string {
+	if x != nil {
+		return x.Operator
 	}
 	return ""
 }
@@ -2955,7 +3000,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"cancelSwap\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retainB\x06\n" +
-	"\x04kind\"\x9c\x02\n" +
+	"\x04kind\"\xe4\x02\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -2964,23 +3009,28 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"obligation\x12-\n" +
 	"\aaccount\x18\x04 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12)\n" +
 	"\x04legs\x18\x05 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\x123\n" +
-	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"i\n" +
+	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12F\n" +
+	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\"\xb4\x01\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x03 \x01(\tR\bcreditor\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"m\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\rR\aattempt\x12/\n" +
+	"\trejection\x18\x06 \x01(\v2\x11.cervane.v1.ErrorR\trejection\"\x89\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"`\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\"|\n" +
 	"\x17CancelObligationCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"t\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\"t\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -3228,9 +3278,9 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*Account)(nil),                 // 39: cervane.v1.Account
 	(*LegStatus)(nil),               // 40: cervane.v1.LegStatus
 	(RefusalReason)(0),              // 41: cervane.v1.RefusalReason
-	(*SwapTerms)(nil),               // 42: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 43: cervane.v1.Leg
-	(ObligationState)(0),            // 44: cervane.v1.ObligationState
+	(ObligationState)(0),            // 42: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 43: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 44: cervane.v1.Leg
 	(*LedgerEventBatch)(nil),        // 45: cervane.v1.LedgerEventBatch
 	(*Statement)(nil),               // 46: cervane.v1.Statement
 }
@@ -3256,45 +3306,47 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	39, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
 	40, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
 	41, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	41, // 21: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	42, // 22: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	43, // 23: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	42, // 24: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	41, // 25: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	17, // 26: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
-	20, // 27: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
-	40, // 28: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
-	22, // 29: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	24, // 30: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	25, // 31: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	26, // 32: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	27, // 33: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	28, // 34: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	23, // 35: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	29, // 36: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	30, // 37: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	44, // 38: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	37, // 39: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	32, // 40: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	39, // 41: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	38, // 42: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	33, // 43: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	18, // 44: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	45, // 45: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	46, // 46: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	36, // 47: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	10, // 48: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	34, // 49: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	41, // 50: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	42, // 51: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	35, // 52: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	43, // 53: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	40, // 54: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	42, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	37, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	41, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	43, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	44, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	43, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	41, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	17, // 28: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
+	20, // 29: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
+	40, // 30: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
+	22, // 31: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	24, // 32: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	25, // 33: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	26, // 34: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	27, // 35: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	28, // 36: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	23, // 37: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	29, // 38: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	30, // 39: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	42, // 40: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	37, // 41: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	32, // 42: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	39, // 43: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	38, // 44: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	33, // 45: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	18, // 46: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	45, // 47: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	46, // 48: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	36, // 49: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	10, // 50: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	34, // 51: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	41, // 52: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	43, // 53: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	35, // 54: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	44, // 55: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	40, // 56: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }

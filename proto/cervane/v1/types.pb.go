@@ -420,7 +420,9 @@ type Error struct {
 	// True if the same request, with the same ID, may succeed later.
 	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	// Set if a restore has undone the request's cursor: the events up to backup_cursor stand, and a stream resumes there.
-	BackupCursor  uint64 `protobuf:"varint,4,opt,name=backup_cursor,json=backupCursor,proto3" json:"backup_cursor,omitempty"`
+	BackupCursor uint64 `protobuf:"varint,4,opt,name=backup_cursor,json=backupCursor,proto3" json:"backup_cursor,omitempty"`
+	// Set if a ledger has rejected an attempt to post an obligation: the lowest attempt that it would consider anew.
+	NextAttempt   uint32 `protobuf:"varint,10,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (x *Error) GetBackupCursor() uint64 {
 	return 0
 }
 
+func (x *Error) GetNextAttempt() uint32 {
+	if x != nil {
+		return x.NextAttempt
+	}
+	return 0
+}
+
 // Obligation is a debt, identified by (ledger, debtor, id). Its remainder is amount - pending - settled.
 type Obligation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +513,8 @@ type Obligation struct {
 	ClosedAtMs      int64 `protobuf:"varint,12,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
 	// Position in the ledger's posting order, from 1.
 	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The part that cancellation removed from amount. An obligation closes as CANCELLED if this is positive.
+	// The write-off: what cancellation and amendments removed from amount, less what later amendments put back.
+	// An obligation closes as CANCELLED if this is positive.
 	Cancelled     int64 `protobuf:"varint,14,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1415,12 +1425,14 @@ var File_cervane_v1_types_proto protoreflect.FileDescriptor
 const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16cervane/v1/types.proto\x12\n" +
-	"cervane.v1\"\x8f\x01\n" +
+	"cervane.v1\"\xb2\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cervane.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12#\n" +
-	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\"\xb5\x03\n" +
+	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\x12!\n" +
+	"\fnext_attempt\x18\n" +
+	" \x01(\rR\vnextAttempt\"\xb5\x03\n" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +

@@ -48,6 +48,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextAttempt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAttempt))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.BackupCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupCursor))
 		i--
@@ -892,6 +897,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.BackupCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupCursor))
 	}
+	if m.NextAttempt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAttempt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1352,6 +1360,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackupCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAttempt", wireType)
+			}
+			m.NextAttempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextAttempt |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

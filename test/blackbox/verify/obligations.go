@@ -87,6 +87,10 @@ func (v *verifier) checkFinalObligations(obligations []*pb.Obligation) {
 			v.compareDebt(key, expected, debt{actual.Amount, actual.Pending, actual.Settled})
 			v.expectCondition(Obligations, (actual.State == pb.ObligationState_OBLIGATION_STATE_OPEN) == (actual.Settled < actual.Amount),
 				"obligation {%v} has the wrong state", actual)
+			writeOff := max(expected.posting.amount, expected.amendment.amount) - actual.Amount
+			isSettled := actual.State == pb.ObligationState_OBLIGATION_STATE_SETTLED
+			v.expectCondition(Obligations, !v.isOfThisRun(key.owner) || actual.Cancelled == writeOff && (!isSettled || writeOff == 0),
+				"obligation {%v} hides a write-off of %d", actual, writeOff)
 		}
 	}
 }

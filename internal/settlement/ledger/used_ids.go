@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The kinds of used ID. Their values are stored.
+const (
+	// idObligation, debtor, ID: an obligation that has closed, or its last rejected attempt.
+	// An open obligation has no record, or an outdated one, because it is in memory.
+	idObligation = 'o'
+	// idRequest, owner, request ID: the first result of any other write.
+	idRequest = 'r'
+)
+
+// A verdict is the pb.ErrorCode of the first result, or one of these for a closed obligation.
+const (
+	verdictSettled   = 0x100
+	verdictCancelled = 0x101
+)
+
+// computeDebtDigest need not resist collisions: only the debtor's own repetition could match by one, with no effect.
+func computeDebtDigest(creditor string, postedAmount int64) uint64 {
+	return xxhash.Sum64String(creditor) ^ uint64(postedAmount)
+}
+
+func computeCommandDigest(command pb.Marshaler) uint64 {
+	digest := sha256.Sum256(pb.Encode(command))
+	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// computeRequestDigest covers the client's fields, and not who sent them.
+func computeRequestDigest(command *pb.LedgerCommand) uint64 {
+	switch kind := command.Kind.(type) {
+	case *pb.LedgerCommand_Amend:
+		defer func(operator string) { kind.Amend.Operator = operator }(kind.Amend.Operator)
+		kind.Amend.Operator = ""
+	case *pb.LedgerCommand_CancelObligation:
+		defer func(operator string) { kind.CancelObligation.Operator = operator }(kind.CancelObligation.Operator)
+		kind.CancelObligation.Operator = ""
+	}
+	return computeCommandDigest(command)
+}
+
+// recordClosedObligation keeps the ID of closed from being posted again. cursor is that of the event that closed it.
+func recordClosedObligation(history machine.History, closed *pb.Obligation, cursor uint64) {
+	record := machine.IDRecord{
+		Digest: computeDebtDigest(closed.Creditor, closed.PostedAmount), Cursor: cursor, Verdict: verdictSettled,
+	}
+	if closed.State == pb.ObligationState_OBLIGATION_STATE_CANCELLED {
+		record.Verdict = verdictCancelled
+	}
+	history.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id), record)
+}
+
+// getClosedState returns UNSPECIFIED unless record is that of a closed obligation.
+func getClosedState(record machine.IDRecord) pb.ObligationState {
+	switch record.Verdict {
+	case verdictSettled:
+		return pb.ObligationState_OBLIGATION_STATE_SETTLED
+	case verdictCancelled:
+		return pb.ObligationState_OBLIGATION_STATE_CANCELLED
+	}
+	return pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED
+}
+
+// applyOnce runs execute for the first command with (owner, requestID) and
+// repeats that result afterwards (S7). Rejections are repeated too; otherwise a
+// delayed duplicate could succeed after its client was told that it had failed.
+func (l *Ledger) applyOnce(
+	owner, requestID string, command *pb.LedgerCommand, execute func() *pb.LedgerResult,
+) *pb.LedgerResult {
+	if err := swap.ValidateID("participant", owner); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	if err := swap.ValidateID("request_id", requestID); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(command)
+	record, isUsed := l.getUsedID(key, idRequest, owner, requestID)
+	if !isUsed {
+		result := execute()
+		if !result.Error.GetRetryable() {
+			l.history.PutID(key, machine.IDRecord{Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode())})
+			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
+		}
+		return result
+	}
+	if record.Digest != digest {
+		return l.rejectConflict(owner, requestID)
+	}
+	result := loadMessage[pb.RequestRecord](l, l.buildKey(keyRequest, owner, requestID)).GetResult()
+	if result == nil {
+		result = l.rebuildResult(requestID, command, pb.ErrorCode(record.Verdict))
+	}
+	result.Duplicate = true
+	return result
+}
+
+func (l *Ledger) rejectConflict(owner, id string) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		"%q has used the ID %q with other fields on ledger=%d", owner, id, l.config.ID)
+}
+
+// rebuildResult replaces a result that has expired from history. It has the
+// first verdict, and the present state of the command's account or obligation.
+func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code pb.ErrorCode) *pb.LedgerResult {
+	if code != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		return newRejection(code, "request_id=%q was rejected with %s on ledger=%d; use a new ID to try again",
+			requestID, formatCode(code), l.config.ID)
+	}
+	result := &pb.LedgerResult{}
+	var reported *account
+	switch kind := command.Kind.(type) {
+	case *pb.LedgerCommand_Amend:
+		result.Obligation, result.ObligationState = l.findObligation(kind.Amend.Debtor, kind.Amend.Id)
+	case *pb.LedgerCommand_CancelObligation:
+		result.Obligation, result.ObligationState = l.findObligation(kind.CancelObligation.Debtor, kind.CancelObligation.Id)
+	case *pb.LedgerCommand_ConfigureAccount:
+		reported = l.accounts.findByName(kind.ConfigureAccount.Participant)
+	case *pb.LedgerCommand_Transfer:
+		if reported = l.accounts.findByName(kind.Transfer.Payer); kind.Transfer.Payer == swap.Issuer {
+			reported = l.accounts.findByName(kind.Transfer.Payee)
+		}
+	}
+	if reported != nil {
+		result.Account = reported.fillMessage(&pb.Account{}, l.config.ID)
+	}
+	return result
+}
+
+func formatCode(code pb.ErrorCode) string {
+	return strings.TrimPrefix(code.String(), "ERROR_CODE_")
+}
+
+// repeatPost returns the answer to a post whose ID has record, or nil if the post is a new attempt.
+func (l *Ledger) repeatPost(command *pb.PostCommand, record machine.IDRecord) *pb.LedgerResult {
+	if state := getClosedState(record); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
+		if record.Digest == computeDebtDigest(command.Creditor, command.Amount) {
+			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
+		}
+		if closed, _ := l.findObligation(command.Debtor, command.Id); closed != nil {
+			return l.rejectOtherDebt(command, closed.Creditor, closed.PostedAmount)
+		}
+		return l.rejectConflict(command.Debtor, command.Id)
+	}
+	if command.Attempt > record.Detail {
+		return nil
+	}
+	result := l.rejectConflict(command.Debtor, command.Id)
+	if code := pb.ErrorCode(record.Verdict); record.Digest == computeAttemptDigest(command) {
+		result = newRejection(code, "attempt=%d of id=%q of debtor=%q was rejected with %s on ledger=%d",
+			record.Detail, command.Id, command.Debtor, formatCode(code), l.config.ID)
+		result.Duplicate = true
+	}
+	return addNextAttempt(result, record.Detail)
+}
+
+func (l *Ledger) rejectOtherDebt(command *pb.PostCommand, creditor string, postedAmount int64) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
+		command.Id, command.Debtor, l.config.ID, creditor, postedAmount)
+}
+
+// recordRejectedPost makes rejection final for this attempt and the earlier ones, unless it is retryable.
+// Otherwise a delayed duplicate could create a debt that its client was told had been rejected.
+func (l *Ledger) recordRejectedPost(
+	key machine.IDKey, command *pb.PostCommand, rejection *pb.LedgerResult,
+) *pb.LedgerResult {
+	if rejection.Error.Retryable {
+		return rejection
+	}
+	l.history.PutID(key, machine.IDRecord{
+		Digest: computeAttemptDigest(command), Detail: command.Attempt, Verdict: uint16(rejection.Error.Code),
+	})
+	return addNextAttempt(rejection, command.Attempt)
+}
+
+func computeAttemptDigest(command *pb.PostCommand) uint64 {
+	return computeCommandDigest(
+		&pb.PostCommand{Debtor: command.Debtor, Id: command.Id, Creditor: command.Creditor, Amount: command.Amount})
+}
+
+func addNextAttempt(rejection *pb.LedgerResult, rejectedAttempt uint32) *pb.LedgerResult {
+	rejection.Error.NextAttempt = rejectedAttempt + 1
+	rejection.Error.Message += fmt.Sprintf("; once the cause is removed, post it with attempt=%d", rejectedAttempt+1)
+	return rejection
+}
