@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/client"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func addLedgerFlag(command *cobra.Command, ledger *uint32) {
@@ -49,7 +50,7 @@ func (f *requestIDFlag) getValue() string {
 // explainError adds the ID to an error after which the write may have applied,
 // because repeating the command with a new random ID could apply it twice.
 func (f *requestIDFlag) explainError(err error) error {
-	if client.GetError(err).Retryable {
+	if apiError := client.GetError(err); apiError.Retryable && apiError.Code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
 		return fmt.Errorf("%w; it may have taken effect, so repeat the command with --%s %s", err, f.name, f.value)
 	}
 	return err

@@ -292,3 +292,21 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 		t.Errorf("the backup's history expired %s after the restore, expected history_retention=6s or more", elapsed)
 	}
 }
+
+// The backup was written by version 0.1.0, after a deposit of 100.00 for alice
+// and before her withdrawal at cursor 16.
+func TestRestoreReadsFormat1Backup(t *testing.T) {
+	backup, err := cluster.OpenBackup(filepath.Join("testdata", "backup-format-1"))
+	requireNoError(t, err)
+	_, api := restoreBackup(t, backup, []string{"ledger_count=2", "finder_count=2"})
+	withdrawal := newFundsRequest("alice", "w", 3000)
+	_, err = api.Withdraw(t.Context(), withdrawal)
+	requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
+	resumeLedger(t, api, "resume")
+	result, err := api.Withdraw(t.Context(), withdrawal)
+	if result.GetAccount().GetBalance() != 7000 {
+		t.Fatalf("Withdraw = %v, %v; expected balance=7000", result, err)
+	}
+	requireCursorUndone(t, api, 16)
+	requireTransferIDs(t, api, 0, result.Cursor, "d")
+}
