@@ -6,18 +6,16 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// maxAccounts bounds a ledger's memory (S10).
-	maxAccounts = 5_000_000
-	// accountSlabSize accounts share one allocation, which reduces garbage collection work.
-	accountSlabSize = 256
-)
+// maxAccounts bounds a ledger's memory (S10).
+const maxAccounts = 5_000_000
 
 type account struct {
 	name                        string
 	balance, reserved, escrowed int64
 	escrowCap                   int64
 	selfLocking, suspended      bool
+	// index is the position in accountTable.records.
+	index int32
 	// openedAccountCount counts the creditors' accounts that this participant's debts opened.
 	openDebtCount, openedAccountCount uint32
 	// lockRecord is nil until the first missed lock. It is replaced, never modified.
@@ -31,18 +29,31 @@ type account struct {
 	activityCursor uint64
 }
 
-// accountTable holds every account, in opening order. Accounts are never removed.
+// accountTable holds every account, in opening order. Accounts are never
+// removed. A pointer to one is valid until the current entry ends.
 type accountTable struct {
-	table[account]
-	slab []account
+	records compact.SharedArray[account]
+	index   compact.HashIndex
+}
+
+func (t *accountTable) getCount() int { return int(t.records.GetLength()) }
+
+func (t *accountTable) getName(index int32) string { return t.records.Get(index).name }
+
+// findIndex returns the index of the account of name, or compact.None.
+func (t *accountTable) findIndex(name string) int32 {
+	for index := range t.index.Find(compact.HashString(name)) {
+		if t.getName(index) == name {
+			return index
+		}
+	}
+	return compact.None
 }
 
 // findByName returns the account of name, or nil.
 func (t *accountTable) findByName(name string) *account {
-	for position := range t.index.Find(compact.HashString(name)) {
-		if candidate := t.ordered[position]; candidate.name == name {
-			return candidate
-		}
+	if index := t.findIndex(name); index != compact.None {
+		return t.records.Modify(index)
 	}
 	return nil
 }
@@ -52,19 +63,17 @@ func (t *accountTable) findOrCreate(name string) *account {
 	if existing := t.findByName(name); existing != nil {
 		return existing
 	}
-	if len(t.slab) == 0 {
-		t.slab = make([]account, accountSlabSize)
-	}
-	created := &t.slab[0]
-	t.slab = t.slab[1:]
-	created.name = name
-	t.addEntry(compact.HashString(name), created)
-	return created
+	index := t.records.Append(account{name: name, index: t.records.GetLength()})
+	t.index.Insert(compact.HashString(name), index)
+	return t.records.Modify(index)
 }
+
+// getAccount returns the account at index, for reading and writing.
+func (l *Ledger) getAccount(index int32) *account { return l.accounts.records.Modify(index) }
 
 // openAccount is accounts.findOrCreate within the limit of maxAccounts.
 func (l *Ledger) openAccount(name string) (*account, *pb.LedgerResult) {
-	if len(l.accounts.ordered) >= maxAccounts && l.accounts.findByName(name) == nil {
+	if l.accounts.getCount() >= maxAccounts && l.accounts.findByName(name) == nil {
 		return nil, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
 	}

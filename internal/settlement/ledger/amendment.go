@@ -11,11 +11,11 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	if err := swap.ValidateAmount("amount", command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	target := l.obligations.findOpen(command.Debtor, command.Id)
+	target := l.findOpenObligation(command.Debtor, command.Id)
 	switch {
 	case target == nil || target.cancelRequested:
 		return l.rejectChange(command.Debtor, command.Id)
-	case target.debtor.suspended && (command.Operator == "" || command.Amount > target.amount):
+	case l.getAccount(target.debtor).suspended && (command.Operator == "" || command.Amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
 	case command.Amount < target.pending+target.settled:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
@@ -27,7 +27,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	target := l.obligations.findOpen(command.Debtor, command.Id)
+	target := l.findOpenObligation(command.Debtor, command.Id)
 	if target == nil || target.cancelRequested {
 		earlier, state := l.findObligation(command.Debtor, command.Id)
 		if earlier.GetCancelRequested() || state == pb.ObligationState_OBLIGATION_STATE_CANCELLED {
@@ -35,7 +35,7 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
-	if target.debtor.suspended && command.Operator == "" {
+	if l.getAccount(target.debtor).suspended && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)
 	}
 	target.cancelRequested = true
@@ -66,6 +66,6 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 func (l *Ledger) finishChange(action pb.ObligationAction, target *obligation, operator string) *pb.LedgerResult {
 	l.updateObligation(target)
 	l.emitObligation(action, target, operator)
-	changed := target.fillMessage(&pb.Obligation{}, l.config.ID)
+	changed := l.fillObligation(target, &pb.Obligation{})
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
 }

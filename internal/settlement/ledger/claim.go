@@ -76,9 +76,9 @@ func isLockedRing(state *swapState) bool {
 }
 
 func (l *Ledger) payLeg(target *leg, transition legTransition) {
-	l.addToEscrow(target.payer, -target.getCash())
-	l.addToBalance(target.payee, transition.credited)
-	for index, paid := range target.obligations {
+	l.addToEscrow(l.getAccount(target.payer), -target.getCash())
+	l.addToBalance(l.getAccount(target.payee), transition.credited)
+	for index, paid := range l.getLegObligations(target) {
 		amount := target.message.Allocations[index].Amount
 		paid.pending -= amount
 		paid.settled += amount

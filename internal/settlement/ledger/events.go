@@ -69,10 +69,10 @@ func (l *Ledger) recordActivity(target *account) {
 func (l *Ledger) emitObligation(action pb.ObligationAction, source *obligation, operator string) {
 	out := l.output
 	out.obligationEvent.Action, out.obligationEvent.Operator = action, operator
-	out.obligationEvent.Obligation = source.fillMessage(&out.obligation, l.config.ID)
+	out.obligationEvent.Obligation = l.fillObligation(source, &out.obligation)
 	out.obligationKind.Obligation = &out.obligationEvent
 	out.event.Kind = &out.obligationKind
-	l.emitEvent(&out.event, source.debtor, source.creditor)
+	l.emitEvent(&out.event, l.getAccount(source.debtor), l.getAccount(source.creditor))
 }
 
 func (l *Ledger) emitTransfer(command *pb.TransferCommand, payer, payee *account) {
@@ -97,7 +97,7 @@ type legTransition struct {
 func (l *Ledger) emitLeg(source *leg, transition legTransition) {
 	out := l.output
 	out.progress = resizeMessages(out.progress, len(source.obligations))
-	for index, paid := range source.obligations {
+	for index, paid := range l.getLegObligations(source) {
 		progress := out.progress[index]
 		progress.Amount, progress.Pending, progress.Settled = paid.amount, paid.pending, paid.settled
 	}
@@ -110,16 +110,16 @@ func (l *Ledger) emitLeg(source *leg, transition legTransition) {
 		Status:        source.fillStatus(&out.legStatus),
 		PreviousState: transition.previousState,
 		Cause:         transition.cause,
-		PayerBalance:  source.payer.balance,
-		PayerReserved: source.payer.reserved,
-		PayeeBalance:  source.payee.balance,
+		PayerBalance:  l.getAccount(source.payer).balance,
+		PayerReserved: l.getAccount(source.payer).reserved,
+		PayeeBalance:  l.getAccount(source.payee).balance,
 		Credited:      transition.credited,
 		Obligations:   out.progress,
 		Secret:        transition.secret,
 	}
 	out.legKind.Leg = &out.legEvent
 	out.event.Kind = &out.legKind
-	l.emitEvent(&out.event, source.payer, source.payee)
+	l.emitEvent(&out.event, l.getAccount(source.payer), l.getAccount(source.payee))
 }
 
 // emitNotice tells the coordinators of a transition that they did not ask for.

@@ -114,6 +114,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		}
 		l.finishStep()
 	}
+	l.obligations.removeClosed()
 	l.flushOutput()
 	l.history = nil
 	return responses

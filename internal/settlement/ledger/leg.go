@@ -26,9 +26,9 @@ type leg struct {
 	swap    *swapState
 	index   int
 	message *pb.Leg
-	// payer, payee and obligations are resolved only while the leg is open.
-	payer, payee *account
-	obligations  []*obligation
+	// payer, payee and obligations are indexes, and valid only while the leg is open.
+	payer, payee int32
+	obligations  []int32
 
 	state                    pb.LegState
 	reason                   pb.RefusalReason
@@ -96,14 +96,14 @@ func newLegFromRecord(owner *swapState, record *pb.LegRecord) *leg {
 // resolveLeg looks up the leg's accounts and obligations, and reports whether
 // each obligation is open and owed by the payer to the payee.
 func (l *Ledger) resolveLeg(target *leg) bool {
-	target.obligations = make([]*obligation, len(target.message.Allocations))
+	target.obligations = make([]int32, len(target.message.Allocations))
 	for index, allocation := range target.message.Allocations {
-		found := l.obligations.findOpen(target.message.Payer, allocation.ObligationId)
-		if found == nil || found.creditor.name != target.message.Payee {
+		found := l.findOpenObligation(target.message.Payer, allocation.ObligationId)
+		if found == nil || l.accounts.getName(found.creditor) != target.message.Payee {
 			target.obligations = nil
 			return false
 		}
-		target.obligations[index], target.payer, target.payee = found, found.debtor, found.creditor
+		target.obligations[index], target.payer, target.payee = found.index, found.debtor, found.creditor
 	}
 	return true
 }
@@ -117,8 +117,8 @@ func (l *Ledger) setLegState(target *leg, state pb.LegState) {
 		owner.openLegCount--
 	}
 	if target.state == stateQueued {
-		target.payer.queue.queuedCash.Add(-target.getCash())
-		l.scheduleRecheck(target.payer)
+		l.getAccount(target.payer).queue.queuedCash.Add(-target.getCash())
+		l.scheduleRecheck(l.getAccount(target.payer))
 	}
 	l.totals.legCounts[state]++
 	if swap.IsOpen(state) {
@@ -129,7 +129,7 @@ func (l *Ledger) setLegState(target *leg, state pb.LegState) {
 		l.markForArchiving(owner)
 	}
 	target.state = state
-	target.awaitsPayer = state == stateReserved && target.payer.selfLocking
+	target.awaitsPayer = state == stateReserved && l.getAccount(target.payer).selfLocking
 	owner.changed = true
 	l.updateTimer(target.swap)
 	l.emitNotice(target)
@@ -153,17 +153,17 @@ func (l *Ledger) releaseLeg(target *leg, reason pb.RefusalReason, cause pb.Relea
 		l.refuseLeg(target, reason)
 		return
 	case stateReserved:
-		l.addToReserved(target.payer, -target.getCash())
+		l.addToReserved(l.getAccount(target.payer), -target.getCash())
 		target.reason = reason
 		l.setLegState(target, stateReleased)
 	case stateLocked:
-		l.addToEscrow(target.payer, -target.getCash())
-		l.addToBalance(target.payer, target.getCash())
+		l.addToEscrow(l.getAccount(target.payer), -target.getCash())
+		l.addToBalance(l.getAccount(target.payer), target.getCash())
 		l.setLegState(target, stateRefunded)
 	default:
 		return
 	}
-	for index, held := range target.obligations {
+	for index, held := range l.getLegObligations(target) {
 		held.pending -= target.message.Allocations[index].Amount
 		l.updateObligation(held)
 	}

@@ -11,7 +11,7 @@ import (
 // The ledger keeps this for the finders, which lose their state in a restart.
 // Only found cycles count, because an operator chooses to submit the others.
 func (l *Ledger) recordMissedLock(missed *leg) {
-	payer, terms := missed.payer, missed.swap.terms
+	payer, terms := l.getAccount(missed.payer), missed.swap.terms
 	if !strings.HasPrefix(terms.SubmissionId, swap.FinderPrefix) {
 		return
 	}

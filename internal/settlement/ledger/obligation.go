@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,64 +18,21 @@ const (
 
 // obligation mirrors pb.Obligation, which documents the fields.
 type obligation struct {
-	id                                   string
-	hash                                 uint64
-	debtor, creditor                     *account
+	id   string
+	hash uint64
+	// index is the position in obligationTable.records; debtor and creditor are indexes of accounts.
+	index, debtor, creditor              int32
 	amount, pending, settled, cancelled  int64
 	postedAmount, postedAtMS, closedAtMS int64
 	sequence                             uint64
 	cancelRequested, closed              bool
 }
 
-// obligationTable holds the open obligations in sequence order. Up to half of
-// its entries are closed, and are dropped together.
-type obligationTable struct {
-	table[obligation]
-	openCount    int
-	lastSequence uint64
-}
-
-func hashObligation(debtor, id string) uint64 {
-	return compact.HashPair(compact.HashString(debtor), compact.HashString(id))
-}
-
-// findOpen returns an open obligation, or nil.
-func (t *obligationTable) findOpen(debtor, id string) *obligation {
-	for position := range t.index.Find(hashObligation(debtor, id)) {
-		if candidate := t.ordered[position]; !candidate.closed && candidate.id == id && candidate.debtor.name == debtor {
-			return candidate
-		}
-	}
-	return nil
-}
-
-func (t *obligationTable) addOpen(added *obligation) {
-	added.hash = hashObligation(added.debtor.name, added.id)
-	t.addEntry(added.hash, added)
-	t.openCount++
-	added.debtor.openDebtCount++
-}
-
-func (t *obligationTable) closeObligation(target *obligation, timeMS int64) {
-	target.closed, target.closedAtMS = true, timeMS
-	target.debtor.openDebtCount--
-	if t.openCount--; len(t.ordered) <= 2*t.openCount {
-		return
-	}
-	entries := t.ordered
-	t.table = table[obligation]{}
-	for _, entry := range entries {
-		if !entry.closed {
-			t.addEntry(entry.hash, entry)
-		}
-	}
-}
-
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
 // The message is nil if the obligation has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
-	if open := l.obligations.findOpen(debtor, id); open != nil {
-		return open.fillMessage(&pb.Obligation{}, l.config.ID), pb.ObligationState_OBLIGATION_STATE_OPEN
+	if open := l.findOpenObligation(debtor, id); open != nil {
+		return l.fillObligation(open, &pb.Obligation{}), pb.ObligationState_OBLIGATION_STATE_OPEN
 	}
 	if closed := loadMessage[pb.Obligation](l, l.buildKey(keyObligation, id, debtor)); closed != nil {
 		return closed, closed.State
@@ -85,12 +41,16 @@ func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.Obligatio
 	return nil, getClosedState(record)
 }
 
-func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32) *pb.Obligation {
+func (l *Ledger) fillObligation(source *obligation, message *pb.Obligation) *pb.Obligation {
+	return source.fillMessage(message, l.config.ID, l.accounts.getName(source.debtor), l.accounts.getName(source.creditor))
+}
+
+func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, debtor, creditor string) *pb.Obligation {
 	*message = pb.Obligation{
 		Ledger:          ledger,
-		Debtor:          o.debtor.name,
+		Debtor:          debtor,
 		Id:              o.id,
-		Creditor:        o.creditor.name,
+		Creditor:        creditor,
 		Amount:          o.amount,
 		Pending:         o.pending,
 		Settled:         o.settled,
@@ -122,9 +82,9 @@ func (l *Ledger) postObligation(command *pb.PostCommand) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"attempt=%d, expected at most %d", command.Attempt, maxAttempt)
 	}
-	if open := l.obligations.findOpen(command.Debtor, command.Id); open != nil {
-		if open.creditor.name != command.Creditor || open.postedAmount != command.Amount {
-			return l.rejectOtherDebt(command, open.creditor.name, open.postedAmount)
+	if open := l.findOpenObligation(command.Debtor, command.Id); open != nil {
+		if l.accounts.getName(open.creditor) != command.Creditor || open.postedAmount != command.Amount {
+			return l.rejectOtherDebt(command, l.accounts.getName(open.creditor), open.postedAmount)
 		}
 		return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 	}
@@ -163,14 +123,14 @@ func (l *Ledger) addObligation(command *pb.PostCommand) *pb.LedgerResult {
 	l.obligations.lastSequence++
 	posted := &obligation{
 		id:           command.Id,
-		debtor:       debtor,
-		creditor:     creditor,
+		debtor:       debtor.index,
+		creditor:     creditor.index,
 		amount:       command.Amount,
 		postedAmount: command.Amount,
 		postedAtMS:   l.timeMS,
 		sequence:     l.obligations.lastSequence,
 	}
-	l.obligations.addOpen(posted)
+	posted = l.addOpenObligation(posted)
 	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, posted, "")
 	return nil
 }
@@ -200,7 +160,7 @@ func (l *Ledger) admitDebt(debtor *account, creditorName string) (*account, *pb.
 // what a cancelled obligation no longer has pending, and moves an obligation
 // with nothing left to pay into history.
 func (l *Ledger) updateObligation(target *obligation) {
-	l.scheduleRecheck(target.debtor)
+	l.scheduleRecheck(l.getAccount(target.debtor))
 	if target.cancelRequested {
 		remainder := target.amount - target.pending - target.settled
 		target.amount -= remainder
@@ -209,8 +169,11 @@ func (l *Ledger) updateObligation(target *obligation) {
 	if target.settled < target.amount {
 		return
 	}
-	l.obligations.closeObligation(target, l.timeMS)
-	l.storeMessage(l.buildKey(keyObligation, target.id, target.debtor.name), target.fillMessage(&l.output.obligation, l.config.ID))
+	l.closeObligation(target)
+	l.storeMessage(
+		l.buildKey(keyObligation, target.id, l.accounts.getName(target.debtor)),
+		l.fillObligation(target, &l.output.obligation),
+	)
 	recordClosedObligation(l.history, &l.output.obligation, l.cursor)
 	l.indexClosing(&l.output.obligation)
 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -12,52 +14,80 @@ const (
 	fieldResultObligations = 7
 	// encodedElementBytes is the typical size of an encoded account or obligation.
 	encodedElementBytes = 64
+	// encodingChunkBytes is the output after which an encoder writes it, or checks for cancellation.
+	encodingChunkBytes = 1 << 20
 )
 
-// openState is a shallow copy of every account and open obligation. Copying is
-// several times faster than encoding, which can then overlap later entries.
-// Through the copies' pointers only the accounts' immutable names are read.
+// openState is every account and open obligation as they were between two
+// entries. It is read concurrently with later entries, so an account's queue,
+// which those modify, must not be followed.
 type openState struct {
 	ledger      uint32
-	accounts    []account
-	obligations []obligation
+	accounts    *compact.View[account]
+	obligations obligationView
+	// elementCount is the number of accounts plus obligations.
+	elementCount int
 }
 
-func (l *Ledger) copyOpenState() *openState {
-	copied := &openState{
-		ledger:      l.config.ID,
-		accounts:    make([]account, len(l.accounts.ordered)),
-		obligations: make([]obligation, 0, l.obligations.openCount),
+// captureOpenState copies no record. The caller calls releaseViews.
+func (l *Ledger) captureOpenState() *openState {
+	return &openState{
+		ledger:       l.config.ID,
+		accounts:     l.accounts.records.Capture(),
+		obligations:  l.obligations.captureView(),
+		elementCount: l.accounts.getCount() + l.obligations.openCount,
 	}
-	for index, source := range l.accounts.ordered {
-		copied.accounts[index] = *source
+}
+
+func (s *openState) releaseViews() {
+	s.accounts.Release()
+	s.obligations.records.Release()
+	s.obligations.order.Release()
+}
+
+func (s *openState) fillObligation(source *obligation, message *pb.Obligation) *pb.Obligation {
+	return source.fillMessage(message, s.ledger, s.accounts.Get(source.debtor).name, s.accounts.Get(source.creditor).name)
+}
+
+// encodeElements passes the accounts, as describeAccount gives them, and then
+// the obligations to write, in chunks that are valid only during the call.
+func (s *openState) encodeElements(
+	accountField, obligationField protowire.Number,
+	describeAccount func(*account) pb.SizedMarshaler,
+	write func([]byte) error,
+) error {
+	var encoded []byte
+	addField := func(field protowire.Number, message pb.SizedMarshaler) (err error) {
+		if encoded, _ = pb.AppendField(encoded, field, message); len(encoded) >= encodingChunkBytes {
+			encoded, err = encoded[:0], write(encoded)
+		}
+		return err
 	}
-	for _, source := range l.obligations.ordered {
-		if !source.closed {
-			copied.obligations = append(copied.obligations, *source)
+	for index := range s.accounts.GetLength() {
+		if err := addField(accountField, describeAccount(s.accounts.Get(index))); err != nil {
+			return err
 		}
 	}
-	return copied
-}
-
-func (s *openState) allocateBuffer() []byte {
-	return make([]byte, 0, encodedElementBytes*(len(s.accounts)+len(s.obligations)))
-}
-
-func (s *openState) appendObligations(encoded []byte, field protowire.Number) []byte {
-	var message pb.Obligation
-	for index := range s.obligations {
-		encoded, _ = pb.AppendField(encoded, field, s.obligations[index].fillMessage(&message, s.ledger))
+	message := &pb.Obligation{}
+	for source := range s.obligations.listFrom(0) {
+		if err := addField(obligationField, s.fillObligation(source, message)); err != nil {
+			return err
+		}
 	}
-	return encoded
+	return write(encoded)
 }
 
-// encodeQueryResult returns the accounts and obligations of a pb.LedgerQueryResult.
-func (s *openState) encodeQueryResult() []byte {
-	encoded := s.allocateBuffer()
-	var message pb.Account
-	for index := range s.accounts {
-		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, s.accounts[index].fillMessage(&message, s.ledger))
+// encodeQueryResult returns the accounts and obligations of a pb.LedgerQueryResult, and releases the views.
+func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, error) {
+	defer s.releaseViews()
+	if err := machine.AdmitScan(history); err != nil {
+		return nil, err
 	}
-	return s.appendObligations(encoded, fieldResultObligations)
+	encoded, message := make([]byte, 0, encodedElementBytes*s.elementCount), &pb.Account{}
+	describeAccount := func(source *account) pb.SizedMarshaler { return source.fillMessage(message, s.ledger) }
+	err := s.encodeElements(fieldResultAccounts, fieldResultObligations, describeAccount, func(chunk []byte) error {
+		encoded = append(encoded, chunk...)
+		return machine.AdmitScan(history)
+	})
+	return encoded, err
 }

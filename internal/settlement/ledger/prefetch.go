@@ -14,8 +14,7 @@ const prefetchBatchSize = 32
 type prefetchState struct {
 	prefetcher                      compact.Prefetcher
 	accountHashes, obligationHashes []uint64
-	accounts                        []*account
-	obligations                     []*obligation
+	accounts, obligations           []int32
 }
 
 // prefetchCommands loads the accounts and obligations that commands will use, and
@@ -29,27 +28,50 @@ func (l *Ledger) prefetchCommands(commands []*pb.LedgerCommand) {
 		l.collectKeys(command)
 	}
 	prefetcher := &state.prefetcher
-	state.obligations = l.obligations.prefetchEntries(prefetcher, state.obligationHashes, state.obligations)
-	state.accounts = l.accounts.prefetchEntries(prefetcher, state.accountHashes, state.accounts)
-	for _, entry := range state.obligations {
+	state.obligations = prefetchIndexes(prefetcher, &l.obligations.index, state.obligationHashes, state.obligations)
+	state.accounts = prefetchIndexes(prefetcher, &l.accounts.index, state.accountHashes, state.accounts)
+	for _, index := range state.obligations {
+		entry := l.obligations.records.Get(index)
 		compact.Prefetch(prefetcher, entry)
 		compact.Prefetch(prefetcher, &entry.closed)
 	}
 	prefetcher.Flush()
-	for _, entry := range state.obligations {
+	for _, index := range state.obligations {
+		entry := l.obligations.records.Get(index)
 		prefetcher.PrefetchString(entry.id)
 		state.accounts = append(state.accounts, entry.debtor, entry.creditor)
 	}
-	for _, entry := range state.accounts {
+	for _, index := range state.accounts {
+		entry := l.accounts.records.Get(index)
 		compact.Prefetch(prefetcher, entry)
 		compact.Prefetch(prefetcher, &entry.activityCursor)
 	}
 	prefetcher.Flush()
-	for _, entry := range state.accounts {
+	for _, index := range state.accounts {
+		entry := l.accounts.records.Get(index)
 		prefetcher.PrefetchString(entry.name)
 		compact.PrefetchEnds(prefetcher, entry.activity)
 	}
 	prefetcher.Flush()
+}
+
+// prefetchIndexes loads the slots of all hashes at once, and appends the likely element of each to indexes.
+func prefetchIndexes(
+	prefetcher *compact.Prefetcher,
+	index *compact.HashIndex,
+	hashes []uint64,
+	indexes []int32,
+) []int32 {
+	for _, hash := range hashes {
+		index.Prefetch(prefetcher, hash)
+	}
+	prefetcher.Flush()
+	for _, hash := range hashes {
+		if found := index.FindFirst(hash); found != compact.None {
+			indexes = append(indexes, found)
+		}
+	}
+	return indexes
 }
 
 func (l *Ledger) collectKeys(command *pb.LedgerCommand) {
@@ -57,10 +79,17 @@ func (l *Ledger) collectKeys(command *pb.LedgerCommand) {
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
 		state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Post.Debtor, kind.Post.Id))
-		state.accountHashes = append(state.accountHashes, compact.HashString(kind.Post.Debtor), compact.HashString(kind.Post.Creditor))
+		state.accountHashes = append(
+			state.accountHashes,
+			compact.HashString(kind.Post.Debtor),
+			compact.HashString(kind.Post.Creditor),
+		)
 	case *pb.LedgerCommand_Reserve:
 		for _, allocation := range kind.Reserve.Leg.GetAllocations() {
-			state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Reserve.Leg.Payer, allocation.ObligationId))
+			state.obligationHashes = append(
+				state.obligationHashes,
+				hashObligation(kind.Reserve.Leg.Payer, allocation.ObligationId),
+			)
 		}
 	case *pb.LedgerCommand_Claim:
 		if claimed := l.swaps[sha256.Sum256(kind.Claim.Secret)]; claimed != nil {

@@ -27,7 +27,7 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerQuery: %v", err)
 	case query.GetOpenState() != nil:
 		result.Status = l.GetStatus()
-		open = l.copyOpenState()
+		open = l.captureOpenState()
 	default:
 		step, result.Error = l.startQuery(&query, result)
 	}
@@ -42,7 +42,10 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		}
 		var encoded []byte
 		if open != nil {
-			encoded = open.encodeQueryResult()
+			var err error
+			if encoded, err = open.encodeQueryResult(history); err != nil {
+				return nil, err
+			}
 		}
 		encoded, _ = pb.AppendMessage(encoded, result)
 		return encoded, nil
@@ -84,7 +87,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		BalanceTotal:              l.totals.balance,
 		EscrowTotal:               l.totals.escrow,
 		ReservedTotal:             l.totals.reserved,
-		AccountCount:              uint64(len(l.accounts.ordered)),
+		AccountCount:              uint64(l.accounts.getCount()),
 		OpenObligationCount:       uint64(l.obligations.openCount),
 		QueuedLegCount:            l.totals.legCounts[stateQueued],
 		ReservedLegCount:          l.totals.legCounts[stateReserved],
@@ -117,12 +120,13 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 	if _, err := decodePageToken(query.PageToken, &start); err != nil {
 		return err
 	}
-	page := l.accounts.ordered[min(start, uint64(len(l.accounts.ordered))):]
-	if pageSize := pb.GetPageSize(query.Limit); len(page) > pageSize {
-		page, result.NextPageToken = page[:pageSize], encodePageToken(new(start+uint64(pageSize)))
+	count := uint64(l.accounts.getCount())
+	end := min(min(start, count)+uint64(pb.GetPageSize(query.Limit)), count)
+	if end < count {
+		result.NextPageToken = encodePageToken(&end)
 	}
-	for _, source := range page {
-		result.Accounts = append(result.Accounts, source.fillMessage(&pb.Account{}, l.config.ID))
+	for index := start; index < end; index++ {
+		result.Accounts = append(result.Accounts, l.accounts.records.Get(int32(index)).fillMessage(&pb.Account{}, l.config.ID))
 	}
 	return nil
 }

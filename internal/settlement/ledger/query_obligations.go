@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"sort"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -52,18 +51,33 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 		query: query, result: result, budget: pb.NewPageBudget(query.Limit), closedCount: l.obligations.getClosedCount(),
 	}
 	position := &page.position
-	*position = listPosition{lastSequence: l.obligations.lastSequence, closedCount: page.closedCount, timeMS: uint64(l.timeMS)}
+	*position = listPosition{
+		lastSequence: l.obligations.lastSequence,
+		closedCount:  page.closedCount,
+		timeMS:       uint64(l.timeMS),
+	}
 	var err *pb.Error
 	if position.nextKey, err = decodePageToken(query.PageToken, position.listNumbers()...); err != nil {
 		return nil, err
 	}
-	if query.State != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED && query.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
+	if query.State != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED &&
+		query.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		position.nextSequence = position.lastSequence + 1
 	}
-	open := l.findOpenObligations(page)
+	var state *openState
+	if position.nextSequence <= position.lastSequence {
+		state = l.captureOpenState()
+	}
+	party := l.accounts.findIndex(max(query.Debtor, query.Participant))
 	return func(history machine.HistoryReader) error {
-		if err := page.addOpenAtStart(history, open); err != nil {
-			return err
+		if state != nil {
+			open, err := page.findOpen(history, state, party)
+			if err == nil {
+				err = page.addOpenAtStart(history, open)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		if result.NextPageToken != nil || query.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
 			return nil
@@ -74,8 +88,8 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 
 func (l *Ledger) getObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
 	var message *pb.Obligation
-	if open := l.obligations.findOpen(query.Debtor, query.Id); open != nil {
-		message = open.fillMessage(&pb.Obligation{}, l.config.ID)
+	if open := l.findOpenObligation(query.Debtor, query.Id); open != nil {
+		message = l.fillObligation(open, &pb.Obligation{})
 	}
 	return func(history machine.HistoryReader) (err error) {
 		if message == nil {
@@ -106,24 +120,32 @@ func matchesQuery(query *pb.ObligationsQuery, message *pb.Obligation) bool {
 		(query.Participant == "" || query.Participant == message.Debtor || query.Participant == message.Creditor)
 }
 
-// findOpenObligations returns the open obligations that page could hold, and one more if there is one.
-func (l *Ledger) findOpenObligations(page *obligationPage) (found []*pb.Obligation) {
-	ordered, query := l.obligations.ordered, page.query
-	start := sort.Search(len(ordered), func(index int) bool { return ordered[index].sequence >= page.position.nextSequence })
-	party := l.accounts.findByName(max(query.Debtor, query.Participant))
-	hasParty := query.Debtor != "" || query.Participant != ""
-	for _, source := range ordered[start:] {
-		if source.sequence > page.position.lastSequence || len(found) > pb.GetPageSize(query.Limit) {
+// findOpen returns the open obligations that the page could hold, and one more
+// if there is one. party is the index of the query's debtor or participant. It
+// releases the views of state.
+func (p *obligationPage) findOpen(
+	history machine.HistoryReader,
+	state *openState,
+	party int32,
+) (found []*pb.Obligation, err error) {
+	defer state.releaseViews()
+	if err := machine.AdmitScan(history); err != nil {
+		return nil, err
+	}
+	query := p.query
+	hasParty, pageSize := query.Debtor != "" || query.Participant != "", pb.GetPageSize(query.Limit)
+	for source := range state.obligations.listFrom(p.position.nextSequence) {
+		if source.sequence > p.position.lastSequence || len(found) > pageSize {
 			break
 		}
-		if source.closed || hasParty && source.debtor != party && source.creditor != party || query.Id != "" && source.id != query.Id {
+		if hasParty && source.debtor != party && source.creditor != party || query.Id != "" && source.id != query.Id {
 			continue
 		}
-		if message := source.fillMessage(&pb.Obligation{}, l.config.ID); matchesQuery(query, message) {
+		if message := state.fillObligation(source, &pb.Obligation{}); matchesQuery(query, message) {
 			found = append(found, message)
 		}
 	}
-	return found
+	return found, nil
 }
 
 // hasRoom reports whether the page goes on. If not, the next page starts at p.position.
@@ -155,7 +177,7 @@ func (p *obligationPage) addOpenAtStart(history machine.HistoryReader, open []*p
 		return true
 	}
 	end := position.lastSequence + 1
-	if position.nextSequence < end && p.closedCount > position.closedCount && p.query.State == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
+	if p.closedCount > position.closedCount && p.query.State == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
 		var readErr error
 		startKey, endKey := appendOrderedKey(nil, keyClosing, position.nextSequence), appendOrderedKey(nil, keyClosing, end)
 		err := history.Scan(startKey, endKey, func(key, value []byte) bool {
@@ -226,6 +248,11 @@ func (t *obligationTable) getClosedCount() uint64 { return t.lastSequence - uint
 // indexClosing lets a list in progress find an obligation that has just closed.
 func (l *Ledger) indexClosing(closed *pb.Obligation) {
 	l.key = appendOrderedKey(l.key[:0], keyClosing, closed.Sequence)
-	l.value = appendKey(binary.AppendUvarint(l.value[:0], l.obligations.getClosedCount()), keyObligation, closed.Id, closed.Debtor)
+	l.value = appendKey(
+		binary.AppendUvarint(l.value[:0], l.obligations.getClosedCount()),
+		keyObligation,
+		closed.Id,
+		closed.Debtor,
+	)
 	l.history.Put(l.key, l.value)
 }

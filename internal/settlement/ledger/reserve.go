@@ -39,10 +39,10 @@ func (l *Ledger) reserveLeg(command *pb.ReserveCommand) *pb.LedgerResult {
 	switch reason := l.checkNewLeg(added); {
 	case reason == noRefusal:
 		l.grantLeg(added)
-	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS && !added.payer.queue.isFull():
+	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS && !l.getAccount(added.payer).queue.isFull():
 		l.queueSequence++
 		added.queueSequence = l.queueSequence
-		added.payer.enqueueLeg(added)
+		l.getAccount(added.payer).enqueueLeg(added)
 		l.setLegState(added, stateQueued)
 	default:
 		l.refuseLeg(added, reason)
@@ -99,22 +99,22 @@ func (l *Ledger) checkNewLeg(target *leg) pb.RefusalReason {
 	case !l.resolveLeg(target):
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	return l.checkLeg(target, target.payer.queue.getQueuedCash())
+	return l.checkLeg(target, l.getAccount(target.payer).queue.getQueuedCash())
 }
 
 // checkLeg returns why a resolved leg cannot be granted now, if it cannot.
 // earmarkedCash belongs to legs that are ahead in the payer's queue. The reason
 // is CONTENTION only if the leg would fit after other cycles let go.
 func (l *Ledger) checkLeg(target *leg, earmarkedCash int64) pb.RefusalReason {
-	payer, cash := target.payer, target.getCash()
+	payer, cash := l.getAccount(target.payer), target.getCash()
 	switch {
 	case l.paused:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
-	case payer.suspended || target.payee.suspended:
+	case payer.suspended || l.getAccount(target.payee).suspended:
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
 	isContended := false
-	for index, owed := range target.obligations {
+	for index, owed := range l.getLegObligations(target) {
 		amount, unsettled := target.message.Allocations[index].Amount, owed.amount-owed.settled
 		if owed.cancelRequested || amount > unsettled {
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
@@ -139,11 +139,11 @@ func (l *Ledger) checkLeg(target *leg, earmarkedCash int64) pb.RefusalReason {
 
 // grantLeg reserves a leg that has passed checkLeg, and locks it if that was requested.
 func (l *Ledger) grantLeg(target *leg) {
-	for index, held := range target.obligations {
+	for index, held := range l.getLegObligations(target) {
 		held.pending += target.message.Allocations[index].Amount
 	}
-	l.addToReserved(target.payer, target.getCash())
-	if target.lockOnGrant && !target.payer.selfLocking {
+	l.addToReserved(l.getAccount(target.payer), target.getCash())
+	if target.lockOnGrant && !l.getAccount(target.payer).selfLocking {
 		l.lockLeg(target)
 		return
 	}
@@ -154,11 +154,11 @@ func (l *Ledger) grantLeg(target *leg) {
 // lockLeg moves a leg's reserved funds into escrow.
 func (l *Ledger) lockLeg(target *leg) {
 	previousState, cash := target.state, target.getCash()
-	l.addToReserved(target.payer, -cash)
-	l.addToBalance(target.payer, -cash)
-	l.addToEscrow(target.payer, cash)
+	l.addToReserved(l.getAccount(target.payer), -cash)
+	l.addToBalance(l.getAccount(target.payer), -cash)
+	l.addToEscrow(l.getAccount(target.payer), cash)
 	target.lockedAtMS = l.timeMS
-	target.payer.markResponsive()
+	l.getAccount(target.payer).markResponsive()
 	l.setLegState(target, stateLocked)
 	l.emitLeg(target, legTransition{previousState: previousState})
 }
@@ -189,7 +189,11 @@ func (l *Ledger) applyLock(caller machine.Role, command *pb.LockCommand) *pb.Led
 		}
 		err = pb.NewError(code, "leg_index=%d has state=%s, expected %s", target.index, target.state, stateReserved)
 	case target.awaitsPayer && !isPayer:
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "payer=%q has given no mandate", target.payer.name)
+		err = pb.NewError(
+			pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"payer=%q has given no mandate",
+			l.accounts.getName(target.payer),
+		)
 	default:
 		l.lockLeg(target)
 	}
@@ -202,7 +206,11 @@ func (l *Ledger) cancelSwap(command *pb.CancelSwapCommand) *pb.LedgerResult {
 		return &pb.LedgerResult{Error: err}
 	}
 	if command.Reason == noRefusal {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
+		return newRejection(
+			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"cancellation of cycle_id=%x has no reason",
+			command.Terms.Hashlock,
+		)
 	}
 	state, rejection := l.openSwap(command.Terms)
 	if rejection != nil {

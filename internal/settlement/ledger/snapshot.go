@@ -41,26 +41,32 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 	for _, source := range l.peers {
 		header.Peers = append(header.Peers, &pb.PeerSnapshot{WatermarkMs: source.watermarkMS, Reveals: encodeReveals(source.reveals)})
 	}
-	open := l.copyOpenState()
+	open := l.captureOpenState()
 	var submissions []*pb.SubmissionRecord
 	for _, id := range slices.Sorted(maps.Keys(l.submissions)) {
 		submissions = append(submissions, l.submissions[id].buildRecord())
 	}
 	return func(writer io.Writer) error {
-		encoded, _ := pb.AppendField(open.allocateBuffer(), fieldSnapshotHeader, header)
+		defer open.releaseViews()
+		write := func(chunk []byte) error { _, err := writer.Write(chunk); return err }
+		encoded, _ := pb.AppendField(nil, fieldSnapshotHeader, header)
+		if err := write(encoded); err != nil {
+			return err
+		}
 		message := &pb.AccountSnapshot{Account: &pb.Account{}}
-		for index := range open.accounts {
-			source := &open.accounts[index]
+		describeAccount := func(source *account) pb.SizedMarshaler {
 			source.fillMessage(message.Account, open.ledger)
 			message.Activity, message.OpenedAccountCount = source.activity, source.openedAccountCount
-			encoded, _ = pb.AppendField(encoded, fieldSnapshotAccounts, message)
+			return message
 		}
-		encoded = open.appendObligations(encoded, fieldSnapshotObligations)
+		if err := open.encodeElements(fieldSnapshotAccounts, fieldSnapshotObligations, describeAccount, write); err != nil {
+			return err
+		}
+		encoded = nil
 		for _, record := range submissions {
 			encoded, _ = pb.AppendField(encoded, fieldSnapshotSubmissions, record)
 		}
-		_, err := writer.Write(encoded)
-		return err
+		return write(encoded)
 	}
 }
 
@@ -93,8 +99,8 @@ func (l *Ledger) Restore(reader io.Reader) error {
 	if total := restored.totals.balance + restored.totals.escrow; total != swap.Supply {
 		return fmt.Errorf("ledger snapshot has balances plus escrows=%d, expected %d", total, swap.Supply)
 	}
-	for _, payer := range restored.accounts.ordered {
-		if payer.queue != nil {
+	for index := range restored.accounts.records.GetLength() {
+		if payer := restored.getAccount(index); payer.queue != nil {
 			slices.SortFunc(payer.queue.legs, func(left, right *leg) int { return cmp.Compare(left.queueSequence, right.queueSequence) })
 		}
 	}
@@ -166,10 +172,10 @@ func (l *Ledger) restoreObligation(value []byte) error {
 	if err := message.UnmarshalVT(value); err != nil {
 		return err
 	}
-	l.obligations.addOpen(&obligation{
+	l.addOpenObligation(&obligation{
 		id:              message.Id,
-		debtor:          l.accounts.findOrCreate(message.Debtor),
-		creditor:        l.accounts.findOrCreate(message.Creditor),
+		debtor:          l.accounts.findOrCreate(message.Debtor).index,
+		creditor:        l.accounts.findOrCreate(message.Creditor).index,
 		amount:          message.Amount,
 		pending:         message.Pending,
 		settled:         message.Settled,
@@ -208,7 +214,7 @@ func (l *Ledger) restoreSubmission(value []byte) error {
 				l.totals.overdueLegCount++
 			}
 			if target.state == stateQueued {
-				target.payer.enqueueLeg(target)
+				l.getAccount(target.payer).enqueueLeg(target)
 			}
 		}
 		l.updateTimer(state)
