@@ -103,7 +103,8 @@ func TestNodeWithDifferentFixedKeyExits(t *testing.T) {
 			key, _, _ := strings.Cut(override, "=")
 			expected := "contradicts the stored settings: " + key
 			clustertest.WaitUntil(t, func() error {
-				if crashes := started.GetCrashes(); len(crashes) == 0 || !strings.Contains(crashes[0].LogOutput, expected) {
+				crashes := started.GetCrashes()
+				if len(crashes) == 0 || !strings.Contains(crashes[0].LogOutput, expected) {
 					return fmt.Errorf("crashes = %v, expected an exit with %q", crashes, expected)
 				}
 				return nil

@@ -121,7 +121,8 @@ func (a *Access) waitForGroupSettings(ctx context.Context, id config.NodeID) (*p
 			}
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
-			return nil, fmt.Errorf("read the stored settings: %s has no leader: %w", id.GetGroupName(), context.Cause(ctx))
+			return nil, fmt.Errorf("read the stored settings: %s has no leader: %w",
+				id.GetGroupName(), context.Cause(ctx))
 		}
 	}
 }
@@ -148,7 +149,8 @@ func (a *Access) compareClusterFiles(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", id, err)
 		}
 		if key, differs := file.FindDifferingKey(a.Config.Settings); differs {
-			return fmt.Errorf("the cluster file of %s differs from %s in %s; distribute the file first", id, a.ClusterFile, key)
+			return fmt.Errorf("the cluster file of %s differs from %s in %s; distribute the file first",
+				id, a.ClusterFile, key)
 		}
 	}
 	return nil

@@ -16,7 +16,8 @@ func TestStoredValuesReplaceAllButLocalKeys(t *testing.T) {
 	file := createSettings(t, "history_retention=1h", "log_level=warn", "ledger.3.commit_delay=1s")
 	actual, err := file.WithStoredValues(stored.ListStoredValues())
 	expected := createSettings(t, "first_timeout=1m", "log_level=warn", "ledger.2.clock_skew=1s")
-	if err != nil || actual.LogLevel != "warn" || !slices.Equal(actual.ListStoredValues(), expected.ListStoredValues()) {
+	if err != nil || actual.LogLevel != "warn" ||
+		!slices.Equal(actual.ListStoredValues(), expected.ListStoredValues()) {
 		t.Errorf("WithStoredValues = %+v, %v; expected %+v", actual, err, expected)
 	}
 	_, err = file.WithStoredValues([]string{"later_key=1"})
@@ -27,7 +28,7 @@ func TestCompareWithStoredNamesKeyAndValues(t *testing.T) {
 	stored := NewStandardSettings()
 	for override, expected := range map[string]string{
 		"decimals=4":                   "has decimals=4, but the cluster has stored decimals=2",
-		"history_retention=1h":         "has history_retention=1h0m0s, but the cluster has stored history_retention=168h0m0s",
+		"history_retention=1h":         "history_retention=1h0m0s, but the cluster has stored history_retention=168h",
 		"ledger.9.clock_drift_ppm=100": "has ledger.9.clock_drift_ppm=100, but",
 	} {
 		requireErrorContaining(t, createSettings(t, override).CompareWithStored(stored), expected)

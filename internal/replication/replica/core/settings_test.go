@@ -94,7 +94,8 @@ func TestDriftChangeAppliesOnlyToLaterTime(t *testing.T) {
 		// The previous rate holds until the next entry, which is at most idleInterval later.
 		actualMS, expectedMS := g.getClockOffsetMS()-startOffsetMS, driftPPM/100
 		if max(actualMS-expectedMS, expectedMS-actualMS) > 6 {
-			t.Errorf("clock_drift_ppm=%d moved the offset by %d ms in 10 s, expected %d", driftPPM, actualMS, expectedMS)
+			t.Errorf("clock_drift_ppm=%d moved the offset by %d ms in 10 s, expected %d",
+				driftPPM, actualMS, expectedMS)
 		}
 	}
 }
