@@ -22,7 +22,7 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 		}
 		state := "active"
 		if status.PaymentsSuspended {
-			state = "restored"
+			state = "paused after restore"
 		} else if status.Paused {
 			state = "paused"
 		}
