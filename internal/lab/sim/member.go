@@ -81,6 +81,7 @@ func (m *member) startIncarnation() {
 	}
 	m.applier, err = core.NewApplier(core.ApplierConfig{
 		StateMachine:  m.role.getStateMachine(),
+		MaxVersion:    machine.NewestVersion,
 		OnApplied:     m.onApplied,
 		OnLeadership:  m.role.onLeadership,
 		SnapshotBytes: w.snapshotBytes,
@@ -90,6 +91,7 @@ func (m *member) startIncarnation() {
 	}
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
+	config.MaxVersion = machine.NewestVersion
 	if m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks()); !m.checkStorage(err) {
 		m.driveCore(func(core.Instant) {})
 	}

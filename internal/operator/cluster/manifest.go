@@ -14,7 +14,7 @@ import (
 
 const (
 	manifestFileName = "backup.json"
-	manifestVersion  = 1
+	manifestVersion  = 2
 )
 
 // Manifest describes a backup: one snapshot of each group, with no leg open in any.
@@ -83,8 +83,8 @@ func OpenBackup(directory string) (*Backup, error) {
 	if err := json.Unmarshal(content, &backup.Manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if backup.Version != manifestVersion {
-		return nil, fmt.Errorf("%s: version=%d: expected %d", path, backup.Version, manifestVersion)
+	if backup.Version < 1 || backup.Version > manifestVersion {
+		return nil, fmt.Errorf("%s: version=%d: expected 1 to %d", path, backup.Version, manifestVersion)
 	}
 	cluster, err := config.LoadCluster(filepath.Join(directory, config.ClusterFileName))
 	if err != nil {

@@ -31,6 +31,8 @@ type Request struct {
 type Entry struct {
 	// Index is the Raft log index and the cursor of the records that the entry emits.
 	Index uint64
+	// Version is the state-machine version by whose rules the entry is applied.
+	Version uint8
 	// TimeMS is the group's clock in Unix milliseconds. It never decreases.
 	TimeMS int64
 	// Entropy is drawn by the leader from a cryptographic source. It is confidential.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -90,7 +91,7 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 			continue
 		}
 		for range copyCount {
-			if err := stream.Send(&pb.GroupCommandBatch{Commands: commands}); err != nil {
+			if err := stream.Send(&pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion}); err != nil {
 				return err
 			}
 		}

@@ -99,7 +99,9 @@ type Config struct {
 	Directory    string
 	FS           vfs.FS
 	StateMachine machine.StateMachine
-	Hooks        Hooks
+	// Migration, which may be nil, opens the data of the version before machine.OldestVersion.
+	Migration machine.Migration
+	Hooks     Hooks
 	// Identify authenticates the sender of an incoming RPC.
 	Identify func(ctx context.Context) (Caller, error)
 

@@ -163,7 +163,7 @@ func (n *Node) takeSnapshot(isForced bool) {
 	var commit func() error
 	n.withApplier(func() error {
 		previousIndex = n.store.GetSnapshotMetadata().GetIndex()
-		if (isForced || n.applier.IsSnapshotDue()) && n.applier.GetPosition().Index > previousIndex {
+		if (isForced && n.applier.CanSnapshot() || n.applier.IsSnapshotDue()) && n.applier.GetPosition().Index > previousIndex {
 			commit = n.applier.BeginSnapshot()
 		}
 		return nil

@@ -23,6 +23,12 @@ var statusGauges = []struct {
 	{"term", "Raft term.", func(s *pb.MemberStatus) float64 { return float64(s.GetTerm()) }},
 	{"commit_index", "Index of the last committed entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetCommitIndex()) }},
 	{"applied_index", "Index of the last applied entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetAppliedIndex()) }},
+	{"version", "State-machine version of the last applied entry.", func(s *pb.MemberStatus) float64 {
+		return float64(s.GetVersion())
+	}},
+	{"digest_mismatches", "Failed comparisons with a peer's state since the start.", func(s *pb.MemberStatus) float64 {
+		return float64(s.GetDigestMismatchCount())
+	}},
 	{"pending_bytes", "Size of the admitted, unanswered commands.", func(s *pb.MemberStatus) float64 { return float64(s.GetPendingBytes()) }},
 	{"clock_error_seconds", "The member's wall clock less the median of the members' wall clocks.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetClockErrorMs()) / 1000

@@ -110,6 +110,8 @@ func (n *Node) openStorage() (err error) {
 	}
 	n.applier, err = core.NewApplier(core.ApplierConfig{
 		StateMachine: config.StateMachine,
+		Migration:    config.Migration,
+		MaxVersion:   machine.NewestVersion,
 		OnApplied:    config.Hooks.OnApplied,
 		OnLeadership: config.Hooks.OnLeadership,
 		OnSettings:   config.Hooks.OnSettings,
@@ -142,6 +144,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		SettingValues:   c.SettingValues,
 		ClockSkew:       c.ClockSkew,
 		ClockDriftPPM:   c.ClockDriftPPM,
+		MaxVersion:      machine.NewestVersion,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
 	}
@@ -266,6 +269,12 @@ func (n *Node) GetStatus() *pb.MemberStatus {
 	n.coreMutex.Lock()
 	defer n.coreMutex.Unlock()
 	return n.core.GetStatus(n.readClocks())
+}
+
+func (n *Node) getLoggedVersion() uint32 {
+	n.coreMutex.Lock()
+	defer n.coreMutex.Unlock()
+	return uint32(n.core.GetLoggedVersion())
 }
 
 // GetTimeMS estimates the group's clock now.

@@ -56,6 +56,11 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		// A command that some member would not understand is never logged.
+		if version, logged := batch.GetVersion(), s.node.getLoggedVersion(); version > logged {
+			return status.Errorf(codes.FailedPrecondition,
+				"commands have version=%d, but the group runs version=%d until every member supports more", version, logged)
+		}
 		commands := make([]core.Command, len(batch.GetCommands()))
 		for index, command := range batch.GetCommands() {
 			if err := checkPayloadSize(command.GetPayload()); err != nil {

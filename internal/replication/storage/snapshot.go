@@ -15,7 +15,7 @@ import (
 // ErrNoSnapshot reports that the store has no snapshot yet.
 var ErrNoSnapshot = errors.New("store has no snapshot")
 
-var manifestFormat = disk.Format{Name: "cervane-manifest", Version: 1}
+var manifestFormat = disk.Format{Name: "cervane-manifest", Version: 2, OldestVersion: 1}
 
 // snapshot is a manifest with one reference to each of its files.
 type snapshot struct {

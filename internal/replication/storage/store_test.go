@@ -135,10 +135,10 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 		"identity": "cervane-identity", "manifest": "cervane-manifest", "log/9999999999.log": "cervane-log",
 	} {
 		directory := disk.Directory{FS: createDirectory(t), Path: "/data/current"}
-		requireNoError(t, directory.WriteMessage(name, disk.Format{Name: formatName, Version: 2}, new(pb.StoredIdentity)))
+		requireNoError(t, directory.WriteMessage(name, disk.Format{Name: formatName, Version: 3}, new(pb.StoredIdentity)))
 		_, err := storage.Open(createOptions(directory.FS))
 		if !errors.Is(err, storage.ErrUnsupportedVersion) || errors.Is(err, storage.ErrCorrupt) {
-			t.Errorf("Open with version 2 of %s returned %v, expected only ErrUnsupportedVersion", name, err)
+			t.Errorf("Open with version 3 of %s returned %v, expected only ErrUnsupportedVersion", name, err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // exportFormat is a manifest followed by the contents of its files.
-var exportFormat = disk.Format{Name: "cervane-snapshot", Version: 1}
+var exportFormat = disk.Format{Name: "cervane-snapshot", Version: 2, OldestVersion: 1}
 
 // ExportSnapshot writes the latest snapshot as a self-delimiting stream, for a
 // peer or a backup. The stream is as confidential as the log. Entries and new

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/migration"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
@@ -28,15 +29,18 @@ type coordinatorRole struct {
 }
 
 func startCoordinator(environment *Environment) error {
+	shard, shardCount := int(environment.ID.Group), environment.GetSettings().ShardCount
 	role := &coordinatorRole{
 		environment: environment,
-		state:       coordinator.NewMachine(int(environment.ID.Group), environment.GetSettings().ShardCount),
+		state:       coordinator.NewMachine(shard, shardCount),
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
 	hooks := replica.Hooks{OnApplied: func(*machine.Entry) { role.wakeDriver() }, OnLeadership: role.setLeadership}
 	var err error
-	if role.member, err = environment.StartReplica(registry.NewHost(role.state), hooks); err != nil {
+	role.member, err = environment.StartReplica(registry.NewHost(role.state),
+		migration.NewForShard(shard, shardCount, role.state), hooks)
+	if err != nil {
 		return err
 	}
 	environment.Go("driver", role.runDriver)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/migration"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/watcher"
@@ -28,13 +29,16 @@ type ledgerRole struct {
 
 func startLedger(environment *Environment) error {
 	id, ledgerCount := environment.ID.Group, environment.GetSettings().LedgerCount
+	ledgerConfig := ledger.Config{ID: id, LedgerCount: ledgerCount, ClusterID: environment.Cluster.ID}
 	role := &ledgerRole{
 		environment: environment,
-		state:       ledger.New(ledger.Config{ID: id, LedgerCount: ledgerCount, ClusterID: environment.Cluster.ID}),
+		state:       ledger.New(ledgerConfig),
 		watcher:     watcher.New(id, ledgerCount),
 	}
 	var err error
-	if role.member, err = environment.StartReplica(role.state, replica.Hooks{OnLeadership: role.isLeader.Store}); err != nil {
+	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state),
+		replica.Hooks{OnLeadership: role.isLeader.Store})
+	if err != nil {
 		return err
 	}
 	environment.Go("watcher", role.runWatcher)

@@ -22,16 +22,21 @@ const (
 	// submitTimeout covers a failover. The commit delay is added to it.
 	submitTimeout = 3 * time.Second
 	ownerFileName = "owner"
+	ownerVersion  = "version=2 "
 )
 
 // StartReplica starts this node's member of its group, registers the group
 // service, and stops the member at shutdown. Hooks can run before it returns.
-func (e *Environment) StartReplica(stateMachine machine.StateMachine, hooks replica.Hooks) (*replica.Node, error) {
+func (e *Environment) StartReplica(
+	stateMachine machine.StateMachine, migration machine.Migration, hooks replica.Hooks,
+) (*replica.Node, error) {
 	if err := e.claimDataDirectory(); err != nil {
 		return nil, err
 	}
 	hooks.OnSettings = e.settings.observeStored
-	member, err := replica.Start(e.buildReplicaConfig(stateMachine, hooks))
+	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
+	replicaConfig.Migration = migration
+	member, err := replica.Start(replicaConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +149,7 @@ func identifyCaller(ctx context.Context) (replica.Caller, error) {
 // accept such a log, and could elect it.
 func (e *Environment) claimDataDirectory() error {
 	settings := e.GetSettings()
-	expected := fmt.Sprintf("version=1 cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d",
+	expected := fmt.Sprintf("cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d",
 		e.Cluster.ID, e.ID.GetGroupName(), settings.LedgerCount, settings.ShardCount, settings.ReplicaCount)
 	if e.ID.Role == config.RoleLedger {
 		ledger := settings.GetLedger(e.ID.Group)
@@ -153,13 +158,14 @@ func (e *Environment) claimDataDirectory() error {
 	path := filepath.Join(e.file.DataDirectory, ownerFileName)
 	actual, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return atomicfile.Write(path, []byte(expected))
+	case errors.Is(err, fs.ErrNotExist) || string(actual) == "version=1 "+expected:
+		// From here on, a build of version 1 refuses the directory before it opens a file.
+		return atomicfile.Write(path, []byte(ownerVersion+expected))
 	case err != nil:
 		return err
-	case string(actual) != expected:
+	case string(actual) != ownerVersion+expected:
 		return fmt.Errorf("data_directory=%s was written with %q, but the configuration says %q",
-			e.file.DataDirectory, actual, expected)
+			e.file.DataDirectory, actual, ownerVersion+expected)
 	}
 	return nil
 }

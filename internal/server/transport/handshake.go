@@ -13,6 +13,10 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 )
 
+// nodeProtocol is the ALPN name of the traffic between nodes. Release 0.1.0, which
+// would ignore what it does not know, offers only "h2".
+const nodeProtocol = "cervane/2"
+
 // handshaker builds a new TLS configuration for each handshake, so that rotated
 // certificates and authorities take effect without a restart.
 type handshaker struct {
@@ -23,11 +27,14 @@ type handshaker struct {
 
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
+	tlsConfig.NextProtos = []string{nodeProtocol}
 	return h.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, raw))
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return h.admitPeer(credentials.NewTLS(h.network.credentials.NewServerConfig()).ServerHandshake(raw))
+	tlsConfig := h.network.credentials.NewServerConfig()
+	tlsConfig.NextProtos = []string{nodeProtocol}
+	return h.admitPeer(credentials.NewTLS(tlsConfig).ServerHandshake(raw))
 }
 
 // admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
@@ -55,6 +62,10 @@ func (c *peerConnection) checkPeer() error {
 	identity, err := auth.GetConnectionIdentity(c.state)
 	if err != nil {
 		return err
+	}
+	if c.state.NegotiatedProtocol != nodeProtocol {
+		return fmt.Errorf("%s runs release 0.1.0, which cannot run beside this one: stop every node and upgrade them together",
+			identity)
 	}
 	return CheckMembership(c.network.cluster.Load(), identity)
 }

@@ -274,8 +274,10 @@ func (x *GroupCommand) GetHighPriority() bool {
 }
 
 type GroupCommandBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      []*GroupCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands []*GroupCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The state-machine version of the payloads. A leader that logs an earlier version ends the stream.
+	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *GroupCommandBatch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type GroupReply struct {
@@ -710,6 +719,10 @@ type MemberStatus struct {
 	PendingBytes uint64 `protobuf:"varint,13,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	// Why the member is UNREACHABLE.
 	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	// The state-machine version at applied_index.
+	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	// The comparisons with a peer's state digest that have failed since the process started.
+	DigestMismatchCount uint64 `protobuf:"varint,16,opt,name=digest_mismatch_count,json=digestMismatchCount,proto3" json:"digest_mismatch_count,omitempty"`
 	// The group's settings at applied_index. Absent until the group has logged them.
 	Settings      *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -844,6 +857,20 @@ func (x *MemberStatus) GetError() string {
 	return ""
 }
 
+func (x *MemberStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetDigestMismatchCount() uint64 {
+	if x != nil {
+		return x.DigestMismatchCount
+	}
+	return 0
+}
+
 func (x *MemberStatus) GetSettings() *GroupSettings {
 	if x != nil {
 		return x.Settings
@@ -866,6 +893,12 @@ type MemberReport struct {
 	WallTimeNs       int64  `protobuf:"varint,8,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
 	// Set in a question by a fenced member: it can follow only a leader of this term or a later one.
 	RequiredTerm uint64 `protobuf:"varint,9,opt,name=required_term,json=requiredTerm,proto3" json:"required_term,omitempty"`
+	// Set in an answer: the newest state-machine version that the sender supports, its latest digest, and the last
+	// index at which it knows a majority to have had its digest.
+	MaxVersion       uint32 `protobuf:"varint,10,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	CheckpointIndex  uint64 `protobuf:"varint,11,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
+	CheckpointDigest uint64 `protobuf:"fixed64,12,opt,name=checkpoint_digest,json=checkpointDigest,proto3" json:"checkpoint_digest,omitempty"`
+	ConfirmedIndex   uint64 `protobuf:"varint,13,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -961,6 +994,34 @@ func (x *MemberReport) GetWallTimeNs() int64 {
 func (x *MemberReport) GetRequiredTerm() uint64 {
 	if x != nil {
 		return x.RequiredTerm
+	}
+	return 0
+}
+
+func (x *MemberReport) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *MemberReport) GetCheckpointIndex() uint64 {
+	if x != nil {
+		return x.CheckpointIndex
+	}
+	return 0
+}
+
+func (x *MemberReport) GetCheckpointDigest() uint64 {
+	if x != nil {
+		return x.CheckpointDigest
+	}
+	return 0
+}
+
+func (x *MemberReport) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
 	}
 	return 0
 }
@@ -1229,7 +1290,7 @@ func (x *LoggedRequest) GetPayload() []byte {
 	return nil
 }
 
-// LogEntry is the data of a Raft log entry, after one version byte.
+// LogEntry is the data of a Raft log entry, after one byte for its state-machine version.
 type LogEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1464,9 +1525,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\fGroupCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
-	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"I\n" +
+	"\rhigh_priority\x18\x03 \x01(\bR\fhighPriority\"c\n" +
 	"\x11GroupCommandBatch\x124\n" +
-	"\bcommands\x18\x01 \x03(\v2\x18.cervane.v1.GroupCommandR\bcommands\"h\n" +
+	"\bcommands\x18\x01 \x03(\v2\x18.cervane.v1.GroupCommandR\bcommands\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"h\n" +
 	"\n" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -1490,7 +1552,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\x8d\x04\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xdb\x04\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -1507,8 +1569,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\atime_ms\x18\v \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0eclock_error_ms\x18\f \x01(\x03R\fclockErrorMs\x12#\n" +
 	"\rpending_bytes\x18\r \x01(\x04R\fpendingBytes\x12\x14\n" +
-	"\x05error\x18\x0e \x01(\tR\x05error\x125\n" +
-	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xf7\x02\n" +
+	"\x05error\x18\x0e \x01(\tR\x05error\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\x122\n" +
+	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x125\n" +
+	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\x99\x04\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1520,7 +1584,13 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12 \n" +
 	"\fwall_time_ns\x18\b \x01(\x03R\n" +
 	"wallTimeNs\x12#\n" +
-	"\rrequired_term\x18\t \x01(\x04R\frequiredTerm\x12D\n" +
+	"\rrequired_term\x18\t \x01(\x04R\frequiredTerm\x12\x1f\n" +
+	"\vmax_version\x18\n" +
+	" \x01(\rR\n" +
+	"maxVersion\x12)\n" +
+	"\x10checkpoint_index\x18\v \x01(\x04R\x0fcheckpointIndex\x12+\n" +
+	"\x11checkpoint_digest\x18\f \x01(\x06R\x10checkpointDigest\x12'\n" +
+	"\x0fconfirmed_index\x18\r \x01(\x04R\x0econfirmedIndex\x12D\n" +
 	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +

@@ -37,6 +37,10 @@ type Task struct {
 // documents the hooks, which may be nil.
 type ApplierConfig struct {
 	StateMachine machine.StateMachine
+	// Migration may be nil.
+	Migration machine.Migration
+	// MaxVersion is that of the Config.
+	MaxVersion   uint8
 	OnApplied    func(entry *machine.Entry)
 	OnLeadership func(isLeader bool)
 	OnSettings   func(settings *pb.GroupSettings) error
@@ -51,6 +55,7 @@ type Applier struct {
 	store              *storage.Store
 	position           Position
 	bytesSinceSnapshot int64
+	digesting          digestingHistory
 }
 
 // NewApplier restores the state machine from store's snapshot, if it has one.
@@ -117,6 +122,10 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		history.BeginEntry(a.position.Index, a.position.TimeMS, 0)
 		return nil, history.EndEntry()
 	}
+	version := raftEntry.GetData()[0]
+	if err := a.checkVersion(version); err != nil {
+		return nil, err
+	}
 	logEntry, err := decodeEntry(raftEntry.GetData())
 	if err != nil {
 		return nil, err
@@ -128,6 +137,7 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	}
 	entry := &machine.Entry{
 		Index:          a.position.Index,
+		Version:        version,
 		TimeMS:         a.position.TimeMS,
 		Entropy:        [entropyBytes]byte(logEntry.GetEntropy()),
 		Requests:       make([]machine.Request, len(logEntry.GetRequests())),
@@ -136,13 +146,11 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	for index, request := range logEntry.GetRequests() {
 		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
 	}
-	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, logEntry.GetHorizonMs()))
-	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
-		history.ExpireIDs(entry.TimeMS - retentionMS)
+	if !isMigrated(version) {
+		return nil, a.applyOldEntry(entry, logEntry.GetHorizonMs())
 	}
-	entry.FollowsRestore = history.CompleteRestore()
-	responses := a.config.StateMachine.Apply(entry, history)
-	if err := history.EndEntry(); err != nil {
+	responses, err := a.runStateMachine(entry, logEntry.GetHorizonMs())
+	if err != nil {
 		return nil, err
 	}
 	if err := a.applySettings(logEntry.GetSettings()); err != nil {
@@ -152,6 +160,34 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		a.config.OnApplied(entry)
 	}
 	return responses, nil
+}
+
+func (a *Applier) applyOldEntry(entry *machine.Entry, horizonMS int64) error {
+	if err := a.raiseVersion(entry.Version); err != nil {
+		return err
+	}
+	a.store.History.BeginEntry(entry.Index, entry.TimeMS, horizonMS)
+	a.config.Migration.Apply(entry, a.store.History)
+	return a.store.History.EndEntry()
+}
+
+func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]byte, error) {
+	history := a.store.History
+	history.BeginEntry(entry.Index, entry.TimeMS, machine.LimitHorizonMS(a.config.StateMachine, horizonMS))
+	if retentionMS := a.position.Settings.GetIdRetentionMs(); retentionMS > 0 {
+		history.ExpireIDs(entry.TimeMS - retentionMS)
+	}
+	if err := a.raiseVersion(entry.Version); err != nil {
+		return nil, err
+	}
+	entry.FollowsRestore = history.CompleteRestore()
+	a.digesting.beginEntry(history, a.position.Digest)
+	responses := a.config.StateMachine.Apply(entry, &a.digesting)
+	a.position.Digest = a.digesting.hash.Sum64()
+	if entry.Index%checkpointInterval == 0 {
+		a.position.Checkpoint = Checkpoint{Index: entry.Index, Digest: a.position.Digest}
+	}
+	return responses, history.EndEntry()
 }
 
 // Install replaces the state, the history and the log with the Snapshot of a Write.
@@ -165,15 +201,13 @@ func (a *Applier) Install(staged *storage.StagedSnapshot) error {
 func (a *Applier) restoreSnapshot() error {
 	metadata := a.store.GetSnapshotMetadata()
 	err := a.store.ReadSnapshotState(func(reader io.Reader) error {
-		header, err := readSnapshotHeader(reader)
-		if err != nil {
+		a.position, a.bytesSinceSnapshot = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}, 0
+		if err := a.restoreHeader(reader); err != nil {
 			return err
 		}
-		a.position = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm(), TimeMS: header.TimeMS, OriginMS: header.OriginMS}
-		if err := a.restoreSettings(header, reader); err != nil {
-			return err
+		if !isMigrated(a.position.Version) {
+			return a.config.Migration.Restore(reader)
 		}
-		a.bytesSinceSnapshot = 0
 		return a.config.StateMachine.Restore(reader)
 	})
 	if err != nil {
@@ -183,7 +217,12 @@ func (a *Applier) restoreSnapshot() error {
 }
 
 // IsSnapshotDue reports whether the log has grown enough since the last snapshot.
-func (a *Applier) IsSnapshotDue() bool { return a.bytesSinceSnapshot >= a.config.SnapshotBytes }
+func (a *Applier) IsSnapshotDue() bool {
+	return a.CanSnapshot() && a.bytesSinceSnapshot >= a.config.SnapshotBytes
+}
+
+// CanSnapshot is false before the first entry, and while a Migration holds the state.
+func (a *Applier) CanSnapshot() bool { return isMigrated(a.position.Version) }
 
 // BeginSnapshot captures the state. The caller must call commit, which may run
 // concurrently with later tasks, before it begins another snapshot.

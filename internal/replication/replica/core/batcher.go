@@ -56,6 +56,8 @@ type batcher struct {
 
 	lastSealedAt time.Duration
 	pendingBytes int
+	// version is the last result of GetLoggedVersion.
+	version uint8
 }
 
 // Submit admits command or returns ErrNotLeader or ErrOverloaded.
@@ -167,7 +169,7 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	for index, command := range sealed.commands {
 		logEntry.Requests[index] = &pb.LoggedRequest{Caller: uint32(command.Request.Caller), Payload: command.Request.Payload}
 	}
-	return encodeEntry(logEntry)
+	return encodeEntry(c.GetLoggedVersion(), logEntry)
 }
 
 func getRank(command Command) int {

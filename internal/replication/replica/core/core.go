@@ -63,6 +63,7 @@ type Core struct {
 	pipeline   pipeline
 	reads      reads
 	settings   settingsState
+	digests    digestState
 }
 
 // peer is what a member knows about another member.
@@ -77,6 +78,9 @@ type peer struct {
 	answer *pb.MemberReport
 	// initialSettings are those of the peer's configuration, or nil if it has applied the group's.
 	initialSettings *pb.GroupSettings
+	// maxVersion is the newest state-machine version that the peer supports, or 0 until it answers.
+	maxVersion uint8
+	digest     peerDigest
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
@@ -214,20 +218,22 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		role = pb.MemberRole_MEMBER_ROLE_FOLLOWER
 	}
 	return &pb.MemberStatus{
-		MemberId:         c.config.MemberID,
-		Role:             role,
-		Term:             c.hardState.GetTerm(),
-		LeaderId:         c.state.Lead,
-		Fenced:           c.IsFenced(),
-		AwaitedMemberIds: c.getAwaitedMemberIDs(),
-		LastIndex:        c.last.index,
-		CommitIndex:      c.hardState.GetCommit(),
-		AppliedIndex:     c.applied.Index,
-		SnapshotIndex:    c.store.GetSnapshotMetadata().GetIndex(),
-		TimeMs:           c.applied.TimeMS,
-		ClockErrorMs:     (now.Wall - c.getMedianWallTime()).Milliseconds(),
-		PendingBytes:     uint64(c.batcher.pendingBytes),
-		Settings:         c.applied.Settings,
+		MemberId:            c.config.MemberID,
+		Role:                role,
+		Term:                c.hardState.GetTerm(),
+		LeaderId:            c.state.Lead,
+		Fenced:              c.IsFenced(),
+		AwaitedMemberIds:    c.getAwaitedMemberIDs(),
+		LastIndex:           c.last.index,
+		CommitIndex:         c.hardState.GetCommit(),
+		AppliedIndex:        c.applied.Index,
+		SnapshotIndex:       c.store.GetSnapshotMetadata().GetIndex(),
+		TimeMs:              c.applied.TimeMS,
+		ClockErrorMs:        (now.Wall - c.getMedianWallTime()).Milliseconds(),
+		PendingBytes:        uint64(c.batcher.pendingBytes),
+		Settings:            c.applied.Settings,
+		Version:             uint32(c.applied.Version),
+		DigestMismatchCount: c.digests.mismatchCount,
 	}
 }
 

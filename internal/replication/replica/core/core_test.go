@@ -268,14 +268,3 @@ func TestSurveyRestartsWhenAPeerDoes(t *testing.T) {
 		t.Errorf("awaited members = %v, expected [%d]", awaited, otherID)
 	}
 }
-
-func TestUnknownEntryVersionIsRefused(t *testing.T) {
-	data := encodeEntry(&pb.LogEntry{Entropy: make([]byte, entropyBytes)})
-	if _, err := decodeEntry(data); err != nil {
-		t.Fatal(err)
-	}
-	data[0]++
-	if _, err := decodeEntry(data); err == nil {
-		t.Error("decodeEntry accepted version 2")
-	}
-}

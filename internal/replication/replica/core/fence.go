@@ -74,8 +74,8 @@ func (c *Core) fenceAllowsCampaign() bool {
 }
 
 func (c *Core) liftFenceIfCaughtUp() {
-	// A new group has no time to answer with until its first stamped entry.
-	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && c.applied.TimeMS != 0 {
+	// The state machine has no time to answer with until it has applied an entry.
+	if !c.fence.isLifted && c.AcceptsTerm(c.applied.Term) && isMigrated(c.applied.Version) {
 		c.fence.isLifted = true
 		c.config.Logger.Info("caught up, fence lifted", "term", c.applied.Term, "applied_index", c.applied.Index)
 	}
@@ -104,6 +104,8 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 	case report.GetAskerIncarnation() == c.fence.incarnation:
 		sender.observeWallTime(report, c.now.Monotonic)
 		c.observeInitialSettings(sender, report.GetInitialSettings())
+		sender.maxVersion = uint8(report.GetMaxVersion())
+		c.compareDigests(sender, report)
 		if !c.fence.isLifted {
 			c.recordAnswer(sender, report)
 		}
@@ -121,6 +123,10 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 		LastIndex:        max(c.last.index, c.getMinimumLog().index),
 		WallTimeNs:       int64(c.now.Wall),
 		InitialSettings:  c.getReportedSettings(),
+		MaxVersion:       uint32(c.config.MaxVersion),
+		CheckpointIndex:  c.getLastCheckpoint().Index,
+		CheckpointDigest: c.getLastCheckpoint().Digest,
+		ConfirmedIndex:   c.getConfirmedIndex(),
 	}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {

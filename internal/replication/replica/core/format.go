@@ -9,27 +9,19 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// formatVersion is the first byte of each entry.
-const formatVersion = 1
-
-// snapshotVersion is the first byte of a snapshot's state. From version 2, the group's settings follow the header.
-const snapshotVersion = 2
-
 const entropyBytes = len(machine.Entry{}.Entropy)
 
-func encodeEntry(logEntry *pb.LogEntry) []byte {
+// encodeEntry returns the state-machine version, followed by logEntry.
+func encodeEntry(version uint8, logEntry *pb.LogEntry) []byte {
 	data := make([]byte, 1+logEntry.SizeVT())
-	data[0] = formatVersion
+	data[0] = version
 	// The generated encoder has no failing path.
 	_, _ = logEntry.MarshalToSizedBufferVT(data[1:])
 	return data
 }
 
-// decodeEntry takes data that is not empty.
+// decodeEntry takes data of a known version.
 func decodeEntry(data []byte) (*pb.LogEntry, error) {
-	if data[0] != formatVersion {
-		return nil, fmt.Errorf("entry has version=%d, expected %d", data[0], formatVersion)
-	}
 	logEntry := &pb.LogEntry{}
 	if err := logEntry.UnmarshalVT(data[1:]); err != nil {
 		return nil, err
@@ -40,27 +32,36 @@ func decodeEntry(data []byte) (*pb.LogEntry, error) {
 	return logEntry, nil
 }
 
-// snapshotHeader precedes the state machine's bytes in a snapshot.
+// snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,
+// the digest and the group's settings follow it.
 type snapshotHeader struct {
 	Version          uint8
 	TimeMS, OriginMS int64
 }
 
 func writeSnapshotHeader(writer io.Writer, position Position) error {
-	header := snapshotHeader{snapshotVersion, position.TimeMS, position.OriginMS}
+	header := snapshotHeader{position.Version, position.TimeMS, position.OriginMS}
 	if err := binary.Write(writer, binary.LittleEndian, header); err != nil {
+		return err
+	}
+	if err := binary.Write(writer, binary.LittleEndian, position.Digest); err != nil {
 		return err
 	}
 	return writeSettings(writer, position.Settings)
 }
 
-func readSnapshotHeader(reader io.Reader) (snapshotHeader, error) {
+// restoreHeader reads the output of writeSnapshotHeader into the position.
+func (a *Applier) restoreHeader(reader io.Reader) error {
 	var header snapshotHeader
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
-		return header, fmt.Errorf("read snapshot header: %w", err)
+		return fmt.Errorf("read snapshot header: %w", err)
 	}
-	if header.Version < 1 || header.Version > snapshotVersion {
-		return header, fmt.Errorf("snapshot has version=%d, expected 1 to %d", header.Version, snapshotVersion)
+	a.position.Version, a.position.TimeMS, a.position.OriginMS = header.Version, header.TimeMS, header.OriginMS
+	if err := a.checkVersion(header.Version); err != nil || !isMigrated(header.Version) {
+		return err
 	}
-	return header, nil
+	if err := binary.Read(reader, binary.LittleEndian, &a.position.Digest); err != nil {
+		return fmt.Errorf("read snapshot digest: %w", err)
+	}
+	return a.restoreSettings(reader)
 }

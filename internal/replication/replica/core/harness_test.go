@@ -31,11 +31,14 @@ type recordingMachine struct {
 	machine.StateMachine
 	group    *testGroup
 	requests []appliedRequest
+	// defect is added to the value that each request stores.
+	defect string
 }
 
-func (m *recordingMachine) Apply(entry *machine.Entry, _ machine.History) [][]byte {
+func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	for _, request := range entry.Requests {
 		m.requests = append(m.requests, appliedRequest{string(request.Payload), entry.TimeMS, m.group.now})
+		history.Put([]byte("key"), []byte("value"+m.defect))
 	}
 	return make([][]byte, len(entry.Requests))
 }
@@ -50,22 +53,26 @@ type testMember struct {
 	inbox   []Message
 
 	leadershipCalls []bool
+	// err is the failure that stopped the member, if the group allows failures.
+	err error
 	// A paused member does nothing. A member with a stalled disk or state machine does everything else.
 	isPaused, isDiskStalled, isApplyStalled bool
 }
 
 // testGroup runs three members in lockstep, without goroutines.
 type testGroup struct {
-	t       *testing.T
-	config  Config
-	now     time.Duration
-	members []*testMember
+	t              *testing.T
+	config         Config
+	now            time.Duration
+	members        []*testMember
+	allowsFailures bool
 	// observe sees each message, and returns false to lose it.
 	observe func(Message) bool
 }
 
 func startGroup(t *testing.T, config Config) *testGroup {
 	config.MemberCount, config.BatchWindow, config.ElectionTimeout = 3, testBatchWindow, testElectionTimeout
+	config.MaxVersion = machine.OldestVersion
 	config.Entropy, config.Logger = rand.NewChaCha8([32]byte{}), slog.New(slog.DiscardHandler)
 	g := &testGroup{t: t, config: config, members: make([]*testMember, 3), observe: func(Message) bool { return true }}
 	for id := range uint64(3) {
@@ -88,6 +95,7 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	g.requireNoError(err)
 	m.applier, err = NewApplier(ApplierConfig{
 		StateMachine: m.state,
+		MaxVersion:   g.config.MaxVersion,
 		OnLeadership: func(isLeader bool) { m.leadershipCalls = append(m.leadershipCalls, isLeader) },
 	}, m.store)
 	g.requireNoError(err)
@@ -128,18 +136,33 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 		m.pending.Writes = nil
 	}
 	output, err := m.core.Advance(now)
-	g.requireNoError(err)
+	if g.stopOnError(m, err) {
+		return nil
+	}
 	m.pending.Writes, m.pending.Tasks = append(m.pending.Writes, output.Writes...), append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {
 		for _, task := range m.pending.Tasks {
 			complete, err := m.applier.Run(task)
-			g.requireNoError(err)
+			if g.stopOnError(m, err) {
+				return nil
+			}
 			complete()
 		}
 		m.core.FinishTasks(now, m.pending.Tasks, m.applier.GetPosition())
 		m.pending.Tasks = nil
 	}
 	return output.Messages
+}
+
+// stopOnError pauses a member that has failed, and reports whether it did.
+func (g *testGroup) stopOnError(m *testMember, err error) bool {
+	if !g.allowsFailures {
+		g.requireNoError(err)
+	}
+	if err != nil {
+		m.err, m.isPaused = err, true
+	}
+	return err != nil
 }
 
 // getRoles returns the one running member that leads, and the others.

@@ -116,6 +116,7 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 		b.pendingBytes -= popFront(&b.released).bytes
 	}
 	c.applied, c.pipeline.lastAppliedAt = applied, now.Monotonic
+	c.recordCheckpoint(applied.Checkpoint)
 	c.liftFenceIfCaughtUp()
 }
 

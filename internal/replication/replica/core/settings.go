@@ -164,10 +164,7 @@ func writeSettings(writer io.Writer, settings *pb.GroupSettings) error {
 }
 
 // restoreSettings reads the output of writeSettings.
-func (a *Applier) restoreSettings(header snapshotHeader, reader io.Reader) error {
-	if header.Version == 1 {
-		return nil
-	}
+func (a *Applier) restoreSettings(reader io.Reader) error {
 	var byteCount uint32
 	if err := binary.Read(reader, binary.LittleEndian, &byteCount); err != nil || byteCount == 0 {
 		return err

@@ -45,6 +45,8 @@ type Config struct {
 	ClockSkew       time.Duration
 	ClockDriftPPM   int64
 	SettingValues   []string
+	// MaxVersion is the newest state-machine version that the member supports.
+	MaxVersion uint8
 	// HasServedBefore is true if there is evidence, outside the store, that the
 	// group has existed. It then never starts again from an empty log.
 	HasServedBefore bool
@@ -113,6 +115,11 @@ type Position struct {
 	TimeMS      int64
 	// OriginMS is the time of the group's first entry, or 0 before it.
 	OriginMS int64
+	// Version is the state-machine version, or 0 before the first entry.
+	Version uint8
+	// Digest covers all that the state machine has written. Checkpoint is its latest value for comparison.
+	Digest     uint64
+	Checkpoint Checkpoint
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }

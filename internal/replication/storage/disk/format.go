@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ var ErrUnsupportedVersion = errors.New("format version is not supported")
 type Format struct {
 	Name    string
 	Version uint32
+	// OldestVersion, unless 0, is the first version that Version only adds to. Those are read too.
+	OldestVersion uint32
 }
 
 // Unmarshaler is a message with a generated decoder.
@@ -48,7 +51,8 @@ func (f Format) ReadHeader(reader io.Reader) error {
 	if len(payload) < 4 || string(payload[4:]) != f.Name {
 		return NewCorruptionError("header is %.40q, expected format=%s", payload, f.Name)
 	}
-	if version := binary.LittleEndian.Uint32(payload); version != f.Version {
+	version := binary.LittleEndian.Uint32(payload)
+	if version > f.Version || version < cmp.Or(f.OldestVersion, f.Version) {
 		return fmt.Errorf("%s has version=%d, expected %d: %w", f.Name, version, f.Version, ErrUnsupportedVersion)
 	}
 	return nil

@@ -1,0 +1,226 @@
+package swap
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cervane/cervane/internal/migration/format1/pb"
+)
+
+// ValidateID checks a client-chosen identifier. Control characters are
+// excluded so that an ID can be a component of a NUL-separated history key.
+func ValidateID(field, value string) *pb.Error {
+	switch {
+	case value == "":
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s is empty", field)
+	case len(value) > MaxIDBytes:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"%s=%.32q... has %d bytes, expected at most %d", field, value, len(value), MaxIDBytes)
+	case !isPrintableASCII(value) && (!utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl)):
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"%s=%q, expected UTF-8 without control characters", field, value)
+	}
+	return nil
+}
+
+func isPrintableASCII(value string) bool {
+	for index := range len(value) {
+		if value[index] < ' ' || value[index] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+// ValidateParticipant checks a participant name, which is any ID but Issuer.
+func ValidateParticipant(field, value string) *pb.Error {
+	if value == Issuer {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s=%q is reserved for the issuer", field, value)
+	}
+	return ValidateID(field, value)
+}
+
+// ValidateAmount checks that value is from 1 to MaxAmount.
+func ValidateAmount(field string, value int64) *pb.Error {
+	if value < 1 || value > MaxAmount {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+			"%s=%d, expected 1 to %d minor units", field, value, MaxAmount)
+	}
+	return nil
+}
+
+// ValidateDebt checks the parties and the amount of an obligation.
+func ValidateDebt(debtor, creditor string, amount int64) *pb.Error {
+	if err := validateParties("debtor", debtor, "creditor", creditor); err != nil {
+		return err
+	}
+	return ValidateAmount("amount", amount)
+}
+
+func validateParties(fromField, from, toField, to string) *pb.Error {
+	if err := ValidateParticipant(fromField, from); err != nil {
+		return err
+	}
+	if err := ValidateParticipant(toField, to); err != nil {
+		return err
+	}
+	if from == to {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_SELF_DEBT, "%s and %s are both %q", fromField, toField, from)
+	}
+	return nil
+}
+
+// ValidateTransfer checks a transfer, a deposit (payer is Issuer) or a
+// withdrawal (payee is Issuer).
+func ValidateTransfer(payer, payee string, amount int64) *pb.Error {
+	var err *pb.Error
+	switch Issuer {
+	case payer:
+		err = ValidateParticipant("payee", payee)
+	case payee:
+		err = ValidateParticipant("payer", payer)
+	default:
+		err = validateParties("payer", payer, "payee", payee)
+	}
+	if err != nil {
+		return err
+	}
+	return ValidateAmount("amount", amount)
+}
+
+// ValidateLeg checks that leg pays distinct obligations that sum to amount.
+func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
+	if err := validateParties("payer", leg.GetPayer(), "payee", leg.GetPayee()); err != nil {
+		return err
+	}
+	if count := len(leg.Allocations); count < 1 || count > MaxAllocations {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"allocations has %d entries, expected 1 to %d", count, MaxAllocations)
+	}
+	unallocated := amount
+	for index, allocation := range leg.Allocations {
+		if err := validateAllocation(allocation, leg.Allocations[:index]); err != nil {
+			return addContext(err, "allocations[%d]", index)
+		}
+		if unallocated -= allocation.Amount; unallocated < 0 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+				"allocations sum to more than the cycle's amount=%d", amount)
+		}
+	}
+	if unallocated > 0 {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+			"allocations sum to %d, expected the cycle's amount=%d", amount-unallocated, amount)
+	}
+	return nil
+}
+
+func validateAllocation(allocation *pb.Allocation, preceding []*pb.Allocation) *pb.Error {
+	if err := ValidateID("obligation_id", allocation.GetObligationId()); err != nil {
+		return err
+	}
+	for _, other := range preceding {
+		if other.ObligationId == allocation.ObligationId {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"obligation_id=%q is repeated", allocation.ObligationId)
+		}
+	}
+	return ValidateAmount("amount", allocation.Amount)
+}
+
+// ValidateLedger checks that ledger is from 1 to ledgerCount.
+func ValidateLedger(ledger uint32, ledgerCount int) *pb.Error {
+	if ledger < 1 || int64(ledger) > int64(ledgerCount) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=%d, expected 1 to %d", ledger, ledgerCount)
+	}
+	return nil
+}
+
+// ValidateSubmission checks that submission is a closed chain of distinct
+// participants in one currency. currencies[i] is the currency of ledger i+1.
+func ValidateSubmission(submission *pb.CycleSubmission, currencies []string) *pb.Error {
+	if err := ValidateID("submission_id", submission.GetSubmissionId()); err != nil {
+		return err
+	}
+	if err := validateHopCount(len(submission.Legs)); err != nil {
+		return err
+	}
+	if err := ValidateAmount("amount", submission.Amount); err != nil {
+		return err
+	}
+	if submission.DeadlineMs < 0 {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "deadline_ms=%d is negative", submission.DeadlineMs)
+	}
+	for index := range submission.Legs {
+		if err := validateChainLeg(submission, index, currencies); err != nil {
+			return addContext(err, "legs[%d]", index)
+		}
+	}
+	return nil
+}
+
+func validateChainLeg(submission *pb.CycleSubmission, index int, currencies []string) *pb.Error {
+	legs := submission.Legs
+	leg, next := legs[index], legs[(index+1)%len(legs)]
+	if err := ValidateLedger(leg.GetLedger(), len(currencies)); err != nil {
+		return err
+	}
+	if err := ValidateLeg(leg, submission.Amount); err != nil {
+		return err
+	}
+	if leg.Payee != next.GetPayer() {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED,
+			"payee=%q, expected the next leg's payer %.128q", leg.Payee, next.GetPayer())
+	}
+	for _, other := range legs[:index] {
+		if other.Payer == leg.Payer {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"payer=%q is repeated, expected distinct participants", leg.Payer)
+		}
+	}
+	if currency, expected := currencies[leg.Ledger-1], currencies[legs[0].Ledger-1]; currency != expected {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH,
+			"ledger=%d has currency %s, expected %s as in legs[0]", leg.Ledger, currency, expected)
+	}
+	return nil
+}
+
+func validateHopCount(hopCount int) *pb.Error {
+	if hopCount < MinHops || hopCount > MaxHops {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
+			"cycle has %d legs, expected %d to %d", hopCount, MinHops, MaxHops)
+	}
+	return nil
+}
+
+// maxScheduleMS bounds times and intervals so that the schedule cannot overflow.
+const maxScheduleMS = 1 << 56
+
+// ValidateTerms checks that terms describe a well-formed, strictly staggered swap.
+func ValidateTerms(terms *pb.SwapTerms) *pb.Error {
+	if len(terms.GetHashlock()) != SecretSize {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"hashlock has %d bytes, expected %d", len(terms.GetHashlock()), SecretSize)
+	}
+	if err := ValidateID("submission_id", terms.SubmissionId); err != nil {
+		return err
+	}
+	if err := validateHopCount(len(terms.Ledgers)); err != nil {
+		return err
+	}
+	if terms.StaggerMs < 1 || terms.StaggerMs > maxScheduleMS {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"stagger_ms=%d, expected 1 to %d", terms.StaggerMs, int64(maxScheduleMS))
+	}
+	if terms.FirstTimeoutMs < terms.LeaseUntilMs || terms.FirstTimeoutMs > maxScheduleMS {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"first_timeout_ms=%d, expected lease_until_ms=%d to %d", terms.FirstTimeoutMs, terms.LeaseUntilMs, int64(maxScheduleMS))
+	}
+	return ValidateAmount("amount", terms.Amount)
+}
+
+func addContext(err *pb.Error, format string, index int) *pb.Error {
+	err.Message = fmt.Sprintf(format, index) + ": " + err.Message
+	return err
+}

@@ -1,0 +1,138 @@
+package core
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// checkpointInterval is the distance between the log indexes at which members compare digests.
+	checkpointInterval = 32
+	// maxCheckpointCount covers a minute of entries at the highest rate.
+	maxCheckpointCount = 512
+)
+
+// Checkpoint is a member's digest after the entry at Index.
+type Checkpoint struct {
+	Index, Digest uint64
+}
+
+// digestingHistory hashes everything that the state machine writes. Events carry
+// the figures that hold after them, so a difference in memory changes the digest
+// as soon as it has any effect.
+type digestingHistory struct {
+	machine.History
+	hash    xxhash.Digest
+	scratch [64]byte
+}
+
+// beginEntry chains the entry's writes to the digest of all earlier ones.
+func (h *digestingHistory) beginEntry(history machine.History, previousDigest uint64) {
+	h.History = history
+	h.hash.ResetWithSeed(previousDigest)
+}
+
+// Writes to an xxhash.Digest do not fail.
+func (h *digestingHistory) addBytes(data []byte) { _, _ = h.hash.Write(data) }
+
+func (h *digestingHistory) Put(key, value []byte) {
+	h.addBytes(key)
+	h.addBytes(value)
+	h.History.Put(key, value)
+}
+
+func (h *digestingHistory) Append(stream machine.Stream, record []byte) {
+	h.addBytes(record)
+	h.History.Append(stream, record)
+}
+
+func (h *digestingHistory) PutID(key machine.IDKey, record machine.IDRecord) {
+	encoded := binary.LittleEndian.AppendUint64(append(h.scratch[:0], key[:]...), record.Digest)
+	encoded = binary.LittleEndian.AppendUint64(encoded, record.Cursor)
+	h.addBytes(binary.LittleEndian.AppendUint64(encoded, uint64(record.Detail)<<16|uint64(record.Verdict)))
+	h.History.PutID(key, record)
+}
+
+// digestState is what a member has learned by comparing digests.
+type digestState struct {
+	// checkpoints holds the member's latest ones, in index order.
+	checkpoints []Checkpoint
+	// mismatchCount counts the comparisons that failed.
+	mismatchCount uint64
+}
+
+// peerDigest is the comparison with one peer, in its present incarnation.
+type peerDigest struct {
+	incarnation uint64
+	// pending is a checkpoint of the peer that this member has not reached.
+	pending Checkpoint
+	// matchedIndex and mismatchedIndex are those of the last equal and the first unequal checkpoint, or 0.
+	matchedIndex, mismatchedIndex uint64
+}
+
+func (c *Core) recordCheckpoint(checkpoint Checkpoint) {
+	if checkpoint.Index > c.getLastCheckpoint().Index {
+		kept := c.digests.checkpoints
+		c.digests.checkpoints = append(kept[max(len(kept)-maxCheckpointCount+1, 0):], checkpoint)
+	}
+}
+
+func (c *Core) getLastCheckpoint() Checkpoint {
+	if count := len(c.digests.checkpoints); count > 0 {
+		return c.digests.checkpoints[count-1]
+	}
+	return Checkpoint{}
+}
+
+// getConfirmedIndex returns the last index at which a majority is known to have had this member's digest.
+func (c *Core) getConfirmedIndex() uint64 {
+	indexes := []uint64{c.getLastCheckpoint().Index}
+	for _, other := range c.peers {
+		indexes = append(indexes, other.digest.matchedIndex)
+	}
+	slices.Sort(indexes)
+	return indexes[(len(indexes)-1)/2]
+}
+
+// compareDigests handles the checkpoint in a peer's answer. A member that a
+// majority contradicts fails as corrupt, so that its state is replaced. Without
+// such a majority nobody can tell which state is right, and only the alert fires.
+func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
+	state := &sender.digest
+	if state.incarnation != answer.GetIncarnation() {
+		*state = peerDigest{incarnation: answer.GetIncarnation()}
+	}
+	if state.pending.Index <= c.getLastCheckpoint().Index {
+		c.compareCheckpoint(sender, state.pending)
+		state.pending = Checkpoint{Index: answer.GetCheckpointIndex(), Digest: answer.GetCheckpointDigest()}
+		c.compareCheckpoint(sender, state.pending)
+	}
+	if state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
+		c.err = fmt.Errorf("the state differs from that of a majority at index=%d: %w",
+			state.mismatchedIndex, storage.ErrCorrupt)
+	}
+}
+
+func (c *Core) compareCheckpoint(sender *peer, reported Checkpoint) {
+	position, isFound := slices.BinarySearchFunc(c.digests.checkpoints, reported.Index,
+		func(own Checkpoint, index uint64) int { return cmp.Compare(own.Index, index) })
+	switch state := &sender.digest; {
+	case !isFound:
+	case c.digests.checkpoints[position] == reported:
+		state.matchedIndex = max(state.matchedIndex, reported.Index)
+	default:
+		c.digests.mismatchCount++
+		if state.mismatchedIndex == 0 {
+			state.mismatchedIndex = reported.Index
+			c.config.Logger.Error("state differs from a peer's", "peer_id", sender.id, "index", reported.Index)
+		}
+	}
+}
