@@ -23,6 +23,18 @@ inline release_leg(a, leg) {
   fi
 }
 
+#define IS_ELSEWHERE_OR_LOCKED(a, leg) (ledger_of[leg] != ledger || IS_LOCKED(a, leg))
+
+inline report_locks(ledger) {
+  for (attempt_index : 0 .. ATTEMPT_COUNT - 1) {
+    if
+    :: clock[ledger] == FIRST_TIMEOUT && !has_marker[ledger] && ALL_LEGS(IS_ELSEWHERE_OR_LOCKED, attempt_index) ->
+       lock_reports[ledger] = lock_reports[ledger] | (1 << attempt_index)
+    :: else
+    fi
+  }
+}
+
 inline expire_legs(ledger) {
   for (attempt_index : 0 .. ATTEMPT_COUNT - 1) {
     for (leg_index : 0 .. LEG_COUNT - 1) {

@@ -13,7 +13,6 @@
 #define FACT_MARKER 2
 #define FACT_CLAIMED 4
 #define FACT_REFUNDED 16
-#define FACT_NOT_REFUNDED(a) (32 << (a))
 
 /* The first outcome that anyone could have been told, and each ledger's first closed answer. */
 byte outcome;
@@ -38,7 +37,7 @@ inline collect_facts(ledger) {
       if
       :: ledger_of[checked_leg] == ledger ->
          is_open = is_open || IS_OPEN(checked_attempt, checked_leg);
-         facts = facts | (IS_REFUNDED(checked_attempt, checked_leg) -> FACT_REFUNDED : FACT_NOT_REFUNDED(checked_attempt));
+         facts = facts | IS_REFUNDED(checked_attempt, checked_leg) * FACT_REFUNDED;
          facts = facts | IS_CLAIMED(checked_attempt, checked_leg) * FACT_CLAIMED
       :: else
       fi
@@ -71,9 +70,31 @@ inline join_closed_answers() {
 }
 
 #define HAS_MARKER(unused, ledger) has_marker[ledger]
-#define WAS_FULLY_LOCKED \
-  (!(joined_facts & FACT_NOT_REFUNDED(0)) || !(joined_facts & FACT_NOT_REFUNDED(ATTEMPT_COUNT - 1)) || \
-   (FLAW == REFUNDED_IF_ANY_LOCKED && (joined_facts & FACT_REFUNDED)))
+#define LACKS_LOCK_REPORT(a, ledger) (!(lock_reports[ledger] & (1 << (a))))
+#define HAS_LOCK_REPORTS(a) (!ANY_LEDGER(LACKS_LOCK_REPORT, a))
+#define WAS_FULLY_LOCKED (HAS_LOCK_REPORTS(0) || HAS_LOCK_REPORTS(ATTEMPT_COUNT - 1) || \
+  (FLAW == REFUNDED_IF_ANY_LOCKED && (joined_facts & FACT_REFUNDED)))
+
+/* A ledger disproves an attempt by its own legs, or, once the guard has let one be refunded, by a missing report. */
+#define IS_CLAIMED_THERE(ledger, leg) (ledger_of[leg] == ledger && IS_CLAIMED(attempt, leg))
+#define DISPROVES(a, ledger) (clock[ledger] >= FIRST_TIMEOUT && LACKS_LOCK_REPORT(a, ledger) && \
+  (!ANY_LEG(IS_CLAIMED_THERE, ledger) || (GUARD && ANY_LEG(IS_REFUNDED, a))))
+
+/* The reports that need only some of the ledgers. */
+inline report_proven_outcomes() {
+  if
+  :: ANY_LEDGER(DISPROVES, 0) && ANY_LEDGER(DISPROVES, ATTEMPT_COUNT - 1) -> report_outcome(OUTCOME_REFUSED)
+  :: else
+  fi;
+  for (checked_attempt : 0 .. ATTEMPT_COUNT - 1) {
+    if
+    :: GUARD && ANY_LEG(IS_REFUNDED, checked_attempt) &&
+       (checked_attempt == ATTEMPT_COUNT - 1 || ANY_LEDGER(DISPROVES, ATTEMPT_COUNT - 1)) &&
+       (HAS_LOCK_REPORTS(checked_attempt) || FLAW == REFUNDED_WITHOUT_LOCK_REPORTS) -> report_outcome(OUTCOME_REFUNDED)
+    :: else
+    fi
+  }
+}
 
 /* Makes every report that the shard or a gateway could make now. */
 inline report_outcomes() {
@@ -84,9 +105,11 @@ inline report_outcomes() {
   fi;
   if
   :: ALL_LEGS(IS_CLAIMED, attempt) -> report_outcome(OUTCOME_SETTLED)
-  :: phase == REVEALED && ALL_LEGS(IS_REFUNDED, attempt) -> report_outcome(OUTCOME_REFUNDED)
+  :: phase == REVEALED && (GUARD -> ANY_LEG(IS_REFUNDED, attempt) : ALL_LEGS(IS_REFUNDED, attempt)) ->
+     report_outcome(OUTCOME_REFUNDED)
   :: else
   fi;
+  report_proven_outcomes();
   join_closed_answers();
   if
   :: closed_count < ledger_count || (joined_facts & FACT_MARKER) || ALL_LEGS(IS_CLAIMED, attempt)

@@ -42,6 +42,7 @@
 #define ABANDON_KNOWN_SUBMISSION 11
 #define REFUNDED_IF_ANY_LOCKED 12
 #define ABORT_REPORTED_WITHOUT_MARKER 13
+#define REFUNDED_WITHOUT_LOCK_REPORTS 14
 
 /* The lease ends at the first timeout, which is its latest possible end. */
 #define FIRST_TIMEOUT 1
@@ -66,6 +67,7 @@ byte clock[3];
 mtype:leg_state leg_states[ATTEMPT_COUNT * LEG_COUNT] = ABSENT;
 bool knows_submission[3];
 bool has_marker[3];
+byte lock_reports[3]; /* Bit a: at the first timeout, the ledger had its legs of attempt a locked, and no marker. */
 byte reveal_time[3] = NEVER;
 byte reached_sources[3]; /* One bit for each source. */
 bool is_secret_leaked;

@@ -34,7 +34,7 @@ end:
 proctype ledger_commands(byte ledger) {
 end:
   do
-  :: d_step { clock[ledger] < TIMEOUT(0) && MAY_TICK(ledger) -> clock[ledger]++; expire_legs(ledger) }
+  :: d_step { clock[ledger] < TIMEOUT(0) && MAY_TICK(ledger) -> clock[ledger]++; report_locks(ledger); expire_legs(ledger) }
   :: d_step { attempt > 0 -> cancel(ledger, 0, true) }
   :: d_step { phase == ABORTED || (FLAW == CANCEL_WITHOUT_ABORT && phase == REVEALED) -> cancel(ledger, attempt, false) }
   :: d_step { ABANDON -> abandon(ledger) }

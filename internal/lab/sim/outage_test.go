@@ -37,6 +37,11 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		"ledger.2.commit_delay=250ms",
 	}
 	runPair(t, overrides, func(p *pairRun) {
+		flaggedLedgers, recordLeg := map[uint32]bool{}, p.onLegEvent
+		p.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
+			flaggedLedgers[ledger] = flaggedLedgers[ledger] || len(event.GetStatus().GetAwaitedLedgers()) > 0
+			recordLeg(ledger, event)
+		}
 		reported, terms := p.lockWithoutShard(c.unlockedLedger)
 		target := p.ledgers[c.ledger-1]
 		finalTimeout := time.Duration(swap.GetFinalTimeoutMS(terms))*time.Millisecond - target.config.ClockSkew
@@ -59,6 +64,13 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		p.runUntilDone(recoveryTimeout, p.findFencedMember)
 		p.runUntilDone(time.Minute, p.findOpenWork)
 		report := p.finishAudit()
+		for _, missed := range report.Overdue {
+			releasedAtMS := p.legs[missed.Ledger].GetStatus().GetReleasedAtMs()
+			if !flaggedLedgers[missed.Ledger] || releasedAtMS != missed.ObservedAtMS {
+				p.failRun("script", "%s, with released_at_ms=%d and is_flagged=%t, expected its commit time and OVERDUE",
+					missed.Describe(), releasedAtMS, flaggedLedgers[missed.Ledger])
+			}
+		}
 		release, outcome = getMaxLateness(report.Overdue), getMaxLateness(report.LateOutcomes)
 	})
 	return release, outcome

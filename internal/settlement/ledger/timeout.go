@@ -37,8 +37,7 @@ func (l *Ledger) expireLegs(state *swapState) {
 			l.releaseLeg(target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, cause)
 			l.indexHashlock(state)
 		case target.state == stateLocked && l.timeMS >= target.getTimeoutMS():
-			if l.isAwaitingLedger(state.terms) {
-				l.flagIfOverdue(target)
+			if l.flagIfOverdue(target); l.isAwaitingLedger(state.terms) {
 				continue
 			}
 			state.hasAllLockReports = state.lockedLegs&(1<<target.index) != 0
@@ -70,13 +69,18 @@ func getReleaseBoundMS(terms *pb.SwapTerms) int64 {
 	return swap.GetFinalTimeoutMS(terms) + swap.ReleaseBoundMS
 }
 
-// flagIfOverdue publishes a held escrow that has reached its release bound.
+// flagIfOverdue publishes a held escrow that has reached its release bound. If it awaits
+// no other ledger, this one has been down, and the flag precedes the late refund.
 func (l *Ledger) flagIfOverdue(target *leg) {
 	terms := target.swap.terms
 	if len(target.awaitedLedgers) > 0 || l.timeMS < getReleaseBoundMS(terms) {
 		return
 	}
-	l.setAwaitedLedgers(target, l.getAwaitedLedgers(terms))
+	awaited := l.getAwaitedLedgers(terms)
+	if len(awaited) == 0 {
+		awaited = []uint32{l.config.ID}
+	}
+	l.setAwaitedLedgers(target, awaited)
 	l.emitNotice(target)
 	l.emitLeg(target, legTransition{previousState: stateLocked})
 }

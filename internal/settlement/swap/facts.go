@@ -50,6 +50,7 @@ func (f *cycleFacts) deriveStatus() (pb.CycleStatus, pb.RefusalReason) {
 	claimedCount := last.countLegs(pb.LegState_LEG_STATE_CLAIMED)
 	// From the first timeout on, no leg is locked and no shard writes a marker.
 	isDecidable := claimedCount == 0 && f.earliestTimeMS >= f.terms.FirstTimeoutMs
+	candidate := f.findLastCandidate()
 	switch {
 	case claimedCount == len(last.legs):
 		return pb.CycleStatus_CYCLE_STATUS_SETTLED, noRefusal
@@ -59,9 +60,9 @@ func (f *cycleFacts) deriveStatus() (pb.CycleStatus, pb.RefusalReason) {
 		return pb.CycleStatus_CYCLE_STATUS_REFUSED, marker
 	case claimedCount > 0 && last.countLegs(pb.LegState_LEG_STATE_REFUNDED) > 0 && !f.hasOpenLeg:
 		return pb.CycleStatus_CYCLE_STATUS_PARTIAL, noRefusal
-	case isDecidable && !slices.ContainsFunc(f.attempts, f.mayHaveLocked):
+	case isDecidable && candidate == nil:
 		return pb.CycleStatus_CYCLE_STATUS_REFUSED, ReasonAbandoned
-	case isDecidable && slices.ContainsFunc(f.attempts, f.isRefunded):
+	case isDecidable && f.isRefunded(candidate):
 		return pb.CycleStatus_CYCLE_STATUS_REFUNDED, noRefusal
 	case len(f.awaitedLedgers) > 0:
 		return pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, noRefusal
@@ -86,9 +87,14 @@ func (f *cycleFacts) countLocks(joined *attempt) (lockedCount, unknownCount int)
 	return lockedCount, unknownCount
 }
 
-func (f *cycleFacts) mayHaveLocked(joined *attempt) bool {
-	lockedCount, unknownCount := f.countLocks(joined)
-	return lockedCount+unknownCount == len(joined.legs)
+// findLastCandidate returns the last attempt that may have had every leg locked at the first timeout, or nil.
+func (f *cycleFacts) findLastCandidate() *attempt {
+	for _, joined := range slices.Backward(f.attempts) {
+		if lockedCount, unknownCount := f.countLocks(joined); lockedCount+unknownCount == len(joined.legs) {
+			return joined
+		}
+	}
+	return nil
 }
 
 func (f *cycleFacts) isRefunded(joined *attempt) bool {

@@ -73,6 +73,7 @@ func TestArrangeLegsEndsOnTheFastestLedger(t *testing.T) {
 func TestDeriveCycle(t *testing.T) {
 	const (
 		firstTimeoutMS = 1000
+		lateMS         = firstTimeoutMS + swap.RefundWaitMS
 		unseen         = pb.LegState_LEG_STATE_UNSPECIFIED
 		unreachable    = pb.LegState(-1)
 		locked         = pb.LegState_LEG_STATE_LOCKED
@@ -84,7 +85,10 @@ func TestDeriveCycle(t *testing.T) {
 		states       [2]pb.LegState
 		timeMS       int64
 		markedLedger uint32
-		expected     pb.CycleStatus
+		// lockedLegs, if not 0, is the complete set of lock reports.
+		lockedLegs     uint32
+		completeFromMS int64
+		expected       pb.CycleStatus
 	}{
 		{name: "no trace", states: [2]pb.LegState{unseen, unseen}, timeMS: firstTimeoutMS},
 		{name: "all claimed", states: [2]pb.LegState{claimed, claimed}, expected: pb.CycleStatus_CYCLE_STATUS_SETTLED},
@@ -95,9 +99,15 @@ func TestDeriveCycle(t *testing.T) {
 		{name: "marker may follow", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS - 1, expected: pb.CycleStatus_CYCLE_STATUS_PENDING},
 		{name: "all refunded", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS, expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED},
 		{name: "never all locked", states: [2]pb.LegState{refunded, unseen}, timeMS: firstTimeoutMS, expected: pb.CycleStatus_CYCLE_STATUS_REFUSED},
+		{name: "claim and an expired leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS, completeFromMS: lateMS},
+		{name: "refund and an expired leg", states: [2]pb.LegState{unseen, refunded}, timeMS: lateMS, completeFromMS: lateMS},
+		{name: "claim and a missing leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS, expected: pb.CycleStatus_CYCLE_STATUS_PENDING},
+		{name: "no lock report", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, expected: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT},
+		{name: "reported locked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b11, expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED},
+		{name: "reported unlocked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b10, expected: pb.CycleStatus_CYCLE_STATUS_REFUSED},
 		{name: "mixed", states: [2]pb.LegState{refunded, claimed}, timeMS: firstTimeoutMS, expected: pb.CycleStatus_CYCLE_STATUS_PARTIAL},
 	}
-	terms := &pb.SwapTerms{Ledgers: []uint32{1, 2}, FirstTimeoutMs: firstTimeoutMS}
+	terms := &pb.SwapTerms{Ledgers: []uint32{1, 2}, FirstTimeoutMs: firstTimeoutMS, RefundGuard: true}
 	for _, testCase := range testCases {
 		views := map[uint32]swap.LedgerView{3: {Record: &pb.SubmissionRecord{}}}
 		for index, state := range testCase.states {
@@ -105,9 +115,10 @@ func TestDeriveCycle(t *testing.T) {
 			if state != unseen {
 				status := &pb.LegStatus{LegIndex: uint32(index), State: state, ReleasedAtMs: testCase.timeMS}
 				record.Swaps = []*pb.SwapRecord{{Terms: terms, Legs: []*pb.LegRecord{{Leg: &pb.Leg{}, Status: status}}}}
+				record.Swaps[0].LockedLegs, record.Swaps[0].HasAllLockReports = testCase.lockedLegs, testCase.lockedLegs != 0
 			}
 			if state != unreachable {
-				views[terms.Ledgers[index]] = swap.LedgerView{TimeMS: testCase.timeMS, Record: record}
+				views[terms.Ledgers[index]] = swap.LedgerView{TimeMS: testCase.timeMS, Record: record, CompleteFromMS: testCase.completeFromMS}
 			}
 		}
 		if testCase.markedLedger != 0 {
