@@ -165,7 +165,9 @@ func (g *gateway) QueryShard(
 	return decodeMessage[pb.CoordinatorQueryResult](g.world, response)
 }
 
-func (g *gateway) ExecuteOnLedger(_ context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration) {
+func (g *gateway) ExecuteOnLedger(
+	_ context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
+) {
 	w := g.world
 	w.statistics["gateway markers"] += len(commands)
 	response := g.awaitResponse(timeout, func(done func([]byte)) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -47,7 +48,8 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		finalTimeout := time.Duration(swap.GetFinalTimeoutMS(terms))*time.Millisecond - target.config.ClockSkew
 		p.runFor(max(finalTimeout+c.start-p.getWallTime(), 0))
 		startMS := p.getWallTime().Milliseconds()
-		p.auditor.ObserveOutage(audit.Outage{Ledger: c.ledger, StartMS: startMS, EndMS: startMS + c.length.Milliseconds()})
+		endMS := startMS + c.length.Milliseconds()
+		p.auditor.ObserveOutage(audit.Outage{Ledger: c.ledger, StartMS: startMS, EndMS: endMS})
 		var endOutage func()
 		if c.isKill {
 			endOutage = p.killMembers(target.members, false)
@@ -67,7 +69,7 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		for _, missed := range report.Overdue {
 			releasedAtMS := p.legs[missed.Ledger].GetStatus().GetReleasedAtMs()
 			if !flaggedLedgers[missed.Ledger] || releasedAtMS != missed.ObservedAtMS {
-				p.failRun("script", "%s, with released_at_ms=%d and is_flagged=%t, expected its commit time and OVERDUE",
+				p.failRun("script", "%s, released_at_ms=%d, is_flagged=%t; expected the commit time and OVERDUE",
 					missed.Describe(), releasedAtMS, flaggedLedgers[missed.Ledger])
 			}
 		}
@@ -86,7 +88,8 @@ func getMaxLateness(missedBounds []audit.MissedBound) (lateness time.Duration) {
 func (p *pairRun) lockWithoutShard(unlockedLedger uint32) (reported *pb.Cycle, terms *pb.SwapTerms) {
 	for _, leg := range p.submission.Legs {
 		configure := &pb.ConfigureAccountCommand{RequestId: "mandate", Participant: leg.Payer, SelfLocking: new(true)}
-		p.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
+		kind := &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}
+		p.executeCommand(leg.Ledger, &pb.LedgerCommand{Kind: kind})
 	}
 	reported = p.submitPair(p.gateways[0])
 	p.runUntil("the ordered attempt", 5*time.Second, func() bool { return p.legs[1].GetTerms().GetAttempt() == 1 })
@@ -136,7 +139,8 @@ func TestReachableLedgerProvesTheOutcome(t *testing.T) {
 		{ledger: 1, slowClock: 1, start: -20 * time.Second, length: time.Minute},
 	} {
 		if release, outcome := testCase.measureLateness(t); release > 0 || outcome > 0 {
-			t.Errorf("%+v: the release is %s late and the outcome %s, expected neither to be late", testCase, release, outcome)
+			t.Errorf("%+v: the release is %s late and the outcome %s, expected neither to be late",
+				testCase, release, outcome)
 		}
 	}
 }
@@ -163,7 +167,8 @@ func TestSweepOutages(t *testing.T) {
 		starts = append(starts, offset, offset-30*time.Second)
 	}
 	var mutex sync.Mutex
-	tolerated := map[string][]time.Duration{}
+	// tolerated holds each case with the longest length that it tolerates.
+	tolerated := map[string][]outageCase{}
 	t.Run("cases", func(t *testing.T) {
 		for _, testCase := range listOutageCases(starts, []uint32{0, 1, 2}, length) {
 			t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
@@ -173,14 +178,16 @@ func TestSweepOutages(t *testing.T) {
 				defer mutex.Unlock()
 				for name, lateness := range map[string]time.Duration{"release": release, "outcome": outcome} {
 					key := fmt.Sprintf("%s, kill=%t", name, testCase.isKill)
-					tolerated[key] = append(tolerated[key], length-lateness)
+					testCase.length = length - lateness
+					tolerated[key] = append(tolerated[key], testCase)
 				}
 			})
 		}
 	})
-	for key, lengths := range tolerated {
-		t.Logf("%s: %d cases tolerate at least %s", key, len(lengths), slices.Min(lengths))
-		if slices.Min(lengths) < documentedOutage {
+	for key, cases := range tolerated {
+		worst := slices.MinFunc(cases, func(left, right outageCase) int { return cmp.Compare(left.length, right.length) })
+		t.Logf("%s: the worst of %d cases tolerates %s from start=%s", key, len(cases), worst.length, worst.start)
+		if worst.length < documentedOutage {
 			t.Errorf("%s: expected at least %s", key, documentedOutage)
 		}
 	}

@@ -52,7 +52,8 @@ func TestPartlyExpiredCycleHasNoOtherOutcome(t *testing.T) {
 		p.requireOutcome(p.submitPair(p.gateways[0]), 5*time.Second, settled, noReason)
 		// Ledger 2 hears no shard from now on, so only ledger 1 expires its leg.
 		p.addLinkFault(&linkFault{
-			sources: listProcesses(p.listCoordinators()), destinations: listProcesses(p.ledgers[1].members), lossPercent: 100,
+			sources: listProcesses(p.listCoordinators()), destinations: listProcesses(p.ledgers[1].members),
+			lossPercent: 100,
 		})
 		p.runFor(2 * p.settings.HistoryRetention)
 		p.loseCoordinators()
@@ -93,7 +94,8 @@ func TestReturningShardAdoptsTheReportedReason(t *testing.T) {
 	for _, isMarkedLedgerDown := range []bool{false, true} {
 		runPair(t, nil, func(p *pairRun) {
 			heal := p.addLinkFault(&linkFault{
-				sources: listProcesses(p.listCoordinators()), destinations: listProcesses(p.ledgers[1].members), lossPercent: 100,
+				sources: listProcesses(p.listCoordinators()), destinations: listProcesses(p.ledgers[1].members),
+				lossPercent: 100,
 			})
 			reported := p.submitPair(p.gateways[0])
 			p.runUntil("one leg", time.Second, func() bool { return p.legs[1] != nil })

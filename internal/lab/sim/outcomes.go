@@ -79,7 +79,8 @@ func (w *world) observeOutcome(cycle *pb.Cycle) {
 // isTracelessFoundCycle reports whether id is of a finder's cycle that has reserved nothing.
 // It has no client and holds no funds, and only the return of its shard can end it.
 func (w *world) isTracelessFoundCycle(id string) bool {
-	return strings.HasPrefix(id, swap.FinderPrefix) && !slices.ContainsFunc(w.rules.bySubmission[id], func(a *attempt) bool {
+	attempts := w.rules.bySubmission[id]
+	return strings.HasPrefix(id, swap.FinderPrefix) && !slices.ContainsFunc(attempts, func(a *attempt) bool {
 		return a.countLegs(pb.LegState_LEG_STATE_UNSPECIFIED) < len(a.legStates)
 	})
 }

@@ -96,7 +96,9 @@ func (p *pairRun) submitPair(g *gateway) *pb.Cycle {
 	return reported
 }
 
-func (p *pairRun) requireOutcome(reported *pb.Cycle, timeout time.Duration, status pb.CycleStatus, reason pb.RefusalReason) {
+func (p *pairRun) requireOutcome(
+	reported *pb.Cycle, timeout time.Duration, status pb.CycleStatus, reason pb.RefusalReason,
+) {
 	p.runUntil("an outcome", timeout, func() bool { return reported.GetStatus().IsFinal() })
 	if reported.GetStatus() != status || reported.GetReason() != reason {
 		p.failRun("script", "outcome={%v}, expected status=%s and reason=%s", reported, status, reason)

@@ -104,7 +104,9 @@ func (e outcomeEnvironment) ExecuteOnLedger(
 	<-ctx.Done()
 }
 
-func (e outcomeEnvironment) SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse)) {
+func (e outcomeEnvironment) SubmitToShard(
+	shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse),
+) {
 	target := e.gateway.shards[shard-1]
 	target.client.Submit(pb.Encode(request), replica.PriorityNormal, func(reply []byte, replyError error) {
 		response := &pb.CoordinatorResponse{}

@@ -90,7 +90,9 @@ func (d *Driver) deriveOutcome(c *cycle) {
 	if c.views == nil {
 		c.views = map[uint32]swap.LedgerView{}
 	}
-	maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool { return d.links[ledger-1].health.isUnavailable })
+	maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
+		return d.links[ledger-1].health.isUnavailable
+	})
 	// A ledger that has yet to answer may hold a gateway's marker.
 	isComplete := c.selectUnansweredLegs(taskQuery)&^d.selectUnavailableLegs(c) == 0
 	if derived := swap.DeriveCycle(c.record.Terms.SubmissionId, c.views); isComplete && derived.GetStatus().IsFinal() {
@@ -142,7 +144,8 @@ func (d *Driver) flagIfOverdue(c *cycle, unresolved legSet) {
 	}
 	if awaited = sortLedgers(awaited); !slices.Equal(awaited, c.record.AwaitedLedgers) {
 		update := d.getUpdate()
-		update.Overdue = append(update.Overdue, &pb.OverdueDecision{Sequence: c.record.Sequence, AwaitedLedgers: awaited})
+		update.Overdue = append(update.Overdue,
+			&pb.OverdueDecision{Sequence: c.record.Sequence, AwaitedLedgers: awaited})
 		c.overdueDeadline.timeMS = d.nowMS + proposalTimeoutMS
 	}
 }

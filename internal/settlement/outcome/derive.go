@@ -76,7 +76,9 @@ func (d *derivation) observeViews(views ledgerViews) {
 	if isKnownByMarkerOnly(cycle) && d.ledgers != nil {
 		// A marker on another ledger is of a different cycle that reused the ID, and does not stop this one.
 		ownViews := maps.Clone(views)
-		maps.DeleteFunc(ownViews, func(ledger uint32, _ swap.LedgerView) bool { return !slices.Contains(d.ledgers, ledger) })
+		maps.DeleteFunc(ownViews, func(ledger uint32, _ swap.LedgerView) bool {
+			return !slices.Contains(d.ledgers, ledger)
+		})
 		cycle = swap.DeriveCycle(d.submissionID, ownViews)
 	}
 	if cycle.GetStatus().IsFinal() || !d.cycle.GetStatus().IsFinal() {
@@ -101,7 +103,8 @@ func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) 
 		view, hasAnswered := d.views[ledger]
 		isMarked := view.Record.GetRefusal() != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 		if hasAnswered && !isMarked && (d.cycle.GetStatus().IsFinal() || len(view.Record.GetSwaps()) == 0) {
-			commands[ledger] = append(commands[ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}})
+			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
+			commands[ledger] = append(commands[ledger], command)
 			hasAdded = true
 		}
 	}
@@ -158,7 +161,8 @@ func matchesSubmission(cycle *pb.Cycle, submission *pb.CycleSubmission) bool {
 	}
 	for rotation := range legCount {
 		matchCount := 0
-		for matchCount < legCount && matchesLeg(cycle.Legs[matchCount], submission.Legs[(matchCount+rotation)%legCount]) {
+		for matchCount < legCount &&
+			matchesLeg(cycle.Legs[matchCount], submission.Legs[(matchCount+rotation)%legCount]) {
 			matchCount++
 		}
 		if matchCount == legCount {

@@ -25,7 +25,9 @@ type Environment interface {
 	RunConcurrently(taskCount, limit int, run func(index int))
 	// QueryLedger and QueryShard are linearizable reads. They return nil without an answer within timeout.
 	QueryLedger(ctx context.Context, ledger uint32, query *pb.LedgerQuery, timeout time.Duration) *pb.LedgerQueryResult
-	QueryShard(ctx context.Context, shard int, query *pb.CoordinatorQuery, timeout time.Duration) *pb.CoordinatorQueryResult
+	QueryShard(
+		ctx context.Context, shard int, query *pb.CoordinatorQuery, timeout time.Duration,
+	) *pb.CoordinatorQueryResult
 	// ExecuteOnLedger sends commands with high priority, and waits up to timeout for their commit.
 	ExecuteOnLedger(ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration)
 	// SubmitToShard does not block. It calls done once, with a response whose Error is set if none arrived.
@@ -72,7 +74,9 @@ func (r *Resolver) listReachableLedgers(ctx context.Context) (reachable []uint32
 }
 
 // queryCycles returns nil if shard does not answer within timeout.
-func (r *Resolver) queryCycles(ctx context.Context, shard int, query *pb.CyclesQuery, timeout time.Duration) []*pb.Cycle {
+func (r *Resolver) queryCycles(
+	ctx context.Context, shard int, query *pb.CyclesQuery, timeout time.Duration,
+) []*pb.Cycle {
 	wrapped := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}
 	return r.environment.QueryShard(ctx, shard, wrapped, timeout).GetCycles()
 }

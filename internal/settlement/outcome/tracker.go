@@ -15,7 +15,7 @@ const (
 	// The shard logs each refusal, at nearly the cost of a cycle, so under
 	// overload the gateway must refuse first. See journal/overload.md.
 	waiterLimitPercent = 75
-	// maxSubmissionsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
+	// maxSubmissionsPerRequest keeps a request of the largest submissions, 72 KiB each, below the payload limit.
 	maxSubmissionsPerRequest = 100
 	// shardTimeout is how long a shard may be unreachable before its submissions
 	// are resolved without it. It is several times the duration of a failover.
