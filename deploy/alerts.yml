@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs but is not ready."
           runbook: runbook.md#nodenotready
+      - alert: ReplicasDiverged
+        # The window outlasts the restart of a replica that a majority has contradicted.
+        expr: max_over_time(cervane_replica_digest_mismatches[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The state of {{ $labels.node }} has differed from a peer's."
+          runbook: runbook.md#replicasdiverged
       - alert: ReplicaStalled
         # A write that never returns adds no sample to the histogram of DiskSlow.
         expr: >-

@@ -62,3 +62,17 @@ tests:
             exp_annotations:
               summary: The certificate authority expires in 100d 0h 0m 0s.
               runbook: runbook.md#authorityexpiring
+
+  - name: a divergence is reported after the replica has restarted
+    interval: 1m
+    input_series:
+      - {series: 'cervane_replica_digest_mismatches{node="ledger-1-1"}', values: 0 2 0 0}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: ReplicasDiverged}
+      - eval_time: 3m
+        alertname: ReplicasDiverged
+        exp_alerts:
+          - exp_labels: {severity: critical, node: ledger-1-1}
+            exp_annotations:
+              summary: The state of ledger-1-1 has differed from a peer's.
+              runbook: runbook.md#replicasdiverged
