@@ -2,6 +2,7 @@ package finder
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -19,7 +20,11 @@ type accountRecord struct {
 	// balance and reserved are the ledger's figures.
 	balance, reserved int64
 	// held is the cash of planned legs that the ledger's figures do not include.
-	held      int64
+	held int64
+	// inFlight is the cash of all legs that are planned and not finished.
+	inFlight int64
+	// owed is the free part of the account's debts plus all its legs that are not finished.
+	owed      money.Total
 	dustCount uint8
 	hasCap    bool
 }

@@ -137,6 +137,7 @@ func (f *Finder) changeObligation(index int32, remainderChange, heldChange int64
 	after := record.getFree()
 	edge := f.debts.edges.Get(record.edge)
 	edge.addFree(after - before)
+	f.getAccountRecord(f.network.GetEdge(record.edge).GetPayerAccount()).owed.Add(after - before)
 	if before == 0 && after > 0 {
 		f.debts.linkObligation(edge, index)
 	} else if before > 0 && after == 0 {

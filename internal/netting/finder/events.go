@@ -29,7 +29,9 @@ func (f *Finder) applyEvent(e *event) {
 	case kindObligation:
 		f.applyObligation(e)
 	case kindBacklog:
-		f.publishBacklogEdge(f.setRemainder(f.addObligation(f.internPayer(e), e), &e.obligations[0]))
+		payer := f.internPayer(e)
+		f.publishBacklogEdge(f.setRemainder(f.addObligation(payer, e), &e.obligations[0]))
+		f.updateCash(payer)
 	case kindWithdrawal:
 		f.setBalance(f.internPayer(e), e.balance)
 	case kindDeposit:
@@ -75,6 +77,7 @@ func (f *Finder) applyObligation(e *event) {
 	if f.publishEdge(f.setRemainder(index, state)); state.isClosed() {
 		f.closeObligation(index)
 	}
+	f.updateCash(payer)
 }
 
 func (f *Finder) setRemainder(index int32, state *obligationState) (edgeIndex int32) {

@@ -108,6 +108,8 @@ func (f *Finder) findBlocker(edge graph.Edge, needsCash bool) *blocker {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, payer, fmt.Sprintf("%s has no free funds on ledger %d", payer, ledgerID)}
 	case byCap < byFunds:
 		return &blocker{pb.OpenCause_OPEN_CAUSE_ESCROW_CAP, payer, fmt.Sprintf("%s is at its escrow cap on ledger %d", payer, ledgerID)}
+	case f.getAccountRecord(edge.GetPayerAccount()).inFlight > 0:
+		return nil
 	default:
 		return &blocker{pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, payer,
 			fmt.Sprintf("the free funds of %s on ledger %d cover less than 1/%d of it", payer, ledgerID, dustRatio)}

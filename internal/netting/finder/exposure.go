@@ -13,17 +13,29 @@ import (
 // of one account in such cycles are its exposure. Together they use its funds
 // only as rounded down to disclosedBitCount bits, so that no choice of debts, and
 // no sum over concurrent cycles, tells more. The rest follows once they have settled.
-const disclosedBitCount = 3
+//
+// A participant with a mandate can also see an amount without paying, by cancelling
+// its debt within the commit delay. So all legs in flight from one account together
+// use its funds only as rounded down to mandatedBitCount bits, unless the funds
+// cover all of its debts and so limit no cycle.
+const (
+	disclosedBitCount = 3
+	mandatedBitCount  = 6
+)
 
-func roundFundsDown(funds int64) int64 {
-	hiddenBitCount := max(bits.Len64(uint64(funds))-disclosedBitCount, 0)
+func roundFundsDown(funds int64, bitCount int) int64 {
+	hiddenBitCount := max(bits.Len64(uint64(funds))-bitCount, 0)
 	return funds >> hiddenBitCount << hiddenBitCount
 }
 
 // limitByExposure returns the part of cash that new cycles may take from account.
 func (f *Finder) limitByExposure(account graph.Account, cash int64) int64 {
+	record := f.getAccountRecord(account)
+	if funds := cash + record.inFlight; !f.usesExactFunds && funds < record.owed.GetCapped(math.MaxInt64) {
+		cash = max(roundFundsDown(funds, mandatedBitCount)-record.inFlight, 0)
+	}
 	if exposure := f.accounts.exposures[account]; exposure > 0 {
-		return max(roundFundsDown(cash+exposure)-exposure, 0)
+		return max(roundFundsDown(cash+exposure, disclosedBitCount)-exposure, 0)
 	}
 	return cash
 }
@@ -33,7 +45,7 @@ func (f *Finder) getExposedCash(account graph.Account) int64 {
 	if f.accounts.exposures[account] > 0 {
 		return f.network.GetCash(account)
 	}
-	return roundFundsDown(f.network.GetCash(account))
+	return roundFundsDown(f.network.GetCash(account), disclosedBitCount)
 }
 
 func (f *Finder) addExposure(account graph.Account, amount int64) {

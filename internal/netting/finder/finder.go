@@ -62,7 +62,9 @@ type Finder struct {
 	// usableLedgers holds the ledgers that accept new cycles.
 	usableLedgers graph.LedgerSet
 	isActive      bool
-	nowMS         int64
+	// usesExactFunds is true offline, where no participant sees a cycle before it settles.
+	usesExactFunds bool
+	nowMS          int64
 
 	network      *graph.Network
 	pool         *graph.Pool

@@ -130,6 +130,7 @@ func (f *Finder) startFlight(cycle *graph.Cycle, maxAmount int64) int64 {
 		if f.network.NeedsCash(cycle, hopIndex) {
 			cash := f.network.GetCash(leg.payer)
 			leg.cashShare = getShare(amount, cash)
+			f.getAccountRecord(leg.payer).inFlight += amount
 			if leg.cash, leg.isExposed = amount, risk.exposedHops&(1<<hopIndex) != 0; leg.isExposed {
 				cash = f.getExposedCash(leg.payer)
 				f.addExposure(leg.payer, amount)
@@ -138,6 +139,7 @@ func (f *Finder) startFlight(cycle *graph.Cycle, maxAmount int64) int64 {
 				f.countDust(leg.payer, debtLimit/dustRatio)
 			}
 		}
+		f.getAccountRecord(leg.payer).owed.Add(amount)
 		f.setLegHeld(leg, true)
 		f.publishLeg(leg)
 		f.startProbe(leg.payer, started)
@@ -196,7 +198,11 @@ func (f *Finder) releaseLeg(leg *flightLeg) {
 	if leg.isExposed {
 		f.addExposure(leg.payer, -leg.cash)
 	}
-	if leg.isHeld || leg.isExposed {
+	for _, part := range leg.allocations {
+		f.getAccountRecord(leg.payer).owed.Add(-part.amount)
+	}
+	if leg.isHeld || leg.allocations != nil {
+		f.getAccountRecord(leg.payer).inFlight -= leg.cash
 		leg.isExposed = false
 		f.setLegHeld(leg, false)
 		f.publishLeg(leg)

@@ -68,6 +68,7 @@ func NewOffline(config Config, visitCycle func(*SettledCycle)) *Offline {
 		offline.finder.ledgers[index].isLoaded = true
 		offline.finder.updateUsable(graph.Ledger(index))
 	}
+	offline.finder.usesExactFunds = true
 	offline.finder.SetActive(true)
 	return offline
 }

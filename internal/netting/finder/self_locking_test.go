@@ -154,6 +154,41 @@ func TestUnlockedCyclesDoNotRevealABalance(t *testing.T) {
 	}
 }
 
+// A member with a mandate sees the amounts of the cycles that it makes stale.
+func TestRetractedCyclesDoNotRevealABalance(t *testing.T) {
+	observe := func(seed uint64, balance int64) (amounts []int64) {
+		f, random := newFixture(t, newConfig()), rand.New(rand.NewPCG(seed, 0))
+		f.depositFunds(1, "victim", balance)
+		f.depositFunds(2, "member", 100*largeDebt)
+		f.postObligation(1, "victim", "member", largeDebt)
+		for range 10 {
+			var ids []string
+			for range 1 + random.IntN(8) {
+				debts := []int64{victimBalance, victimBalance - 1, largeDebt, 1 + random.Int64N(victimBalance/4)}
+				ids = append(ids, f.postObligation(2, "member", "victim", debts[random.IntN(len(debts))]))
+				f.runStep()
+			}
+			for _, id := range ids {
+				f.cancelObligation(2, "member", id)
+			}
+			for _, submission := range f.queued {
+				amounts = append(amounts, submission.Amount)
+			}
+			f.settleQueued()
+			f.runFor(3 * time.Second)
+		}
+		return amounts
+	}
+	for seed := range uint64(20) {
+		expected := observe(seed, victimBalance)
+		for _, balance := range []int64{victimBalance - 1, victimBalance + 1, victimBalance + 1_000_000} {
+			if actual := observe(seed, balance); len(actual) == 0 || !slices.Equal(actual, expected) {
+				t.Fatalf("seed=%d: amounts=%v with balance=%d, expected %v", seed, actual, balance, expected)
+			}
+		}
+	}
+}
+
 func TestMemberThatLocksClearsAllFundableValue(t *testing.T) {
 	for _, balance := range []int64{1, 7, 9, 10_000, victimBalance, largeDebt - 1, largeDebt, 2 * largeDebt} {
 		f := newVictimFixture(t, balance)
