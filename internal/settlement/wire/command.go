@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Terms is the flat form of pb.SwapTerms.
+type Terms struct {
+	Hashlock                                        Hash
+	SubmissionID                                    string
+	Amount, FirstTimeoutMS, StaggerMS, LeaseUntilMS int64
+	// BusinessDate counts days from 1970-01-01. It is 0 if the cycle has none.
+	BusinessDate uint32
+	// Ledgers has the ledger of each leg, and zeros from index HopCount on.
+	Ledgers           [swap.MaxHops]uint8
+	HopCount, Attempt uint8
+	RefundGuard       bool
+}
+
+// GetLedgers returns the ledger of each leg.
+func (t *Terms) GetLedgers() []uint8 { return t.Ledgers[:t.HopCount] }
+
+// BuildMessage returns a copy of the terms.
+func (t *Terms) BuildMessage() *pb.SwapTerms {
+	message := &pb.SwapTerms{
+		Hashlock: slices.Clone(t.Hashlock[:]), SubmissionId: strings.Clone(t.SubmissionID), Attempt: uint32(t.Attempt),
+		Amount: t.Amount, FirstTimeoutMs: t.FirstTimeoutMS, StaggerMs: t.StaggerMS, LeaseUntilMs: t.LeaseUntilMS,
+		RefundGuard: t.RefundGuard,
+	}
+	for _, ledger := range t.GetLedgers() {
+		message.Ledgers = append(message.Ledgers, uint32(ledger))
+	}
+	return message
+}
+
+// ConvertTerms returns the flat form of message, which must pass swap.ValidateTerms.
+func ConvertTerms(message *pb.SwapTerms) Terms {
+	terms := Terms{
+		Hashlock: Hash(message.Hashlock), SubmissionID: message.SubmissionId, Attempt: uint8(message.Attempt),
+		Amount: message.Amount, FirstTimeoutMS: message.FirstTimeoutMs, StaggerMS: message.StaggerMs,
+		LeaseUntilMS: message.LeaseUntilMs, RefundGuard: message.RefundGuard, HopCount: uint8(len(message.Ledgers)),
+	}
+	for index, ledger := range message.Ledgers {
+		terms.Ledgers[index] = uint8(ledger)
+	}
+	return terms
+}
+
+// CommandKind selects the fields of a Command.
+type CommandKind uint8
+
+// The kinds correspond to pb.ReserveCommand, pb.LockCommand, pb.ClaimCommand and
+// pb.CancelSwapCommand. Their values are stored in Raft logs.
+const (
+	CommandReserve CommandKind = iota + 1
+	CommandLock
+	CommandClaim
+	CommandCancel
+)
+
+// Command is a shard's command to a ledger. The fields of other kinds are zero after decoding.
+type Command struct {
+	Kind CommandKind
+	// Terms is complete for Reserve and Cancel. Lock has Hashlock and SubmissionID, and Claim has SubmissionID.
+	Terms Terms
+	// LegIndex belongs to Reserve and Lock.
+	LegIndex uint8
+
+	// Reserve.
+	Payer, Payee string
+	Allocations  Allocations
+	WaitUntilMS  int64
+	SetOff, Lock bool
+
+	// Claim.
+	Secret     Hash
+	NotAfterMS int64
+	FollowUp   bool
+
+	// Cancel.
+	Reason     pb.RefusalReason
+	Superseded bool
+}
+
+// The first byte of a command has its kind and these flags.
+const (
+	commandKindMask = 7
+	flagRefundGuard = 1 << (iota + 2)
+	flagSetOff
+	flagLock
+	flagFollowUp
+	flagSuperseded
+)
+
+// IsCommandBatch tells a batch of swap commands from a ledger's other requests.
+func IsCommandBatch(payload []byte) bool {
+	return len(payload) > 0 && payload[0] == formatCommands
+}
+
+// AppendCommand adds command to batch, which is empty or a result of this function.
+func AppendCommand(batch []byte, command *Command) []byte {
+	terms := &command.Terms
+	batch = append(startBatch(batch, formatCommands), byte(command.Kind)|selectFlag(terms.RefundGuard, flagRefundGuard)|
+		selectFlag(command.SetOff, flagSetOff)|selectFlag(command.Lock, flagLock)|
+		selectFlag(command.FollowUp, flagFollowUp)|selectFlag(command.Superseded, flagSuperseded))
+	batch = appendBytes(batch, terms.SubmissionID)
+	switch command.Kind {
+	case CommandReserve:
+		batch = appendInt(append(appendTerms(batch, terms), command.LegIndex), command.WaitUntilMS)
+		return appendBytes(appendBytes(appendBytes(batch, command.Payer), command.Payee), command.Allocations)
+	case CommandLock:
+		return append(append(batch, terms.Hashlock[:]...), command.LegIndex)
+	case CommandClaim:
+		return appendInt(append(batch, command.Secret[:]...), command.NotAfterMS)
+	default:
+		return append(appendTerms(batch, terms), byte(command.Reason))
+	}
+}
+
+func appendTerms(buffer []byte, terms *Terms) []byte {
+	buffer = append(append(append(buffer, terms.Hashlock[:]...), terms.Attempt, terms.HopCount), terms.GetLedgers()...)
+	buffer = appendInt(appendInt(appendInt(buffer, terms.Amount), terms.FirstTimeoutMS), terms.StaggerMS)
+	return appendInt(appendInt(buffer, terms.FirstTimeoutMS-terms.LeaseUntilMS), int64(terms.BusinessDate))
+}
+
+func (d *decoder) readTerms(terms *Terms) {
+	d.readHash(&terms.Hashlock)
+	terms.Attempt, terms.HopCount = d.readByte(), d.readCount("hop_count", swap.MaxHops)
+	copy(terms.Ledgers[:], d.readFixed(uint64(terms.HopCount)))
+	terms.Amount, terms.FirstTimeoutMS, terms.StaggerMS = d.readInt(), d.readInt(), d.readInt()
+	terms.LeaseUntilMS, terms.BusinessDate = terms.FirstTimeoutMS-d.readInt(), uint32(d.readUint())
+}
+
+// CommandReader decodes a batch of commands. It checks the structure, not the values.
+type CommandReader struct{ decoder }
+
+// NewCommandReader returns a reader at the first command of batch.
+func NewCommandReader(batch []byte) CommandReader {
+	return CommandReader{newDecoder(batch, formatCommands)}
+}
+
+// ReadCommand overwrites command with the next one. It returns false at the end or after an error.
+func (r *CommandReader) ReadCommand(command *Command) bool {
+	if !r.hasItem() {
+		return false
+	}
+	flags, terms := r.readByte(), &command.Terms
+	*command = Command{}
+	command.Kind, terms.RefundGuard = CommandKind(flags&commandKindMask), flags&flagRefundGuard != 0
+	terms.SubmissionID = r.readString()
+	switch command.Kind {
+	case CommandReserve:
+		r.readTerms(terms)
+		command.SetOff, command.Lock = flags&flagSetOff != 0, flags&flagLock != 0
+		command.LegIndex, command.WaitUntilMS = r.readByte(), r.readInt()
+		command.Payer, command.Payee, command.Allocations = r.readString(), r.readString(), r.readBytes()
+	case CommandLock:
+		r.readHash(&terms.Hashlock)
+		command.LegIndex = r.readByte()
+	case CommandClaim:
+		r.readHash(&command.Secret)
+		command.NotAfterMS, command.FollowUp = r.readInt(), flags&flagFollowUp != 0
+	case CommandCancel:
+		r.readTerms(terms)
+		command.Reason, command.Superseded = pb.RefusalReason(r.readByte()), flags&flagSuperseded != 0
+	default:
+		r.setError(fmt.Errorf("command has kind=%d, expected %d to %d", command.Kind, CommandReserve, CommandCancel))
+	}
+	return r.err == nil
+}
+
+// BuildMessage returns a copy of a command to ledger.
+func (c *Command) BuildMessage(ledger uint32) *pb.LedgerCommand {
+	terms := c.Terms.BuildMessage()
+	switch c.Kind {
+	case CommandReserve:
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{Reserve: &pb.ReserveCommand{
+			Terms: terms, LegIndex: uint32(c.LegIndex), WaitUntilMs: c.WaitUntilMS, Lock: c.Lock,
+			Leg: &pb.Leg{
+				Ledger: ledger, Payer: strings.Clone(c.Payer), Payee: strings.Clone(c.Payee),
+				Allocations: c.Allocations.BuildMessages(), SetOff: c.SetOff,
+			},
+		}}}
+	case CommandLock:
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
+			Hashlock: terms.Hashlock, LegIndex: uint32(c.LegIndex), SubmissionId: terms.SubmissionId,
+		}}}
+	case CommandClaim:
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
+			Secret: slices.Clone(c.Secret[:]), NotAfterMs: c.NotAfterMS,
+			SubmissionId: terms.SubmissionId, FollowUp: c.FollowUp,
+		}}}
+	default:
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
+			Terms: terms, Reason: c.Reason, Superseded: c.Superseded,
+		}}}
+	}
+}
