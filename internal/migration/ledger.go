@@ -11,7 +11,10 @@ import (
 
 // convertLedger loads state into target. The present snapshot only adds fields to that of format 1.
 func convertLedger(
-	state *oldpb.LedgerSnapshot, target *ledger.Ledger, _ machine.HistoryReader, _ machine.History,
+	state *oldpb.LedgerSnapshot, target *ledger.Ledger, past machine.HistoryReader, history machine.History,
 ) error {
+	if err := convertLedgerIDs(past, history); err != nil {
+		return err
+	}
 	return target.Restore(bytes.NewReader(pb.Encode(state)))
 }

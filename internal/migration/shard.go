@@ -11,7 +11,10 @@ import (
 
 // convertShard loads state into target. The present snapshot only adds fields to that of format 1.
 func convertShard(
-	state *oldpb.CoordinatorSnapshot, target *coordinator.Machine, _ machine.HistoryReader, _ machine.History,
+	state *oldpb.CoordinatorSnapshot, target *coordinator.Machine, past machine.HistoryReader, history machine.History,
 ) error {
+	if err := convertShardIDs(past, history); err != nil {
+		return err
+	}
 	return target.Restore(bytes.NewReader(pb.Encode(state)))
 }

@@ -75,6 +75,8 @@ type History interface {
 	// GetID returns the record of a used ID. IDs have their own, longer retention
 	// period. A miss seldom reads a file, and neither method allocates.
 	GetID(key IDKey) (record IDRecord, isFound bool)
+	// PrefetchIDs makes GetID faster for keys, of which a few dozen fit the cache. It changes no answer.
+	PrefetchIDs(keys []IDKey)
 	// PutID stores or replaces the record of a used ID.
 	PutID(key IDKey, record IDRecord)
 }

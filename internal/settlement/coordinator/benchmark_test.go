@@ -17,6 +17,7 @@ func (discardedHistory) Get([]byte) []byte                                { retu
 func (discardedHistory) Put(_, _ []byte)                                  {}
 func (discardedHistory) Append(machine.Stream, []byte)                    {}
 func (discardedHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
+func (discardedHistory) PrefetchIDs([]machine.IDKey)                      {}
 func (discardedHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
 // benchmarkHopCount legs are on distinct ledgers, so every leg costs two commands.

@@ -39,7 +39,7 @@ func (a *application) storeFinishedCycle(record *pb.CycleRecord, cycle *pb.Cycle
 
 	a.key = appendSubmissionKey(a.key[:0], submissionID)
 	a.history.Put(a.key, a.value)
-	recordSubmissionID(a.history, cycle, record.NoWait, location)
+	RecordSubmissionID(a.history, cycle, record.NoWait, location.cursor, location.offset)
 }
 
 func decodeFinishedCycle(submissionID string, value []byte) (*pb.FinishedCycle, error) {

@@ -48,12 +48,13 @@ func computeSubmissionDigest(amount int64, noWait bool, legs []*pb.Leg) uint64 {
 	return xxhash.Sum64(fields)
 }
 
-// recordSubmissionID keeps the verdict of a client's finished cycle beyond the retention of history.
-func recordSubmissionID(history machine.History, cycle *pb.Cycle, noWait bool, location eventLocation) {
+// RecordSubmissionID keeps the verdict of a client's finished cycle beyond the
+// retention of history. cursor and offset locate the cycle in the event stream.
+func RecordSubmissionID(history machine.History, cycle *pb.Cycle, noWait bool, cursor uint64, offset uint32) {
 	if key, hasKey := getSubmissionIDKey(cycle.SubmissionId); hasKey {
 		history.PutID(key, machine.IDRecord{
 			Digest: computeSubmissionDigest(cycle.Amount, noWait, cycle.Legs),
-			Cursor: location.cursor, Detail: location.offset,
+			Cursor: cursor, Detail: offset,
 			Verdict: uint16(cycle.Status)<<reasonBits | uint16(cycle.Reason),
 		})
 	}

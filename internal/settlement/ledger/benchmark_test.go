@@ -25,6 +25,7 @@ func (discardingHistory) Get([]byte) []byte                                { ret
 func (discardingHistory) Put(_, _ []byte)                                  {}
 func (discardingHistory) Append(machine.Stream, []byte)                    {}
 func (discardingHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
+func (discardingHistory) PrefetchIDs([]machine.IDKey)                      {}
 func (discardingHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
 func buildRequest(messages []any) machine.Request {

@@ -88,8 +88,8 @@ func (l *Ledger) postObligation(command *pb.PostCommand) *pb.LedgerResult {
 		}
 		return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 	}
-	key := machine.NewIDKey(idObligation, command.Debtor, command.Id)
-	if record, isUsed := l.getUsedID(key, idObligation, command.Debtor, command.Id); isUsed {
+	key := l.prefetching.getIDKey(command)
+	if record, isUsed := l.history.GetID(key); isUsed {
 		if repeated := l.repeatPost(command, record); repeated != nil {
 			return repeated
 		}

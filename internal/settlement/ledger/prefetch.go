@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,6 +17,14 @@ type prefetchState struct {
 	prefetcher                      compact.Prefetcher
 	accountHashes, obligationHashes []uint64
 	accounts, obligations           []int32
+	// idKeys holds the key of each of posts.
+	posts  []*pb.PostCommand
+	idKeys []machine.IDKey
+}
+
+// getIDKey returns the key of a post in the prefetched commands.
+func (s *prefetchState) getIDKey(post *pb.PostCommand) machine.IDKey {
+	return s.idKeys[slices.Index(s.posts, post)]
 }
 
 // prefetchCommands loads the accounts and obligations that commands will use, and
@@ -24,9 +34,11 @@ func (l *Ledger) prefetchCommands(commands []*pb.LedgerCommand) {
 	state := &l.prefetching
 	state.accountHashes, state.obligationHashes = state.accountHashes[:0], state.obligationHashes[:0]
 	state.accounts, state.obligations = state.accounts[:0], state.obligations[:0]
+	state.posts, state.idKeys = state.posts[:0], state.idKeys[:0]
 	for _, command := range commands {
 		l.collectKeys(command)
 	}
+	l.history.PrefetchIDs(state.idKeys)
 	prefetcher := &state.prefetcher
 	state.obligations = prefetchIndexes(prefetcher, &l.obligations.index, state.obligationHashes, state.obligations)
 	state.accounts = prefetchIndexes(prefetcher, &l.accounts.index, state.accountHashes, state.accounts)
@@ -78,6 +90,8 @@ func (l *Ledger) collectKeys(command *pb.LedgerCommand) {
 	state := &l.prefetching
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
+		state.posts = append(state.posts, kind.Post)
+		state.idKeys = append(state.idKeys, machine.NewIDKey(idObligation, kind.Post.Debtor, kind.Post.Id))
 		state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Post.Debtor, kind.Post.Id))
 		state.accountHashes = append(
 			state.accountHashes,

@@ -172,6 +172,7 @@ func (l *Ledger) archiveSubmissions() {
 		}
 		if target.changed {
 			l.storeMessage(l.buildKey(keySubmission, target.id), target.fillRecord(&l.output.submission))
+			recordSubmissionID(l.history, &l.output.submission)
 		}
 		for _, state := range target.swaps {
 			delete(l.swaps, hashlock(state.terms.Hashlock))
@@ -189,6 +190,10 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 		return &pb.LedgerResult{Error: err}
 	}
 	target := l.openSubmission(command.SubmissionId)
+	if l.hasExpired(target) {
+		// The cycle may have settled, and only its shard still knows.
+		return &pb.LedgerResult{Refusal: target.refusal}
+	}
 	// Another cycle that reuses the ID has another first timeout.
 	isCopy := command.Reason != noRefusal && !slices.ContainsFunc(target.swaps, func(state *swapState) bool {
 		return state.terms.FirstTimeoutMs != command.FirstTimeoutMs || state.hasClaimedLeg()

@@ -20,6 +20,8 @@ const (
 	idObligation = 'o'
 	// idRequest, owner, request ID: the first result of any other write.
 	idRequest = 'r'
+	// idSubmission, submission ID: a client's cycle that this ledger took part in and did not refuse.
+	idSubmission = 's'
 )
 
 // A verdict is the pb.ErrorCode of the first result, or one of these for a closed obligation.
@@ -62,6 +64,19 @@ func recordClosedObligation(history machine.History, closed *pb.Obligation, curs
 	history.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id), record)
 }
 
+// recordSubmissionID keeps a repetition of the submission from being abandoned after its history has expired.
+func recordSubmissionID(history machine.History, record *pb.SubmissionRecord) {
+	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !strings.HasPrefix(record.SubmissionId, swap.FinderPrefix) {
+		history.PutID(machine.NewIDKey(idSubmission, "", record.SubmissionId), machine.IDRecord{})
+	}
+}
+
+// hasExpired reports whether the ledger took part in a cycle with the ID of target, but no longer has its swaps.
+func (l *Ledger) hasExpired(target *submission) bool {
+	_, isUsed := l.history.GetID(machine.NewIDKey(idSubmission, "", target.id))
+	return isUsed && len(target.swaps) == 0
+}
+
 // getClosedState returns UNSPECIFIED unless record is that of a closed obligation.
 func getClosedState(record machine.IDRecord) pb.ObligationState {
 	switch record.Verdict {
@@ -86,7 +101,7 @@ func (l *Ledger) applyOnce(
 		return &pb.LedgerResult{Error: err}
 	}
 	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(command)
-	record, isUsed := l.getUsedID(key, idRequest, owner, requestID)
+	record, isUsed := l.history.GetID(key)
 	if !isUsed {
 		result := execute()
 		if !result.Error.GetRetryable() {

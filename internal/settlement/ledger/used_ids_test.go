@@ -180,3 +180,15 @@ func TestReductionIsWriteOff(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiredSubmissionIsNotAbandoned(t *testing.T) {
+	f := newFundedFixture(t)
+	f.requireAccepted(withLock(buildLastLeg("settled", "x", 100)))
+	f.requireAccepted(buildClaim("settled"))
+	f.expireAllHistory()
+	for id, isRefused := range map[string]bool{"settled": false, "unknown": true} {
+		if refusal := f.requireAccepted(&pb.AbandonCommand{SubmissionId: id}).Refusal; (refusal != 0) != isRefused {
+			t.Errorf("submission_id=%q has refusal=%s, expected is_refused=%t", id, refusal, isRefused)
+		}
+	}
+}

@@ -92,6 +92,10 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*Waiter) (expire
 				unknown = append(unknown, waiter)
 			default:
 				expired = append(expired, waiter)
+				if waiter.isUndecidedOnLedgers && !hasFailed {
+					// An outcome that has expired from history is given only in answer to a submission.
+					unknown = append(unknown, waiter)
+				}
 			}
 		}
 		t.submitToShard(unknown, false)
@@ -110,6 +114,7 @@ func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiter
 	t.deriveCycles(ctx, ledgers, derivations)
 	for index, waiter := range waiters {
 		cycle := derivations[index].describeSubmission(waiter.Submission)
+		waiter.isUndecidedOnLedgers = !cycle.Status.IsFinal()
 		if cycle.Status.IsFinal() {
 			t.config.OnDerived()
 			t.rememberRefusal(waiter.Submission, cycle)

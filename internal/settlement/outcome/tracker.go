@@ -39,6 +39,9 @@ type Waiter struct {
 	Index    uint64
 	Receiver Receiver
 
+	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
+	isUndecidedOnLedgers bool
+
 	// The tracker's mutex guards the other fields.
 
 	startedAt time.Time

@@ -318,10 +318,9 @@ func (x *AccountSnapshot) GetOpenedAccountCount() uint32 {
 	return 0
 }
 
-// RequestRecord is the history value that makes a command with a request_id idempotent.
+// RequestRecord is the history value with the whole first result of a command that has a request_id.
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommandDigest []byte                 `protobuf:"bytes,1,opt,name=command_digest,json=commandDigest,proto3" json:"command_digest,omitempty"`
 	Result        *LedgerResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -355,13 +354,6 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RequestRecord) GetCommandDigest() []byte {
-	if x != nil {
-		return x.CommandDigest
-	}
-	return nil
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -455,10 +447,9 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x0fAccountSnapshot\x12-\n" +
 	"\aaccount\x18\x01 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\fR\bactivity\x120\n" +
-	"\x14opened_account_count\x18\x03 \x01(\rR\x12openedAccountCount\"h\n" +
-	"\rRequestRecord\x12%\n" +
-	"\x0ecommand_digest\x18\x01 \x01(\fR\rcommandDigest\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.cervane.v1.LedgerResultR\x06result\"}\n" +
+	"\x14opened_account_count\x18\x03 \x01(\rR\x12openedAccountCount\"G\n" +
+	"\rRequestRecord\x120\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.cervane.v1.LedgerResultR\x06resultJ\x04\b\x01\x10\x02\"}\n" +
 	"\x0fTimeIndexRecord\x12,\n" +
 	"\x0fprevious_cursor\x18\x01 \x01(\x04H\x00R\x0epreviousCursor\x88\x01\x01\x12(\n" +
 	"\x10previous_time_ms\x18\x02 \x01(\x03R\x0epreviousTimeMsB\x12\n" +

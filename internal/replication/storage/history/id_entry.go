@@ -111,23 +111,22 @@ func (m *idMemtable) visitSorted(visit func(entry *idEntry) error) error {
 	for bucket := 1; bucket < len(ends); bucket++ {
 		ends[bucket] += ends[bucket-1]
 	}
-	order := make([]int32, len(m.entries))
+	// Copying the entries lets the cache misses overlap, which visiting them by index does not.
+	sorted := make([]idEntry, len(m.entries))
 	for index := range m.entries {
 		bucket := m.entries[index].key.high >> shift
-		order[ends[bucket]] = int32(index)
+		sorted[ends[bucket]] = m.entries[index]
 		ends[bucket]++
 	}
 	var start int32
 	for _, end := range ends {
 		if end-start > 1 {
-			slices.SortFunc(order[start:end], func(left, right int32) int {
-				return m.entries[left].key.compareTo(m.entries[right].key)
-			})
+			slices.SortFunc(sorted[start:end], func(left, right idEntry) int { return left.key.compareTo(right.key) })
 		}
 		start = end
 	}
-	for _, index := range order {
-		if err := visit(&m.entries[index]); err != nil {
+	for index := range sorted {
+		if err := visit(&sorted[index]); err != nil {
 			return err
 		}
 	}

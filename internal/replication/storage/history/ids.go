@@ -13,8 +13,9 @@ const idMemtableFactor = 64
 // idStore holds the used IDs, which outlive the keys and the records. It is a
 // second log-structured merge tree, with fixed-width entries (journal/used-ids.md).
 type idStore struct {
-	// lastFlush belongs to the applying goroutine. History.mutex guards the other fields.
-	lastFlush *flush
+	// These two fields belong to the applying goroutine. History.mutex guards the others.
+	lastFlush  *flush
+	prefetcher compact.Prefetcher
 	// memtables and runs are ordered from the oldest to the newest. The last
 	// memtable takes the writes; the others are being flushed.
 	memtables []*idMemtable
@@ -34,6 +35,23 @@ func (h *History) ExpireIDs(horizonMS int64) {
 func (h *History) GetID(key machine.IDKey) (machine.IDRecord, bool) {
 	found, isFound, _ := h.findID(newIDKey(key)) // EndEntry reports the failure.
 	return getLiveRecord(&found, isFound, h.entry.idHorizonMS)
+}
+
+// PrefetchIDs implements machine.History.
+func (h *History) PrefetchIDs(keys []machine.IDKey) {
+	prefetcher := &h.ids.prefetcher
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, encoded := range keys {
+		key := newIDKey(encoded)
+		for _, source := range h.ids.memtables {
+			source.index.Prefetch(prefetcher, compact.HashPair(key.high, key.low))
+		}
+		for _, source := range h.ids.runs {
+			compact.Prefetch(prefetcher, source.filter.getBlock(key.getProbe()))
+		}
+	}
+	prefetcher.Flush()
 }
 
 // GetID implements machine.HistoryReader.

@@ -22,6 +22,9 @@ func (h *History) GetID(key machine.IDKey) (machine.IDRecord, bool) {
 	return stored.record, true
 }
 
+// PrefetchIDs implements machine.History.
+func (h *History) PrefetchIDs([]machine.IDKey) {}
+
 // PutID implements machine.History.
 func (h *History) PutID(key machine.IDKey, record machine.IDRecord) {
 	h.ids[key] = usedID{second: machine.GetIDSecond(h.timeMS), record: record}

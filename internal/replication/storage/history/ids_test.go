@@ -1,0 +1,128 @@
+package history
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// openIDHistory returns a history whose memtable holds idCapacity IDs, and the number of its reads from files.
+func openIDHistory(t *testing.T, idCapacity int, isSynchronous bool) (*History, *atomic.Int64) {
+	readCount := new(atomic.Int64)
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	directory, err := disk.CreateDirectory(fileSystem, "/files")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := disk.OpenFileSet(directory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	history := New(files, Options{MemtableBytes: idCapacity * idMemtableFactor, Synchronous: isSynchronous})
+	t.Cleanup(history.Close)
+	history.BeginEntry(1, 1, 0)
+	return history, readCount
+}
+
+func getNumberedIDKey(number int) machine.IDKey {
+	return machine.NewIDKey('k', "owner", strconv.Itoa(number))
+}
+
+// getCollidingIDKey returns keys of which a third have the same high bits.
+func getCollidingIDKey(number int) (key machine.IDKey) {
+	key = getNumberedIDKey(number)
+	binary.LittleEndian.PutUint64(key[:], uint64(number%3)<<62)
+	return key
+}
+
+func TestNewestVersionOfEachIDIsFound(t *testing.T) {
+	const keyCount, putCount = 3000, 12_000
+	for name, getKey := range map[string]func(int) machine.IDKey{"uniform": getNumberedIDKey, "colliding": getCollidingIDKey} {
+		t.Run(name, func(t *testing.T) {
+			history, _ := openIDHistory(t, 250, false)
+			random, expected := rand.New(rand.NewPCG(1, 2)), map[int]machine.IDRecord{}
+			for range putCount {
+				number := random.IntN(keyCount)
+				expectedRecord, isExpected := expected[number]
+				if actual, isFound := history.GetID(getKey(number)); actual != expectedRecord || isFound != isExpected {
+					t.Fatalf("GetID(%d) = %+v, %t, expected %+v, %t", number, actual, isFound, expectedRecord, isExpected)
+				}
+				expected[number] = machine.IDRecord{
+					Digest: random.Uint64(), Cursor: random.Uint64() >> verdictBits, Detail: random.Uint32(), Verdict: uint16(number),
+				}
+				history.PutID(getKey(number), expected[number])
+			}
+		})
+	}
+}
+
+func TestMissOfIDSeldomReadsAndNeverAllocates(t *testing.T) {
+	const idCount = 100_000
+	history, readCount := openIDHistory(t, 1024, true)
+	for number := range idCount {
+		history.PutID(getNumberedIDKey(number), machine.IDRecord{})
+	}
+	readCount.Store(0)
+	keys := make([]machine.IDKey, idCount+1)
+	for index := range keys {
+		keys[index] = getNumberedIDKey(idCount + index)
+	}
+	allocationCount := testing.AllocsPerRun(idCount, func() {
+		if _, isFound := history.GetID(keys[0]); isFound {
+			t.Fatalf("key=%x was found, expected a miss", keys[0])
+		}
+		keys = keys[1:]
+	})
+	if allocationCount > 0 || readCount.Load() > idCount/200 {
+		t.Errorf("%d misses in %d runs have allocation_count=%g each and read_count=%d, expected 0 and at most 0.5%%",
+			idCount, len(history.ids.runs), allocationCount, readCount.Load())
+	}
+}
+
+func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
+	const capacity, idCount = 1 << 17, 400_000_000
+	for name, flushSizes := range map[string][]uint64{
+		"full memtables": {capacity}, "snapshots between them": {capacity, capacity, 50_000}, "only snapshots": {9000},
+	} {
+		var runs []*idRun
+		var storedCount, writtenCount uint64
+		maxRunCount := 0
+		for flushIndex := 0; storedCount < idCount; flushIndex++ {
+			size := flushSizes[flushIndex%len(flushSizes)]
+			runs = append(runs, &idRun{stored: &pb.StoredIDRun{IdCount: size}})
+			storedCount, writtenCount = storedCount+size, writtenCount+size
+			for inputs := findIDMergeInputs(runs, capacity); inputs != nil; inputs = findIDMergeInputs(runs, capacity) {
+				merged := &idRun{stored: &pb.StoredIDRun{}}
+				for _, input := range inputs {
+					merged.stored.IdCount += input.stored.IdCount
+				}
+				if writtenCount += merged.stored.IdCount; merged.stored.IdCount > maxIDRunMemtables*capacity {
+					t.Fatalf("%s: a merge has id_count=%d, expected at most %d", name, merged.stored.IdCount, maxIDRunMemtables*capacity)
+				}
+				first := slices.Index(runs, inputs[0])
+				runs = slices.Replace(runs, first, first+len(inputs), merged)
+			}
+			maxRunCount = max(maxRunCount, len(runs))
+		}
+		writesPerID := float64(writtenCount) / float64(storedCount)
+		t.Logf("%s: run_count=%d, max_run_count=%d, writes_per_id=%.1f", name, len(runs), maxRunCount, writesPerID)
+		if maxRunCount >= idBacklogRunCount || writesPerID > 8 {
+			t.Errorf("%s: expected fewer than %d runs and at most 8 writes of an ID", name, idBacklogRunCount)
+		}
+	}
+}

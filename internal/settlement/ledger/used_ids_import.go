@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// IDImporter records the IDs that a ledger used before it had a store for them.
+type IDImporter struct {
+	History machine.History
+}
+
+// ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed.
+func (i IDImporter) ImportClosedObligation(closed *pb.Obligation) {
+	recordClosedObligation(i.History, closed, 0)
+}
+
+// ImportRequest takes the first 8 bytes, little-endian, of the SHA-256 of the encoded LedgerCommand.
+func (i IDImporter) ImportRequest(owner, requestID string, digest uint64, code pb.ErrorCode) {
+	i.History.PutID(machine.NewIDKey(idRequest, owner, requestID), machine.IDRecord{Digest: digest, Verdict: uint16(code)})
+}
+
+// ImportRejectedPost records attempt 0, with the digest of the encoded PostCommand.
+func (i IDImporter) ImportRejectedPost(debtor, id string, digest uint64, code pb.ErrorCode) {
+	i.History.PutID(machine.NewIDKey(idObligation, debtor, id), machine.IDRecord{Digest: digest, Verdict: uint16(code)})
+}
+
+// ImportSubmission records a submission that has no open leg.
+func (i IDImporter) ImportSubmission(record *pb.SubmissionRecord) {
+	recordSubmissionID(i.History, record)
+}
