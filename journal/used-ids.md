@@ -48,6 +48,7 @@ CPU time on a 32-core AMD EPYC virtual machine under a load average of about 33,
 | Hit in a run | 3,500-4,300 |
 
 An ID takes 42.7 bytes of disk and 2.59 of memory, and nothing is allocated for one. Opening the store took 32-43 ms.
+One run with 100 million IDs gave 816 ns for a put, 664 for a miss, 281 for a prefetched miss, and 201 ms for opening.
 
 An obligation costs a key and a prefetched miss at its post, and a put at its close: about 1 us in all, of which the
 flushes and merges run off the applying goroutine. Keeping the key with the open obligation would save the second hash.
