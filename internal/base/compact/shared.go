@@ -3,6 +3,7 @@ package compact
 import (
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 // A smaller chunk makes the first write to it after a capture cheaper, and the
@@ -19,12 +20,22 @@ const (
 //
 // Elements are copied shallowly, so what they point to must not change.
 type SharedArray[T any] struct {
-	chunks [][]T
+	chunks []sharedChunk[T]
 	length int32
-	// generation counts captures. No View has a chunk whose entry in chunkGenerations equals it.
-	generation       uint64
-	chunkGenerations []uint64
-	openViewCount    *atomic.Int32
+	// generation counts captures. No View has a chunk of this generation.
+	generation    uint64
+	openViewCount *atomic.Int32
+}
+
+type sharedChunk[T any] struct {
+	// first starts sharedChunkSize elements. Indexing through a pointer to an array
+	// would load its start as a nil check, which is one more cache miss.
+	first      *T
+	generation uint64
+}
+
+func (c *sharedChunk[T]) getElement(index int32) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(c.first), uintptr(index&(sharedChunkSize-1))*unsafe.Sizeof(*c.first)))
 }
 
 // GetLength returns the number of elements.
@@ -32,31 +43,38 @@ func (a *SharedArray[T]) GetLength() int32 { return a.length }
 
 // Get returns an element for reading. The pointer is valid until the next modification of the array.
 func (a *SharedArray[T]) Get(index int32) *T {
-	return &a.chunks[index>>sharedChunkBits][index&(sharedChunkSize-1)]
+	return a.chunks[index>>sharedChunkBits].getElement(index)
 }
 
 // Modify returns an element for reading and writing. The pointer is valid until the next Capture.
 func (a *SharedArray[T]) Modify(index int32) *T {
-	if chunk := index >> sharedChunkBits; a.chunkGenerations[chunk] != a.generation {
+	chunk := &a.chunks[index>>sharedChunkBits]
+	if chunk.generation != a.generation {
 		a.unshareChunk(chunk)
 	}
-	return a.Get(index)
+	return chunk.getElement(index)
 }
 
-func (a *SharedArray[T]) unshareChunk(chunk int32) {
+func (a *SharedArray[T]) unshareChunk(chunk *sharedChunk[T]) {
 	if a.openViewCount.Load() > 0 {
-		a.chunks[chunk] = slices.Clone(a.chunks[chunk])
+		chunk.first = &slices.Clone(unsafe.Slice(chunk.first, sharedChunkSize))[0]
 	}
-	a.chunkGenerations[chunk] = a.generation
+	chunk.generation = a.generation
+}
+
+// appendChunk adds sharedChunkSize zero elements to an array whose chunks are full.
+func (a *SharedArray[T]) appendChunk() {
+	a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0], generation: a.generation})
+	a.length += sharedChunkSize
 }
 
 // Append adds element and returns its index.
 func (a *SharedArray[T]) Append(element T) int32 {
 	index := a.length
 	if int(index>>sharedChunkBits) == len(a.chunks) {
-		a.chunks, a.chunkGenerations = append(a.chunks, make([]T, sharedChunkSize)), append(a.chunkGenerations, a.generation)
+		a.appendChunk()
 	}
-	a.length++
+	a.length = index + 1
 	*a.Modify(index) = element
 	return index
 }
@@ -65,7 +83,7 @@ func (a *SharedArray[T]) Append(element T) int32 {
 func (a *SharedArray[T]) Truncate(length int32) {
 	chunkCount := (length + sharedChunkSize - 1) >> sharedChunkBits
 	clear(a.chunks[chunkCount:])
-	a.chunks, a.chunkGenerations, a.length = a.chunks[:chunkCount], a.chunkGenerations[:chunkCount], length
+	a.chunks, a.length = a.chunks[:chunkCount], length
 }
 
 // Capture returns the present elements.
@@ -80,7 +98,7 @@ func (a *SharedArray[T]) Capture() *View[T] {
 
 // View is the immutable state of a SharedArray or SharedSlab at one moment.
 type View[T any] struct {
-	chunks        [][]T
+	chunks        []sharedChunk[T]
 	length        int32
 	openViewCount *atomic.Int32
 }
@@ -90,7 +108,7 @@ func (v *View[T]) GetLength() int32 { return v.length }
 
 // Get returns an element for reading. The pointer is valid until Release.
 func (v *View[T]) Get(index int32) *T {
-	return &v.chunks[index>>sharedChunkBits][index&(sharedChunkSize-1)]
+	return v.chunks[index>>sharedChunkBits].getElement(index)
 }
 
 // Release ends the view, which lets the array modify its chunks in place again.
@@ -116,6 +134,9 @@ func (s *SharedSlab[T]) Modify(index int32) *T { return s.array.Modify(index) }
 
 // Capture is SharedArray.Capture.
 func (s *SharedSlab[T]) Capture() *View[T] { return s.array.Capture() }
+
+// GetSlotCount returns one more than the greatest index that Add has returned.
+func (s *SharedSlab[T]) GetSlotCount() int32 { return s.array.length }
 
 // GetCount returns the number of elements.
 func (s *SharedSlab[T]) GetCount() int { return int(s.array.length) - len(s.freeIndexes) }

@@ -1,0 +1,42 @@
+package compact_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/compact"
+)
+
+func TestTextViewsIgnoreLaterChanges(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var texts compact.SharedText
+	var handles []compact.Text
+	expected := map[compact.Text]string{{}: ""}
+	checkTexts := func(get func(compact.Text) []byte, expected map[compact.Text]string) {
+		t.Helper()
+		for handle, value := range expected {
+			if actual := string(get(handle)); actual != value {
+				t.Fatalf("text=%.20q of %d bytes, expected %.20q of %d", actual, len(actual), value, len(value))
+			}
+		}
+	}
+	for range 20 {
+		view, captured := texts.Capture(), maps.Clone(expected)
+		for range 300 {
+			length := 1 + random.IntN(compact.MaxTextBytes>>random.IntN(12))
+			value := strings.Repeat(string(rune('a'+random.IntN(26))), length)
+			added := texts.AddString(value)
+			handles, expected[added] = append(handles, added), value
+			if position := random.IntN(2 * len(handles)); position < len(handles) {
+				texts.Remove(handles[position])
+				delete(expected, handles[position])
+				handles = append(handles[:position], handles[position+1:]...)
+			}
+		}
+		checkTexts(view.Get, captured)
+		checkTexts(texts.Get, expected)
+		view.Release()
+	}
+}
