@@ -29,7 +29,7 @@ func (o *inputOptions) bindFlags() {
 	flag.Uint64Var(&p.Seed, "seed", p.Seed, "seed of the generated day")
 	flag.IntVar(&p.ParticipantCount, "participants", p.ParticipantCount, "participant count")
 	flag.DurationVar(&p.Duration, "duration", p.Duration, "length of the day")
-	flag.Float64Var(&p.CyclesPerSecond, "rate", p.CyclesPerSecond, "planted chains a second")
+	flag.Float64Var(&p.Rate, "rate", p.Rate, "planted chains a second")
 	flag.DurationVar(&p.Spread, "spread", p.Spread, "period over which a chain is posted")
 	flag.Float64Var(&p.UnequalShare, "unequal", p.UnequalShare, "share of the chains with unequal amounts")
 	flag.Float64Var(&p.UnmatchedShare, "unmatched", p.UnmatchedShare, "share of the debts that belong to no chain")

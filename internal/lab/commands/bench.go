@@ -75,7 +75,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 		},
 	}
 	flags, load := command.Flags(), &benchCase.Load
-	addWorkloadFlags(flags, &load.Parameters)
+	addWorkloadFlags(command, &load.Parameters)
 	flags.Lookup("seed").DefValue = "a new one"
 	flags.BoolVar(&load.Submit, "submit", load.Submit, "submit ready-made cycles instead of running a finder")
 	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency, "submitted cycles in flight; 0 submits at --rate in an open loop")

@@ -24,7 +24,7 @@ func newChaosCommand() *cobra.Command {
 		meanGap time.Duration
 	)
 	parameters := workload.NewDefaultParameters()
-	parameters.Seed, parameters.Duration, parameters.CyclesPerSecond = drawSeed(), 30*time.Second, getAffordableRate()
+	parameters.Seed, parameters.Duration, parameters.Rate = drawSeed(), 30*time.Second, getAffordableRate()
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Run a seeded schedule of faults under load, and audit the promises",
@@ -43,7 +43,7 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 			return err
 		},
 	}
-	addWorkloadFlags(command.Flags(), &parameters)
+	addWorkloadFlags(command, &parameters)
 	command.Flags().Lookup("seed").DefValue = "a new one"
 	command.Flags().DurationVar(&meanGap, "fault-gap", 2*time.Second, "mean time between the starts of two faults")
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "also write the results of a replay to this `directory`")
@@ -53,13 +53,13 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 
 // formatRepeatCommand spells out the seed and the rate, whose defaults vary, and every flag that shapes the run.
 func formatRepeatCommand(command *cobra.Command, parameters workload.Parameters) string {
-	text := fmt.Sprintf("%s --seed=%d --rate=%g", command.CommandPath(), parameters.Seed, parameters.CyclesPerSecond)
+	text := fmt.Sprintf("%s --seed=%d --rate=%g", command.CommandPath(), parameters.Seed, parameters.Rate)
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if slices.Contains([]string{"seed", "rate", "output", "data-directory"}, flag.Name) {
 			return
 		}
 		values := []string{flag.Value.String()}
-		if list, isList := flag.Value.(pflag.SliceValue); isList {
+		if list, isList := flag.Value.(interface{ GetSlice() []string }); isList {
 			values = list.GetSlice()
 		}
 		for _, value := range values {

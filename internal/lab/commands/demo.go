@@ -56,13 +56,13 @@ of 2,000 cycles a second, or less on a small machine.`,
 
 // getAffordableRate returns the required peak in cycles a second, or less on a small machine.
 func getAffordableRate() float64 {
-	return min(workload.NewDefaultParameters().CyclesPerSecond, float64(cyclesPerCore*runtime.GOMAXPROCS(0)))
+	return min(workload.NewDefaultParameters().Rate, float64(cyclesPerCore*runtime.GOMAXPROCS(0)))
 }
 
 func runDemo(command *cobra.Command, settings config.Settings, local cluster.Options, options replay.Options) error {
 	parameters := workload.NewDefaultParameters()
 	parameters.LedgerCount, parameters.Duration = settings.LedgerCount, demoLength
-	parameters.CyclesPerSecond = getAffordableRate()
+	parameters.Rate = getAffordableRate()
 	generator, err := workload.New(parameters)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func runDemo(command *cobra.Command, settings config.Settings, local cluster.Opt
 		{AtMS: 9000, DurationMS: new(int64(demoOutageMS)), Action: fault.ActionKill, Target: "coordinator/leader"},
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Cervane demo: %d ledgers, %d processes, %d participants, %.0f debt cycles a second for %s\n\n",
-		settings.LedgerCount, len(settings.ListNodeIDs()), parameters.ParticipantCount, parameters.CyclesPerSecond, demoLength)
+		settings.LedgerCount, len(settings.ListNodeIDs()), parameters.ParticipantCount, parameters.Rate, demoLength)
 	options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
 	report, err := replay.RunLocal(command.Context(), local, day, options)
 	return errors.Join(err, printRunReport(command, report))

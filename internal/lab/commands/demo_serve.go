@@ -31,7 +31,7 @@ const (
 func serveDemo(command *cobra.Command, settings config.Settings, options cluster.Options) error {
 	parameters := workload.NewDefaultParameters()
 	parameters.LedgerCount, parameters.ParticipantCount, parameters.Duration = settings.LedgerCount, servedParticipantCount, servedDuration
-	parameters.CyclesPerSecond, parameters.ChangesPerSecond = servedCyclesPerSecond, servedChangesPerSecond
+	parameters.Rate, parameters.ChangesPerSecond = servedCyclesPerSecond, servedChangesPerSecond
 	generator, err := workload.New(parameters)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (w *writer) sendDeposit(ctx context.Context, account dayfile.Account) error
 	return w.sendWrite(ctx, account.Ledger, &pb.Write{Kind: &pb.Write_Deposit{Deposit: deposit}})
 }
 
-// sendEvent sends a posting, an amendment, a cancellation or a transfer.
+// sendEvent sends a posting, an amendment, a cancellation, a transfer or a withdrawal.
 func (w *writer) sendEvent(ctx context.Context, event dayfile.Event) error {
 	if event.Action == dayfile.ActionAmend || event.Action == dayfile.ActionCancel {
 		return w.sendChange(ctx, event, 0)
@@ -73,6 +73,10 @@ func (w *writer) createWrite(event dayfile.Event) *pb.Write {
 	case dayfile.ActionCancel:
 		return &pb.Write{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{
 			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, RequestId: w.createRequestID(),
+		}}}
+	case dayfile.ActionWithdraw:
+		return &pb.Write{Kind: &pb.Write_Withdraw{Withdraw: &pb.FundsRequest{
+			Ledger: event.Ledger, Participant: event.Participant, Amount: event.Amount, RequestId: w.createRequestID(),
 		}}}
 	}
 	return &pb.Write{Kind: &pb.Write_Transfer{Transfer: &pb.TransferRequest{
@@ -124,6 +128,8 @@ func (w *writer) observeResult(ledger uint32, write *pb.Write, result *pb.WriteR
 		auditor.ObserveCancellation(ledger, kind.Cancel.Debtor, kind.Cancel.Id)
 	case *pb.Write_Transfer:
 		auditor.ObserveTransfer(ledger, kind.Transfer.RequestId, kind.Transfer.Payer, kind.Transfer.Payee, kind.Transfer.Amount)
+	case *pb.Write_Withdraw:
+		auditor.ObserveTransfer(ledger, kind.Withdraw.RequestId, kind.Withdraw.Participant, swap.Issuer, kind.Withdraw.Amount)
 	case *pb.Write_Deposit:
 		auditor.ObserveTransfer(ledger, kind.Deposit.RequestId, swap.Issuer, kind.Deposit.Participant, kind.Deposit.Amount)
 	}

@@ -18,6 +18,8 @@ type Generator struct {
 	names []string
 	// outsiderCount is the number of lenders, and of borrowers.
 	outsiderCount int
+	// market is nil except with ShapeTiered.
+	market *market
 }
 
 // New checks parameters and returns their generator.
@@ -27,6 +29,9 @@ func New(parameters Parameters) (*Generator, error) {
 	}
 	generator := &Generator{parameters: parameters}
 	generator.addNames("p", parameters.ParticipantCount)
+	if parameters.Shape == ShapeTiered {
+		generator.market = newMarket(generator.newSampler(streamMarket))
+	}
 	if parameters.BacklogCount > 0 && !parameters.MixBacklog {
 		generator.outsiderCount = max(parameters.ParticipantCount/20, 1)
 		generator.addNames("lender", generator.outsiderCount)
@@ -58,19 +63,24 @@ func (g *Generator) GetParticipant(index int) string {
 // GenerateEvents returns the day's postings and changes in at_ms order, without the backlog.
 func (g *Generator) GenerateEvents() iter.Seq[dayfile.Event] {
 	return func(yield func(dayfile.Event) bool) {
-		changes := newChurn(&g.parameters)
+		changes := newChurn(g.newSampler(streamChanges))
 		sequence := 0
-		for atMS, posted := range g.scheduleDebts() {
+		for atMS, debts := range g.scheduleDebts() {
+			if len(debts) == 0 {
+				continue
+			}
 			for change := range changes.drawUntil(atMS) {
 				if !yield(change) {
 					return
 				}
 			}
-			sequence++
-			post := g.createPost(formatID(atMS, sequence), posted, atMS)
-			changes.observePosting(posted, post)
-			if !yield(post) {
-				return
+			for _, posted := range debts {
+				sequence++
+				post := g.createPost(formatID(atMS, sequence), posted, atMS)
+				changes.observePosting(posted, post)
+				if !yield(post) {
+					return
+				}
 			}
 		}
 	}
@@ -96,39 +106,6 @@ func ParseScheduledMS(id string) int64 {
 	return atMS
 }
 
-// scheduleDebts yields each debt of the day with its at_ms, in order.
-func (g *Generator) scheduleDebts() iter.Seq2[int64, debt] {
-	return func(yield func(int64, debt) bool) {
-		draws := newSampler(&g.parameters, streamChains)
-		durationMS, spreadMS := g.parameters.Duration.Milliseconds(), g.parameters.Spread.Milliseconds()
-		unmatchedRate := g.parameters.GetObligationRate() * g.parameters.UnmatchedShare
-		nextChainMS, nextUnmatchedMS := draws.drawGapMS(g.parameters.CyclesPerSecond), draws.drawGapMS(unmatchedRate)
-		// buckets is a ring with one entry for each millisecond of the spread.
-		buckets := make([][]debt, spreadMS+1)
-		var chain []debt
-		for nowMS := range durationMS + spreadMS {
-			current := &buckets[nowMS%(spreadMS+1)]
-			startsBeforeMS := float64(min(nowMS+1, durationMS))
-			for ; nextChainMS < startsBeforeMS; nextChainMS += draws.drawGapMS(g.parameters.CyclesPerSecond) {
-				chain = draws.drawChain(chain)
-				for _, hop := range chain {
-					bucket := &buckets[(nowMS+draws.random.Int64N(spreadMS+1))%(spreadMS+1)]
-					*bucket = append(*bucket, hop)
-				}
-			}
-			for ; nextUnmatchedMS < startsBeforeMS; nextUnmatchedMS += draws.drawGapMS(unmatchedRate) {
-				*current = append(*current, draws.drawUnmatchedDebt())
-			}
-			for _, due := range *current {
-				if !yield(nowMS, due) {
-					return
-				}
-			}
-			*current = (*current)[:0]
-		}
-	}
-}
-
 // GenerateBacklog returns the postings that precede the day. Their at_ms is 0.
 func (g *Generator) GenerateBacklog() iter.Seq[dayfile.Event] {
 	return func(yield func(dayfile.Event) bool) {
@@ -145,7 +122,7 @@ func (g *Generator) GenerateBacklog() iter.Seq[dayfile.Event] {
 // borrower, who is owed nothing: a dead end for searches in either direction.
 func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
 	return func(yield func(int, debt) bool) {
-		draws := newSampler(&g.parameters, streamBacklog)
+		draws := g.newSampler(streamBacklog)
 		for index := range g.parameters.BacklogCount {
 			posted := draws.drawUnmatchedDebt()
 			switch {
@@ -170,8 +147,10 @@ func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
 func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
 	return func(yield func(dayfile.Account) bool) {
 		debts := g.newDebtTable()
-		for _, posted := range g.scheduleDebts() {
-			debts.addDebt(posted)
+		for _, due := range g.scheduleDebts() {
+			for _, posted := range due {
+				debts.addDebt(posted)
+			}
 		}
 		for _, posted := range g.drawBacklog() {
 			debts.addDebt(posted)
@@ -199,11 +178,16 @@ func (t debtTable) addDebt(posted debt) {
 
 func (t debtTable) visitAccounts(yield func(dayfile.Account) bool) {
 	parameters := &t.generator.parameters
+	draws := t.generator.newSampler(streamLiquidity)
 	for index, sum := range t.sums {
+		liquidity := parameters.Liquidity + parameters.LiquidityRange*draws.random.Float64()
 		account := dayfile.Account{
 			Participant: t.generator.names[index/parameters.LedgerCount],
 			Ledger:      uint32(index%parameters.LedgerCount + 1),
-			Balance:     int64(math.Ceil(float64(sum) * parameters.Liquidity)),
+			Balance:     sum,
+		}
+		if liquidity != 1 { // A float64 cannot hold every sum.
+			account.Balance = int64(math.Ceil(float64(sum) * liquidity))
 		}
 		if account.Balance > 0 && !yield(account) {
 			return

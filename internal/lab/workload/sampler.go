@@ -27,10 +27,19 @@ type debt struct {
 
 // sampler draws the parts of a day from one random stream.
 type sampler struct {
-	*Parameters
+	// Parameters holds the values at the time that advanceTime last received.
+	Parameters
+	generator   *Generator
 	random      *rand.Rand
 	busyCount   int
 	totalWeight float64
+	// nextStepMS is when the variations are next applied.
+	nextStepMS int64
+	// rotation is the number of ranks by which the ranking of the busiest participants has drifted.
+	rotation                              float64
+	activity, brokerActivity, ledgerShare zipf
+	// usedAmounts is nil with ShapeChains, and until the first debt.
+	usedAmounts *amountSet
 }
 
 // Each part of a day has its own stream, so that changing the backlog or the
@@ -39,23 +48,34 @@ const (
 	streamChains = iota
 	streamChanges
 	streamBacklog
+	streamMarket
+	streamLiquidity
 )
 
-func newSampler(parameters *Parameters, stream uint64) *sampler {
-	result := &sampler{
-		Parameters: parameters,
-		random:     rand.New(rand.NewPCG(parameters.Seed, stream)),
-		busyCount:  int(math.Ceil(parameters.BusyShare * float64(parameters.ParticipantCount))),
-	}
-	for _, weight := range parameters.HopWeights {
-		result.totalWeight += weight
-	}
-	return result
+func (g *Generator) newSampler(stream uint64) *sampler {
+	s := &sampler{generator: g, random: rand.New(rand.NewPCG(g.parameters.Seed, stream)), nextStepMS: math.MinInt64}
+	s.setParameters(g.parameters)
+	return s
 }
 
-// drawGapMS returns the time to the next arrival of a Poisson process.
-func (s *sampler) drawGapMS(arrivalsPerSecond float64) float64 {
-	return s.random.ExpFloat64() * 1000 / arrivalsPerSecond
+func (s *sampler) setParameters(parameters Parameters) {
+	s.Parameters, s.busyCount, s.totalWeight = parameters, parameters.getBusyCount(), 0
+	for _, weight := range parameters.HopWeights {
+		s.totalWeight += weight
+	}
+}
+
+// advanceTime applies the variations and the drift, and reports whether a new step began at nowMS.
+func (s *sampler) advanceTime(nowMS int64) bool {
+	if nowMS < s.nextStepMS {
+		return false
+	}
+	s.nextStepMS = nowMS + variationStepMS
+	if len(s.Variations) > 0 {
+		s.setParameters(s.generator.parameters.getValuesAt(nowMS))
+	}
+	s.rotation += s.Drift * variationStepMS / 1000
+	return true
 }
 
 func (s *sampler) drawChance(probability float64) bool {
@@ -81,6 +101,15 @@ func (s *sampler) drawParticipant(isBusy bool) int32 {
 	return int32(s.busyCount + s.random.IntN(s.ParticipantCount-s.busyCount))
 }
 
+// drawRankedParticipant draws one of the first count participants, by a Zipf distribution.
+func (s *sampler) drawRankedParticipant(count int) int32 {
+	rank := s.activity.drawRank(s.random, count, s.Skew)
+	if s.rotation == 0 {
+		return rank
+	}
+	return int32((int64(rank) + int64(s.rotation)) % int64(count))
+}
+
 // drawParticipants fills members with distinct participants in random order.
 func (s *sampler) drawParticipants(members []int32) {
 	isBusyChain := s.busyCount > 0 && s.drawChance(s.BusyCycleShare)
@@ -104,20 +133,43 @@ func (s *sampler) drawAmount(median int64, sigma float64) int64 {
 	return int64(min(max(float64(median)*math.Exp(sigma*s.random.NormFloat64()), 1), maxAmount))
 }
 
+// makeAmountsDistinct raises each amount that an earlier debt has, except with ShapeChains.
+func (s *sampler) makeAmountsDistinct(debts []debt) {
+	if s.Shape == ShapeChains {
+		return
+	}
+	if s.usedAmounts == nil {
+		peak := s.generator.parameters.getExtremeValues(selectLarger)
+		s.usedAmounts = newAmountSet(peak.Rate * (peak.Duration + peak.Spread).Seconds())
+	}
+	for index := range debts {
+		debts[index].amount = s.usedAmounts.claimAmount(debts[index].amount, s.random)
+	}
+}
+
 func (s *sampler) drawLedger() uint32 {
-	return uint32(1 + s.random.IntN(s.LedgerCount))
+	if s.LedgerSkew == 0 {
+		return uint32(1 + s.random.IntN(s.LedgerCount))
+	}
+	return uint32(1 + s.ledgerShare.drawRank(s.random, s.LedgerCount, s.LedgerSkew))
 }
 
 // drawChain overwrites chain with a closed ring of debts.
 func (s *sampler) drawChain(chain []debt) []debt {
 	var buffer [swap.MaxHops]int32
 	members := buffer[:s.drawHopCount()]
-	s.drawParticipants(members)
+	if s.Shape == ShapeChains {
+		s.drawParticipants(members)
+	} else {
+		s.drawSparseMembers(members)
+	}
 	amount, isUnequal := s.drawAmount(s.MedianAmount, s.AmountSigma), s.drawChance(s.UnequalShare)
 	chain = chain[:0]
 	for index, debtor := range members {
 		hop := debt{debtor: debtor, creditor: members[(index+1)%len(members)], ledger: s.drawLedger(), amount: amount}
-		if isUnequal {
+		if s.Shape != ShapeChains {
+			hop.amount = min(int64(float64(amount)*(1+s.AmountVariation*s.random.Float64())), maxAmount)
+		} else if isUnequal {
 			hop.amount = s.drawAmount(amount, unequalSigma)
 		}
 		chain = append(chain, hop)
@@ -125,8 +177,32 @@ func (s *sampler) drawChain(chain []debt) []debt {
 	return chain
 }
 
+// drawSparseMembers fills members with uniformly drawn participants, after at most one busy one.
+func (s *sampler) drawSparseMembers(members []int32) {
+	drawn := members[:0]
+	if s.drawChance(s.HubCycleShare) {
+		drawn = append(drawn, hubIndex)
+	} else if s.busyCount > 0 && s.drawChance(s.BusyCycleShare) {
+		drawn = append(drawn, s.drawRankedParticipant(s.busyCount))
+	}
+	appendDistinct(drawn, len(members), s.drawAnyParticipant)
+}
+
+func (s *sampler) drawAnyParticipant() int32 {
+	return s.random.Int32N(int32(s.ParticipantCount))
+}
+
 func (s *sampler) drawUnmatchedDebt() debt {
 	var pair [2]int32
-	s.drawParticipants(pair[:])
-	return debt{debtor: pair[0], creditor: pair[1], ledger: s.drawLedger(), amount: s.drawAmount(s.MedianAmount, s.AmountSigma)}
+	switch s.Shape {
+	case ShapeChains:
+		s.drawParticipants(pair[:])
+	case ShapeTiered:
+		pair[0], pair[1] = s.generator.market.drawParties(s)
+	case ShapeSparse:
+		appendDistinct(pair[:0], len(pair), s.drawAnyParticipant)
+	}
+	return debt{
+		debtor: pair[0], creditor: pair[1], ledger: s.drawLedger(), amount: s.drawAmount(s.MedianAmount, s.AmountSigma),
+	}
 }

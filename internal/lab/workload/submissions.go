@@ -2,7 +2,6 @@ package workload
 
 import (
 	"iter"
-	"math"
 	"strconv"
 
 	"github.com/cervane/cervane/internal/operator/dayfile"
@@ -21,7 +20,7 @@ type CyclePool struct {
 // NewCyclePool draws chainCount chains that together allow at least cycleCount submissions.
 func (g *Generator) NewCyclePool(chainCount, cycleCount int) *CyclePool {
 	pool := &CyclePool{generator: g, instalmentCount: (cycleCount + chainCount - 1) / chainCount}
-	draws := newSampler(&g.parameters, streamChains)
+	draws := g.newSampler(streamChains)
 	for range chainCount {
 		chain := draws.drawChain(nil)
 		for index := range chain {
@@ -84,16 +83,20 @@ func (p *CyclePool) CreateSubmission(sequence int, atMS int64) *pb.CycleSubmissi
 }
 
 // ScheduleSubmissions returns the at_ms of each submission of an open-loop run:
-// a Poisson process at CyclesPerSecond, for Duration or until the pool is paid.
+// a Poisson process at Rate, for Duration or until the pool is paid.
 func (p *CyclePool) ScheduleSubmissions() iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		parameters := &p.generator.parameters
-		draws := newSampler(parameters, streamChanges)
-		atMS := 0.0
-		for range p.GetCycleCount() {
-			atMS += draws.drawGapMS(parameters.CyclesPerSecond)
-			if atMS >= float64(parameters.Duration.Milliseconds()) || !yield(int64(math.Floor(atMS))) {
-				return
+		draws := p.generator.newSampler(streamChanges)
+		var submissions arrivals
+		remainingCount := p.GetCycleCount()
+		for nowMS := range draws.Duration.Milliseconds() {
+			if draws.advanceTime(nowMS) {
+				submissions.setRate(draws.Rate, nowMS, draws.random)
+			}
+			for ; submissions.nextMS < float64(nowMS+1); submissions.advance(draws.random) {
+				if remainingCount--; remainingCount < 0 || !yield(nowMS) {
+					return
+				}
 			}
 		}
 	}

@@ -33,9 +33,7 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 
 func TestChainsHaveTheRequestedShape(t *testing.T) {
 	for _, hubCycleShare := range []float64{0, 1.0 / 3} {
-		parameters := NewDefaultParameters()
-		parameters.HubCycleShare = hubCycleShare
-		draws := newSampler(&parameters, streamChains)
+		draws := createGenerator(t, func(p *Parameters) { p.HubCycleShare = hubCycleShare }).newSampler(streamChains)
 		const chainCount = 50_000
 		var hopCount, busyCount, hubCount float64
 		for range chainCount {
@@ -115,7 +113,7 @@ func TestBacklogHasNoCycle(t *testing.T) {
 
 func TestWrittenFilesLoadWithGrossFunding(t *testing.T) {
 	directory, reader := t.TempDir(), dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{})
-	summary, err := createGenerator(t, func(p *Parameters) { p.CyclesPerSecond, p.BacklogCount = 100, 500 }).WriteFiles(t.Context(), directory)
+	summary, err := createGenerator(t, func(p *Parameters) { p.Rate, p.BacklogCount = 100, 500 }).WriteFiles(t.Context(), directory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -172,7 +170,7 @@ func TestCyclePoolSubmissionsPayItsBacklogExactly(t *testing.T) {
 
 func TestNewNamesInvalidParameters(t *testing.T) {
 	parameters := NewDefaultParameters()
-	parameters.CyclesPerSecond, parameters.HopWeights = math.NaN(), []float64{1}
+	parameters.Rate, parameters.HopWeights = math.NaN(), []float64{1}
 	_, err := New(parameters)
 	if err == nil || !strings.Contains(err.Error(), "rate=NaN") || !strings.Contains(err.Error(), "hop-weights=[1]") {
 		t.Errorf("New = %v, expected errors for rate and hop-weights", err)

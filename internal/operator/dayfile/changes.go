@@ -25,8 +25,9 @@ func (r *Reader) LoadChanges(path string) ([]Event, error) {
 // parseChange reads only the columns that the row's action uses.
 func parseChange(r *row) Event {
 	change := Event{AtMS: r.getAtMS(), Action: Action(strings.ToLower(r.getCell("action")))}
-	if !slices.Contains([]Action{ActionAmend, ActionCancel, ActionTransfer, ActionVanish, ActionReturn}, change.Action) {
-		r.rejectColumn("action", errors.New("expected amend, cancel, transfer, vanish or return"))
+	actions := []Action{ActionAmend, ActionCancel, ActionTransfer, ActionWithdraw, ActionVanish, ActionReturn}
+	if !slices.Contains(actions, change.Action) {
+		r.rejectColumn("action", errors.New("expected amend, cancel, transfer, withdraw, vanish or return"))
 	}
 	change.Participant = r.getParticipant("participant")
 	if change.Action == ActionVanish || change.Action == ActionReturn {
@@ -35,7 +36,7 @@ func parseChange(r *row) Event {
 	change.Ledger = r.getLedger()
 	if change.Action == ActionTransfer {
 		change.Counterparty = r.getCounterparty("counterparty", change.Participant)
-	} else {
+	} else if change.Action != ActionWithdraw {
 		change.ID = r.getName("id", swap.ValidateID)
 	}
 	if change.Action != ActionCancel {

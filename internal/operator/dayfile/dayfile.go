@@ -82,6 +82,7 @@ const (
 	ActionAmend    Action = "amend"
 	ActionCancel   Action = "cancel"
 	ActionTransfer Action = "transfer"
+	ActionWithdraw Action = "withdraw"
 	ActionVanish   Action = "vanish"
 	ActionReturn   Action = "return"
 )

@@ -20,7 +20,7 @@ const maxSubmissionRate = 1_000_000
 type Load struct {
 	workload.Parameters
 	// Submit replaces the finder by a client that submits cycles: Concurrency of
-	// them at a time or, if that is 0, CyclesPerSecond in an open loop.
+	// them at a time or, if that is 0, Rate in an open loop.
 	Submit      bool
 	Concurrency int
 	// PoolSize is the number of distinct chains that the submitted cycles pay in instalments.
@@ -86,7 +86,7 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 		return nil, fmt.Errorf("pool-size=%d and concurrency=%d, expected at least 1 and 0", l.PoolSize, l.Concurrency)
 	}
 	// A Poisson schedule may exceed its mean by a little.
-	rate := 1.1 * l.CyclesPerSecond
+	rate := 1.1 * l.Rate
 	if l.Concurrency > 0 {
 		rate = maxSubmissionRate
 	}

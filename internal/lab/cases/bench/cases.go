@@ -21,11 +21,11 @@ func List(seed uint64) []Benchmark {
 
 	tenfold := peak
 	// About 88% of the postings are discharged, so this rate discharges 80,000 a second.
-	tenfold.ParticipantCount, tenfold.CyclesPerSecond = 400_000, 22_000
+	tenfold.ParticipantCount, tenfold.Rate = 400_000, 22_000
 	withBacklog := tenfold
 	withBacklog.BacklogCount, withBacklog.Duration = openObligationCount, 3*time.Minute
 	backlogOnly := withBacklog
-	backlogOnly.ParticipantCount, backlogOnly.CyclesPerSecond, backlogOnly.Duration = peak.ParticipantCount, peak.CyclesPerSecond, 5*time.Second
+	backlogOnly.ParticipantCount, backlogOnly.Rate, backlogOnly.Duration = peak.ParticipantCount, peak.Rate, 5*time.Second
 
 	submitted := peak
 	submitted.Submit, submitted.Concurrency, submitted.Duration = true, 30_000, 30*time.Second
@@ -130,12 +130,12 @@ func executeOverload(ctx context.Context, s *session) error {
 		return err
 	}
 	offered := s.load
-	offered.Concurrency, offered.CyclesPerSecond = 0, overloadFactor*capacity.GetMainRates().CyclesSettledPerSecond
+	offered.Concurrency, offered.Rate = 0, overloadFactor*capacity.GetMainRates().CyclesSettledPerSecond
 	overload, err := s.replayLoad(ctx, "overload", offered)
 	if err != nil {
 		return err
 	}
-	s.AddFigure("offered load", offered.CyclesPerSecond, "cycles/s")
+	s.AddFigure("offered load", offered.Rate, "cycles/s")
 	s.AddFigure("settled, relative to capacity", 100*s.load.getThroughput(overload)/s.load.getThroughput(capacity), "%")
 	s.AddFigure("p99 of a refusal", float64(overload.RefusalLatency.P99), "ms")
 	return nil

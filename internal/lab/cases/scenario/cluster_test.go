@@ -58,7 +58,7 @@ func replayWithFaults(t *testing.T, started *clustertest.Cluster, length time.Du
 	t.Helper()
 	parameters := workload.NewDefaultParameters()
 	parameters.LedgerCount, parameters.ParticipantCount = started.Config.Settings.LedgerCount, 500
-	parameters.Duration, parameters.CyclesPerSecond = length, 100
+	parameters.Duration, parameters.Rate = length, 100
 	generator, err := workload.New(parameters)
 	if err != nil {
 		t.Fatal(err)

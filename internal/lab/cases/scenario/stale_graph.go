@@ -27,7 +27,7 @@ func listStaleGraphScenarios() (scenarios []Scenario) {
 func executeStaleGraph(ctx context.Context, s *session, changesPerSecond float64) error {
 	parameters := s.getParameters()
 	parameters.Duration = staleGraphLength
-	parameters.CyclesPerSecond *= s.Scale
+	parameters.Rate *= s.Scale
 	parameters.ChangesPerSecond = changesPerSecond * s.Scale
 	generator, err := workload.New(parameters)
 	if err != nil {
