@@ -1,0 +1,107 @@
+package journal
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+)
+
+// ErrMalformed reports bytes that no Encoder has written.
+var ErrMalformed = errors.New("journal data is malformed")
+
+// appendUint also takes negative values, at 10 bytes each.
+func appendUint[Integer ~int | ~int32 | ~int64 | ~uint32 | ~uint64](buffer []byte, value Integer) []byte {
+	return binary.AppendUvarint(buffer, uint64(value))
+}
+
+func appendString(buffer []byte, text string) []byte {
+	return append(appendUint(buffer, len(text)), text...)
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// finishSized sets the byte before buffer[start:] to the size of that part, which moves if the size needs more bytes.
+func finishSized(buffer []byte, start int) []byte {
+	if size := len(buffer) - start; size < 0x80 {
+		buffer[start-1] = byte(size)
+		return buffer
+	}
+	return finishLongSized(buffer, start)
+}
+
+func finishLongSized(buffer []byte, start int) []byte {
+	var encoded [binary.MaxVarintLen64]byte
+	width, end := binary.PutUvarint(encoded[:], uint64(len(buffer)-start)), len(buffer)
+	buffer = append(buffer, encoded[1:width]...)
+	copy(buffer[start-1+width:], buffer[start:end])
+	copy(buffer[start-1:], encoded[:width])
+	return buffer
+}
+
+// decoder reads data from offset on. Past its end it returns zeros, and isMalformed is true.
+type decoder struct {
+	data   []byte
+	offset int
+}
+
+func (d *decoder) hasMore() bool { return d.offset < len(d.data) }
+
+func (d *decoder) isMalformed() bool { return d.offset > len(d.data) }
+
+func (d *decoder) markMalformed() { d.offset = len(d.data) + 1 }
+
+func (d *decoder) getError() error {
+	if d.isMalformed() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (d *decoder) readByte() (value byte) {
+	if uint(d.offset) < uint(len(d.data)) {
+		value = d.data[d.offset]
+	}
+	d.offset++
+	return value
+}
+
+func (d *decoder) readUint() (value uint64) {
+	for shift, offset := uint(0), d.offset; uint(offset) < uint(len(d.data)); shift, offset = shift+7, offset+1 {
+		next := d.data[offset]
+		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
+			d.offset = offset + 1
+			return value
+		}
+	}
+	d.offset = len(d.data) + 1
+	return 0
+}
+
+// readAmount reads what appendUint wrote for an int64.
+func (d *decoder) readAmount() int64 { return int64(d.readUint()) }
+
+// readSigned reads what binary.AppendVarint wrote.
+func (d *decoder) readSigned() int64 {
+	value := d.readUint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+func (d *decoder) readFixed(size uint64) []byte {
+	if d.isMalformed() || size > uint64(len(d.data)-d.offset) {
+		d.markMalformed()
+		return nil
+	}
+	start := d.offset
+	d.offset += int(size)
+	return d.data[start:d.offset]
+}
+
+// readString returns a string that aliases data.
+func (d *decoder) readString() string { return aliasString(d.readFixed(d.readUint())) }
+
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

@@ -1,0 +1,240 @@
+package journal
+
+import (
+	"encoding/binary"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxHeaderBytes is the room that an Encoder keeps before its records.
+	maxHeaderBytes = 1 + 7*binary.MaxVarintLen64
+	// maxReusedBufferBytes keeps one large batch from retaining its buffer.
+	maxReusedBufferBytes = 4 << 20
+)
+
+// Encoder builds one batch at a time. It copies its arguments, and allocates
+// only to grow its buffer. The zero value is ready for BeginBatch.
+type Encoder struct {
+	// Header is written by GetBatch. TimeMS and BaseSequence must not change after BeginBatch.
+	Header Header
+	buffer []byte
+	// timeMS, prefix, schedule and actor are as a Reader has them at the end of buffer.
+	timeMS       int64
+	prefix       []byte
+	schedule     schedule
+	actor        []byte
+	pendingActor []byte
+}
+
+// BeginBatch discards the records of the preceding batch.
+func (e *Encoder) BeginBatch(header Header) {
+	if cap(e.buffer) > maxReusedBufferBytes {
+		e.buffer = nil
+	}
+	e.buffer = append(e.buffer[:0], make([]byte, maxHeaderBytes)...)
+	e.Header, e.timeMS, e.schedule = header, header.TimeMS, schedule{}
+	e.prefix, e.actor, e.pendingActor = e.prefix[:0], e.actor[:0], e.pendingActor[:0]
+}
+
+// GetSize returns the size of the batch's records.
+func (e *Encoder) GetSize() int { return len(e.buffer) - maxHeaderBytes }
+
+// GetBatch returns the batch so far. It is valid until the next call of any method.
+func (e *Encoder) GetBatch() []byte {
+	var storage [maxHeaderBytes]byte
+	h := &e.Header
+	header := appendUint(appendUint(appendUint(append(storage[:0], formatBatch), h.TimeMS), h.PreviousCursor), h.EscrowTotal)
+	header = appendUint(appendUint(header, h.BaseSequence), h.OpenObligationCount)
+	header = appendUint(appendUint(header, h.AccountCount), h.NameChecksum)
+	batch := e.buffer[maxHeaderBytes-len(header):]
+	copy(batch, header)
+	return batch
+}
+
+// SetActor sets the actor of the following records of the batch. It is stored once for a run of them.
+func (e *Encoder) SetActor(actor Actor) {
+	if e.pendingActor = e.pendingActor[:0]; actor != (Actor{}) {
+		e.pendingActor = appendString(appendString(e.pendingActor, actor.Subject), actor.TokenID)
+	}
+}
+
+// SetTime gives the following records of the batch another time than its own.
+func (e *Encoder) SetTime(timeMS int64) {
+	if timeMS != e.timeMS {
+		buffer, start := e.startRecord(kindTime)
+		e.buffer, e.timeMS = finishSized(appendUint(buffer, timeMS), start), timeMS
+	}
+}
+
+// startRecord returns the buffer, to which the caller appends a body, and the offset of that body.
+func (e *Encoder) startRecord(kind Kind) (buffer []byte, start int) {
+	if string(e.pendingActor) != string(e.actor) {
+		e.actor = append(e.actor[:0], e.pendingActor...)
+		e.buffer = append(appendUint(append(e.buffer, byte(kindActor)), len(e.actor)), e.actor...)
+	}
+	return append(e.buffer, byte(kind), 0), len(e.buffer) + 2
+}
+
+// AddAccountOpened adds a record of KindAccountOpened.
+func (e *Encoder) AddAccountOpened(number uint32, name string) {
+	buffer, start := e.startRecord(KindAccountOpened)
+	e.buffer = finishSized(appendString(appendUint(buffer, number), name), start)
+}
+
+// AddAccount adds a record of KindAccount.
+func (e *Encoder) AddAccount(account *Account) {
+	buffer, start := e.startRecord(KindAccount)
+	buffer = append(appendUint(buffer, account.Number),
+		selectFlag(account.SelfLocking, flagSelfLocking)|selectFlag(account.Suspended, flagSuspended)|
+			selectFlag(account.HasLockRecord, flagLockRecord)|selectFlag(account.Unresponsive, flagUnresponsive))
+	buffer = appendUint(appendUint(buffer, account.Balance), account.Reserved)
+	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
+	if account.HasLockRecord {
+		buffer = appendUint(appendUint(buffer, account.MissCount), account.MissedAtMS)
+	}
+	e.buffer = finishSized(buffer, start)
+}
+
+// AddPair adds a record of KindPair.
+func (e *Encoder) AddPair(payer, payee uint32, nettable int64) {
+	buffer, start := e.startRecord(KindPair)
+	e.buffer = finishSized(appendUint(appendUint(appendUint(buffer, payer), payee), nettable), start)
+}
+
+// AddPaused adds a record of KindPaused.
+func (e *Encoder) AddPaused(isPaused bool) {
+	buffer, start := e.startRecord(KindPaused)
+	e.buffer = finishSized(append(buffer, selectFlag(isPaused, 1)), start)
+}
+
+// AddTransfer adds a record of KindTransfer.
+func (e *Encoder) AddTransfer(transfer *Transfer) {
+	buffer, start := e.startRecord(KindTransfer)
+	buffer = appendString(appendUint(appendUint(buffer, transfer.Payer), transfer.Payee), transfer.RequestID)
+	buffer = appendUint(appendUint(appendUint(buffer, transfer.Amount), transfer.PayerBalance), transfer.PayeeBalance)
+	e.buffer = finishSized(buffer, start)
+}
+
+// AddObligation adds a record of KindObligation.
+func (e *Encoder) AddObligation(change *ObligationChange) {
+	buffer, start := e.startRecord(KindObligation)
+	obligation, hasExtra := &change.Obligation, change.Operator != "" || change.Paid != 0
+	buffer = appendUint(appendUint(buffer, change.Debtor), change.Creditor)
+	buffer = appendUint(append(buffer, byte(change.Action)|selectFlag(hasExtra, flagChangeExtra)), obligation.Amount)
+	buffer = binary.AppendVarint(buffer, change.NettableChange-obligation.Amount)
+	if hasExtra {
+		buffer = appendUint(appendString(buffer, change.Operator), change.Paid)
+	}
+	buffer = e.appendObligation(buffer, obligation, obligation.Amount, true, change.Paid != 0)
+	e.buffer = finishSized(buffer, start)
+}
+
+func getAmountCode(amount, reference int64) byte {
+	switch amount {
+	case 0:
+		return codeZero
+	case reference:
+		return codeReference
+	}
+	return codeExplicit
+}
+
+// appendObligation adds the fields that follow IsClosed only if isComplete.
+func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64, isComplete, isPayment bool) []byte {
+	extra := selectFlag(o.PreviousPaymentCursor != 0 && (isPayment || o.IsClosed), flagPreviousPayment)
+	if isComplete {
+		extra |= selectFlag(o.PostedAmount != o.Amount || o.Cancelled != 0, flagAmended) |
+			selectFlag(o.CancelRequested, flagCancelRequested) |
+			selectFlag(o.IsHeldByDebtor, flagHeldByDebtor) | selectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
+			selectFlag(o.ValueDate != 0 || o.Reference != "" || o.CounterpartyID != "", flagAttributes)
+	}
+	amounts := [...]int64{o.Pending, o.Settled, o.Amount - o.Pending - o.Settled}
+	buffer = append(appendString(buffer, o.ID),
+		getAmountCode(amounts[0], reference)<<pendingShift|getAmountCode(amounts[1], reference)<<settledShift|
+			getAmountCode(amounts[2], reference)<<freeShift|
+			selectFlag(o.IsClosed, flagClosed)|selectFlag(extra != 0, flagObligationExtra))
+	for _, amount := range amounts {
+		if amount != 0 && amount != reference {
+			buffer = appendUint(buffer, amount)
+		}
+	}
+	if isComplete {
+		buffer = binary.AppendVarint(buffer, int64(o.Sequence-e.Header.BaseSequence))
+		buffer = appendUint(buffer, e.timeMS-o.PostedAtMS)
+	}
+	if extra == 0 {
+		return buffer
+	}
+	if buffer = append(buffer, extra); extra&flagPreviousPayment != 0 {
+		buffer = appendUint(buffer, o.PreviousPaymentCursor)
+	}
+	if extra&flagAmended != 0 {
+		buffer = appendUint(appendUint(buffer, o.PostedAmount), o.Cancelled)
+	}
+	if extra&flagAttributes != 0 {
+		buffer = appendString(appendString(appendUint(buffer, o.ValueDate), o.Reference), o.CounterpartyID)
+	}
+	return buffer
+}
+
+// AddLeg adds a record of KindLeg.
+func (e *Encoder) AddLeg(leg *Leg) {
+	terms, isClaimed := &leg.Terms, leg.State == pb.LegClaimed
+	number := e.shareTerms(leg)
+	buffer, start := e.startRecord(KindLeg)
+	buffer = appendUint(appendUint(appendUint(buffer, leg.Payer), leg.Payee), number+1)
+	hasExtra := terms.Attempt != 0 || leg.Reason != 0 || leg.AwaitsPayer || leg.AwaitedLedgers != 0
+	buffer = append(buffer,
+		byte(leg.State)|byte(leg.PreviousState)<<previousStateShift|
+			selectFlag(leg.SetOff, flagSetOff)|selectFlag(leg.IsCredited, flagCredited),
+		leg.LegIndex|(terms.HopCount-1)<<hopCountShift|
+			selectFlag(leg.LockedAtMS == e.timeMS, flagLockedNow)|selectFlag(hasExtra, flagLegExtra),
+		byte(leg.Cause)|byte(min(len(leg.Allocations), maxShortCount))<<countShift)
+	buffer = appendUint(appendUint(buffer, terms.Amount), leg.PayerBalance)
+	buffer = appendUint(appendUint(buffer, leg.PayerReserved), leg.PayeeBalance)
+	if isClaimed {
+		buffer = append(buffer, leg.Secret[:]...)
+	} else {
+		buffer = binary.AppendVarint(append(buffer, terms.Hashlock[:]...), leg.NettableChange+terms.Amount)
+	}
+	buffer = binary.AppendVarint(append(buffer, terms.GetLedgers()...), terms.FirstTimeoutMS-e.timeMS)
+	if leg.LockedAtMS != e.timeMS {
+		buffer = appendUint(buffer, e.timeMS-leg.LockedAtMS)
+	}
+	if hasExtra {
+		buffer = append(buffer, terms.Attempt, byte(leg.Reason), selectFlag(leg.AwaitsPayer, 1))
+		buffer = appendUint(buffer, uint64(leg.AwaitedLedgers))
+	}
+	if len(leg.Allocations) >= maxShortCount {
+		buffer = appendUint(buffer, len(leg.Allocations))
+	}
+	for index := range leg.Allocations {
+		allocation := &leg.Allocations[index]
+		if index < len(leg.Allocations)-1 {
+			buffer = appendUint(buffer, allocation.Amount)
+		}
+		buffer = e.appendObligation(buffer, &allocation.Obligation, allocation.Amount, allocation.Obligation.IsClosed, isClaimed)
+	}
+	e.buffer = finishSized(buffer, start)
+}
+
+// shareTerms adds the prefix and the schedule of leg if they have changed, and returns its submission's number.
+func (e *Encoder) shareTerms(leg *Leg) int64 {
+	terms := &leg.Terms
+	id := SplitSubmissionID(terms.SubmissionID)
+	if id.Prefix != string(e.prefix) {
+		e.prefix = append(e.prefix[:0], id.Prefix...)
+		e.buffer = appendString(append(e.buffer, byte(kindPrefix)), id.Prefix)
+	}
+	next := schedule{
+		staggerMS: terms.StaggerMS, leaseGapMS: terms.FirstTimeoutMS - terms.LeaseUntilMS,
+		businessDate: terms.BusinessDate, refundGuard: terms.RefundGuard,
+	}
+	if next != e.schedule {
+		buffer, start := e.startRecord(kindSchedule)
+		buffer = appendUint(appendUint(appendUint(buffer, next.staggerMS), next.leaseGapMS), next.businessDate)
+		e.buffer, e.schedule = finishSized(append(buffer, selectFlag(next.refundGuard, 1)), start), next
+	}
+	return id.Number
+}
