@@ -142,6 +142,12 @@ func (r *reference) checkMember(m *member) {
 		if index := m.applier.GetPosition().Index; index < m.startIndex {
 			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started", m.name, index, m.startIndex)
 		}
+		if len(m.core.GetStatus(m.readClocks()).GetExcludedMemberIds()) > 0 {
+			w.statistics["fences lifted without an excluded member"]++
+			if r.group.damaged == m {
+				w.statistics["disks repaired without an excluded member"]++
+			}
+		}
 		if r.group.damaged == m {
 			r.group.damaged = nil
 		}

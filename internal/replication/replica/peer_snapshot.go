@@ -44,6 +44,11 @@ func (l *peerLink) sendSnapshot(ctx context.Context, cancel context.CancelFunc, 
 	}
 	err = writeChunks(l.node.store.ExportSnapshot, func(data []byte) error {
 		watchdog.Reset(transferStallTimeout)
+		isBlocked := true
+		l.node.driveCore(func(core.Instant) { isBlocked = l.node.core.IsBlocked(l.id) })
+		if isBlocked {
+			return errors.New("the member is excluded from its group")
+		}
 		return stream.Send(&pb.SnapshotChunk{FromMemberId: l.node.config.MemberID, Term: term, Data: data})
 	})
 	if err == nil || errors.Is(err, io.EOF) {

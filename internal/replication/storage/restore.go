@@ -24,7 +24,8 @@ func (s *StagedSnapshot) Rebase(firstIndex uint64) (err error) {
 	if firstIndex <= s.Metadata.GetIndex() {
 		return fmt.Errorf("rebase snapshot: first_index=%d, expected more than %d", firstIndex, s.Metadata.GetIndex())
 	}
-	s.Metadata.Index = &firstIndex
+	// ConfState describes the members of the group that was backed up.
+	s.Metadata.Index, s.Metadata.ConfState = &firstIndex, nil
 	s.checkpoint.Rebase(firstIndex)
 	s.snapshot.manifest.History = s.checkpoint.Describe()
 	s.snapshot.manifest.RaftMetadata, err = proto.Marshal(s.Metadata)

@@ -117,8 +117,12 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 	a.position.Index, a.position.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
 	a.bytesSinceSnapshot += int64(len(raftEntry.GetData())) + entryOverheadBytes
 	history := a.store.History
-	if len(raftEntry.GetData()) == 0 {
-		// Raft's first entry of a term has no time, and is hidden from the state machine.
+	exclusion, isExclusion := decodeExclusion(raftEntry.GetData())
+	if isExclusion {
+		a.position.Exclusion = exclusion
+	}
+	if isExclusion || len(raftEntry.GetData()) == 0 {
+		// An exclusion, like Raft's first entry of a term, has no time and is hidden from the state machine.
 		history.BeginEntry(a.position.Index, a.position.TimeMS, 0)
 		return nil, history.EndEntry()
 	}
@@ -202,6 +206,7 @@ func (a *Applier) restoreSnapshot() error {
 	metadata := a.store.GetSnapshotMetadata()
 	err := a.store.ReadSnapshotState(func(reader io.Reader) error {
 		a.position, a.bytesSinceSnapshot = Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}, 0
+		a.position.Exclusion = decodeConfState(metadata.GetConfState())
 		if err := a.restoreHeader(reader); err != nil {
 			return err
 		}
@@ -230,7 +235,9 @@ func (a *Applier) BeginSnapshot() (commit func() error) {
 	position := a.position
 	a.bytesSinceSnapshot = 0
 	writeState := a.config.StateMachine.Snapshot()
-	pending := a.store.BeginSnapshot(&raftpb.SnapshotMetadata{Index: new(position.Index), Term: new(position.Term)})
+	pending := a.store.BeginSnapshot(&raftpb.SnapshotMetadata{
+		Index: new(position.Index), Term: new(position.Term), ConfState: position.Exclusion.encodeConfState(),
+	})
 	return func() error {
 		return pending.Commit(func(writer io.Writer) error {
 			if err := writeSnapshotHeader(writer, position); err != nil {

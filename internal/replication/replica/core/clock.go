@@ -21,10 +21,25 @@ func (p *peer) observeWallTime(answer *pb.MemberReport, now time.Duration) {
 	p.wallOffset = min(max(p.wallOffset, lowest), highest)
 }
 
+// adoptMedianWallTime substitutes the median of an unfenced source for the clock
+// of each peer that has never answered.
+func (c *Core) adoptMedianWallTime(source *peer) {
+	if source.answer == nil || source.answer.GetIsFenced() {
+		return
+	}
+	offset := source.wallOffset + time.Duration(source.answer.GetMedianWallTimeNs()-source.answer.GetWallTimeNs())
+	for _, other := range c.peers {
+		if !other.hasWallOffset {
+			other.wallOffset, other.hasWallOffset = offset, true
+		}
+	}
+}
+
 // getMedianWallTime returns the median of the members' wall clocks, which a
 // minority of wrong clocks cannot move outside the range of the right ones. The
-// fence ensures that a leader has an estimate for every peer, and the estimate
-// for a silent peer runs on with this member's monotonic clock.
+// estimate for a silent peer runs on with this member's monotonic clock. A leader
+// lacks one only if the whole group has restarted without an excluded peer. It then
+// takes the earlier of the two middle clocks, because an excess cannot be taken back.
 func (c *Core) getMedianWallTime() time.Duration {
 	wallTimes := append(make([]time.Duration, 0, 8), c.now.Wall)
 	for _, other := range c.peers {

@@ -57,6 +57,7 @@ type Core struct {
 
 	peers      []*peer
 	fence      fence
+	exclusions exclusionLog
 	election   election
 	leadership leadership
 	batcher    batcher
@@ -74,13 +75,18 @@ type peer struct {
 	hasWallOffset bool
 	// incarnation is that of the peer's latest answer.
 	incarnation uint64
-	// answer is the peer's first answer in the fence's current survey.
+	// answer is the peer's answer in the fence's current survey.
 	answer *pb.MemberReport
 	// initialSettings are those of the peer's configuration, or nil if it has applied the group's.
 	initialSettings *pb.GroupSettings
 	// maxVersion is the newest state-machine version that the peer supports, or 0 until it answers.
 	maxVersion uint8
 	digest     peerDigest
+
+	// lastContactAt is the time of the peer's last message of any kind. isDisconnected is true if its stream has ended
+	// since.
+	lastContactAt  time.Duration
+	isDisconnected bool
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
@@ -112,8 +118,11 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
-			c.peers = append(c.peers, &peer{id: id})
+			c.peers = append(c.peers, &peer{id: id, lastContactAt: now.Monotonic})
 		}
+	}
+	if err := c.loadExclusions(); err != nil {
+		return nil, err
 	}
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        config.MemberID,
@@ -144,8 +153,11 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 func (c *Core) Receive(now Instant, message Message) {
 	c.now = now
 	sender := c.getPeer(message.From)
+	if sender == nil {
+		return
+	}
+	sender.lastContactAt, sender.isDisconnected = now.Monotonic, false
 	switch {
-	case sender == nil:
 	case message.Report != nil:
 		c.receiveReport(sender, message.Report)
 	case message.Raft.GetFrom() == sender.id && isPeerMessageType(message.Raft.GetType()):
@@ -189,6 +201,7 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.runElectionTimer()
 	c.runLeaderTimer()
 	c.drainRaft()
+	c.proposeExclusion()
 	c.proposeBatches()
 	c.issueReads()
 	c.drainRaft()
@@ -224,6 +237,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		LeaderId:            c.state.Lead,
 		Fenced:              c.IsFenced(),
 		AwaitedMemberIds:    c.getAwaitedMemberIDs(),
+		ExcludedMemberIds:   c.exclusions.getLast().excluded.listIDs(),
 		LastIndex:           c.last.index,
 		CommitIndex:         c.hardState.GetCommit(),
 		AppliedIndex:        c.applied.Index,

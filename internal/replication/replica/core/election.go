@@ -75,6 +75,9 @@ func (c *Core) hastenElection() {
 // crash of the leader's process this comes long before the election timeout.
 func (c *Core) ReportDisconnect(now Instant, peerID uint64) {
 	c.now = now
+	if other := c.getPeer(peerID); other != nil {
+		other.isDisconnected = true
+	}
 	if peerID == c.state.Lead {
 		c.hastenElection()
 	}

@@ -16,8 +16,9 @@ const (
 )
 
 // fence enforces S8. A starting member may have forgotten votes and
-// acknowledgements, and cannot tell. So it first surveys every peer, and from
-// then on behaves as if it had done all that the answers leave possible:
+// acknowledgements, and cannot tell. So it first surveys every peer that is not
+// excluded, and from then on behaves as if it had done all that the answers leave
+// possible:
 //
 //   - It may have voted or acknowledged in any term that a peer has reached, so it
 //     ignores all terms below requiredTerm. A leader of a later term also has no
@@ -34,8 +35,9 @@ type fence struct {
 	requiredTerm uint64
 	requiredLog  logPosition
 	// A survey counts the answers to questions that were sent after surveyStartedAt.
-	surveyStartedAt time.Duration
-	nextQuestionAt  time.Duration
+	surveyStartedAt  time.Duration
+	isSurveyComplete bool
+	nextQuestionAt   time.Duration
 }
 
 // IsFenced reports whether the member has yet to catch up. A fenced member must
@@ -121,6 +123,9 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 		Term:             c.hardState.GetTerm(),
 		LastTerm:         c.last.term,
 		LastIndex:        max(c.last.index, c.getMinimumLog().index),
+		ExcludedMembers:  uint32(c.exclusions.getLast().excluded),
+		IsFenced:         c.IsFenced(),
+		MedianWallTimeNs: int64(c.getMedianWallTime()),
 		WallTimeNs:       int64(c.now.Wall),
 		InitialSettings:  c.getReportedSettings(),
 		MaxVersion:       uint32(c.config.MaxVersion),
@@ -145,23 +150,48 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
 	if answer.GetIncarnation() != sender.incarnation {
 		sender.incarnation = answer.GetIncarnation()
-		c.fence.surveyStartedAt = c.now.Monotonic
+		c.fence.surveyStartedAt, c.fence.isSurveyComplete = c.now.Monotonic, false
 		c.fence.nextQuestionAt = c.now.Monotonic + time.Millisecond
 		for _, other := range c.peers {
 			other.answer = nil
 		}
 		return
 	}
-	if sender.answer != nil || time.Duration(answer.GetAskedAtNs()) <= c.fence.surveyStartedAt {
+	if c.fence.isSurveyComplete || time.Duration(answer.GetAskedAtNs()) <= c.fence.surveyStartedAt {
 		return
 	}
 	sender.answer = answer
+	if c.selectAwaited() == 0 {
+		c.completeSurvey()
+	}
+}
+
+func getAnsweredLog(answer *pb.MemberReport) logPosition {
+	return logPosition{term: answer.GetLastTerm(), index: answer.GetLastIndex()}
+}
+
+// selectAwaited returns the peers that have not answered, less those that the most complete log excludes. That log may
+// have been rolled back, so an exclusion also needs an answer from an unfenced member, or a second log that has it.
+func (c *Core) selectAwaited() memberSet {
+	bestLog, excluded := c.last, c.exclusions.getLast().excluded
+	excludedByAny := excluded
+	var silent, corroborated memberSet
 	for _, other := range c.peers {
 		if other.answer == nil {
-			return
+			silent |= selectMember(other.id)
+			continue
+		}
+		reported := memberSet(other.answer.GetExcludedMembers())
+		if position := getAnsweredLog(other.answer); position.coversLog(bestLog) {
+			bestLog, excluded = position, reported
+		}
+		corroborated |= excludedByAny & reported
+		excludedByAny |= reported
+		if !other.answer.GetIsFenced() {
+			corroborated = ^memberSet(0)
 		}
 	}
-	c.completeSurvey()
+	return silent &^ (excluded & corroborated)
 }
 
 // getMinimumLog returns a position that any log but an empty one covers, if the
@@ -175,13 +205,13 @@ func (c *Core) getMinimumLog() logPosition {
 
 func (c *Core) completeSurvey() {
 	highestTerm := c.hardState.GetTerm()
-	c.fence.requiredLog = c.getMinimumLog()
+	c.fence.requiredLog, c.fence.isSurveyComplete = c.getMinimumLog(), true
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())
-		position := logPosition{term: other.answer.GetLastTerm(), index: other.answer.GetLastIndex()}
-		if position.coversLog(c.fence.requiredLog) {
+		if position := getAnsweredLog(other.answer); position.coversLog(c.fence.requiredLog) {
 			c.fence.requiredLog = position
 		}
+		c.adoptMedianWallTime(other)
 	}
 	if c.fence.requiredTerm != 0 {
 		return
@@ -193,16 +223,14 @@ func (c *Core) completeSurvey() {
 	if c.fence.requiredLog.term == 0 && !c.fenceAllowsCampaign() {
 		c.config.Logger.Error("every member of the group has lost its data; the group stays fenced until a backup is restored")
 	}
-	c.config.Logger.Info("heard every member", "required_term", c.fence.requiredTerm,
+	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,
 		"required_index", c.fence.requiredLog.index, "last_index", c.last.index)
 }
 
 // getAwaitedMemberIDs lists the peers that keep the first survey incomplete.
-func (c *Core) getAwaitedMemberIDs() (ids []uint64) {
-	for _, other := range c.peers {
-		if c.fence.requiredTerm == 0 && other.answer == nil {
-			ids = append(ids, other.id)
-		}
+func (c *Core) getAwaitedMemberIDs() []uint64 {
+	if c.fence.requiredTerm != 0 {
+		return nil
 	}
-	return ids
+	return c.selectAwaited().listIDs()
 }

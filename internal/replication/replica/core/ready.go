@@ -51,10 +51,12 @@ func (c *Core) handleReady(ready raft.Ready) {
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		c.last = logPosition{term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex()}
+		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
 	if count := len(ready.Entries); count > 0 {
 		c.last = logPosition{term: ready.Entries[count-1].GetTerm(), index: ready.Entries[count-1].GetIndex()}
 		c.holdEntries(ready.Entries)
+		c.exclusions.appendEntries(ready.Entries, c.hardState.GetCommit())
 	}
 	c.pipeline.committed = append(c.pipeline.committed, ready.CommittedEntries...)
 	for _, readState := range ready.ReadStates {
@@ -112,7 +114,7 @@ func (c *Core) FinishWrites(now Instant, writes []Write) {
 }
 
 func (c *Core) sendRaft(message *raftpb.Message) {
-	if !c.isRedundant(c.getPeer(message.GetTo()), message) {
+	if !c.isWithheld(message) && !c.isRedundant(c.getPeer(message.GetTo()), message) {
 		c.output.Messages = append(c.output.Messages, Message{From: c.config.MemberID, To: message.GetTo(), Raft: message})
 	}
 }

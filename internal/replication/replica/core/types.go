@@ -95,7 +95,8 @@ type Write struct {
 }
 
 // SnapshotTransfer asks the driver to deliver the latest snapshot to the peer's
-// ReceiveSnapshot, and then to call FinishSnapshotTransfer.
+// ReceiveSnapshot, and then to call FinishSnapshotTransfer. The transfer must
+// fail if Core.IsBlocked(To) is true after the snapshot has been opened.
 type SnapshotTransfer struct {
 	To   uint64
 	Term uint64
@@ -120,6 +121,7 @@ type Position struct {
 	// Digest covers all that the state machine has written. Checkpoint is its latest value for comparison.
 	Digest     uint64
 	Checkpoint Checkpoint
+	Exclusion  Exclusion
 	// Settings is nil until the group has logged its settings. It is never modified, only replaced.
 	Settings *pb.GroupSettings
 }

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// drawMemberOrder returns the members of a random group, in a random order.
+func (w *world) drawMemberOrder() []*member {
+	members := slices.Clone(drawElement(w, w.groups).members)
+	w.random.Shuffle(len(members), func(left, right int) { members[left], members[right] = members[right], members[left] })
+	return members
+}
+
+// startTimedFault runs start for duration, or until the end of the fault period.
+func (w *world) startTimedFault(start fault, duration time.Duration) {
+	if w.now < faultDuration {
+		w.scheduleEvent(min(duration, faultDuration-w.now), start())
+	}
+}
+
+// restartWithOneDown restarts one member or all the others, possibly with an old disk, while a member is down.
+func (w *world) restartWithOneDown() (end func()) {
+	members := w.drawMemberOrder()
+	if len(members) == 1 {
+		return func() {}
+	}
+	w.startTimedFault(drawElement(w, []fault{
+		func() func() { return w.killMembers(members[:1], false) },
+		func() func() { return w.pauseMembers(members[:1]) },
+		func() func() { return w.degradeLinks(members[:1], linkFault{lossPercent: 100}) },
+	}), 8*time.Second)
+	w.scheduleEvent(w.drawDuration(0, 5*time.Second), func() {
+		targets := drawElement(w, [][]*member{members[1:2], members[1:]})
+		w.injectFault(func() func() { return w.killMembers(targets, w.drawPercent(50)) }, time.Second)
+	})
+	return func() {}
+}
+
+// rollBackToExclusion is the case in which an exclusion is out of date. A member is excluded and returns, another one
+// is cut off during its readmission, and a third goes back to its earlier disk just as the first vanishes again.
+func (w *world) rollBackToExclusion() (end func()) {
+	members := w.drawMemberOrder()
+	if len(members) == 1 {
+		return func() {}
+	}
+	returning, stale, rolledBack := members[:1], members[1:2], members[2]
+	downtime := w.drawDuration(0, time.Second)
+	w.startTimedFault(func() func() { return w.killMembers(returning, false) }, downtime)
+	w.scheduleEvent(downtime, func() { rolledBack.oldDisk = cloneDisk(rolledBack.disk, 0) })
+	cutAt, cutDuration := downtime+w.drawDuration(0, 300*time.Millisecond), w.drawDuration(0, 2*time.Second)
+	w.scheduleEvent(cutAt, func() {
+		w.startTimedFault(func() func() { return w.pauseMembers(stale) }, cutDuration)
+	})
+	w.scheduleEvent(cutAt+cutDuration, func() {
+		w.startTimedFault(func() func() { return w.pauseMembers(returning) }, 3*time.Second)
+		w.injectFault(func() func() { return w.killMembers([]*member{rolledBack}, true) }, 50*time.Millisecond)
+	})
+	return func() {}
+}

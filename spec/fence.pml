@@ -1,0 +1,309 @@
+/* One replicated group whose members restart with old disks, after
+ * internal/replication/replica/core/fence.go and exclusion.go.
+ *
+ * The logs share one tree of entries, and a log is the index of its last entry.
+ * A message takes effect in one step, but a candidate keeps the votes and a
+ * leader the acknowledgements of a member that has restarted since. */
+
+#ifndef MEMBER_COUNT
+#define MEMBER_COUNT 3
+#endif
+/* MAX_ENTRY and MAX_TERM bound the entries that leaders append, and the terms. */
+#ifndef MAX_ENTRY
+#define MAX_ENTRY 3
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef MAX_RESTART_COUNT
+#define MAX_RESTART_COUNT 2
+#endif
+/* Member 1 leads at the start, and the last member has this standing. */
+#ifndef INITIAL_STANDING
+#define INITIAL_STANDING INCLUDED
+#endif
+/* Members from this ID on can be suspended, one at a time. */
+#ifndef FIRST_SUSPENDABLE
+#define FIRST_SUSPENDABLE MEMBER_COUNT
+#endif
+/* Only the members up to this ID restart, and only they and the last member campaign. */
+#ifndef LAST_RESTARTABLE
+#define LAST_RESTARTABLE MEMBER_COUNT
+#endif
+/* The search fails if a fence that skipped a member lifts after this many simultaneous restarts. */
+#ifndef FORBIDDEN_FENCED_COUNT
+#define FORBIDDEN_FENCED_COUNT 9
+#endif
+/* Without this check, a negative control runs on until it loses a committed entry. */
+#ifndef CHECKS_LEADERS
+#define CHECKS_LEADERS 1
+#endif
+#ifndef FLAW
+#define FLAW 0
+#endif
+#define NO_FENCE 1
+#define SKIP_ANY_MEMBER 2
+#define SKIP_SUSPENDED 3
+#define EXCLUDE_BEFORE_COMMIT 4
+#define INCLUDE_BEFORE_COMMIT 5
+#define APPEND_TO_BLOCKED 6
+#define VOTE_OF_BLOCKED 7
+#define TRUST_ANY_LOG 8
+
+#define INCLUDED 0
+#define SUSPENDED 1
+#define EXCLUDED 2
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+/* Entry 0 is the empty log, and entry 1 the initial one. */
+#define ENTRY_COUNT (MAX_ENTRY + 2)
+typedef Entry {
+  byte term;
+  /* prefix has a bit for this entry and for each one before it. */
+  byte prefix;
+  /* Every member but subject is included. */
+  byte subject;
+  byte standing
+}
+Entry entries[ENTRY_COUNT];
+byte entry_count = 2;
+
+typedef Member {
+  byte term;
+  byte last;
+  bool has_voted;
+  byte role;
+  /* supporters has a bit for each vote of a candidate, or for each member that
+   * has acknowledged a leader's last entry. */
+  byte supporters;
+  bool is_fenced;
+  /* required_term is 0 until the survey is complete. */
+  byte required_term;
+  /* These fields summarize the survey's answers. */
+  byte answered;
+  byte highest_term;
+  byte required_log;
+  bool has_unfenced_answer;
+  /* excluding_log_count counts the answers that exclude a member. */
+  byte excluding_log_count;
+  /* skipped_with_fenced_count is the number of fenced members when the survey skipped one. */
+  byte skipped_with_fenced_count
+}
+Member members[MEMBER_COUNT + 1];
+
+byte committed = 1;
+byte terms_with_leader = 2;
+byte restart_count;
+/* damaged is the member that has lost data and has not caught up. */
+byte damaged;
+hidden byte member_id, count, best, skipped;
+hidden byte is_commit_kept, is_leader_unique, is_fence_allowed;
+
+#define M members[m]
+#define P members[p]
+#define BIT(n) (1 << (n))
+#define ALL_MEMBERS (BIT(MEMBER_COUNT + 1) - 2)
+#define CONTAINS(log, entry) ((entries[log].prefix & BIT(entry)) != 0)
+/* Entries of one term are numbered in log order. */
+#define COVERS(a, b) (entries[a].term > entries[b].term || entries[a].term == entries[b].term && a >= b)
+#define STANDING(log, id) (entries[log].subject == id -> entries[log].standing : INCLUDED)
+#define IS_BLOCKED(log, id) (STANDING(log, id) != INCLUDED)
+#define ACCEPTS_TERM(member, t) (!member.is_fenced || member.required_term != 0 && t >= member.required_term)
+#define COUNT(b) ((b >> 1 & 1) + (b >> 2 & 1) + (b >> 3 & 1) + (b >> 4 & 1) + (b >> 5 & 1))
+#define HAS_QUORUM (2 * COUNT(M.supporters) > MEMBER_COUNT)
+#define IS_LAST_COMMITTED (entries[M.last].term == M.term && HAS_QUORUM)
+#define CAN_APPEND (M.role == LEADER && entry_count < ENTRY_COUNT)
+
+#define RAISE_TERM(member, next_term) \
+  if \
+  :: next_term > member.term -> \
+     member.term = next_term; member.has_voted = false; member.role = FOLLOWER; member.supporters = 0 \
+  :: else \
+  fi
+
+inline clear_answers(id) {
+  members[id].answered = 0; members[id].highest_term = 0;
+  members[id].has_unfenced_answer = false; members[id].excluding_log_count = 0
+}
+
+#define APPEND_ENTRY(next_subject, next_standing) \
+  entries[entry_count].subject = next_subject; entries[entry_count].standing = next_standing; append_entry()
+
+inline append_entry() {
+  entries[entry_count].term = M.term;
+  entries[entry_count].prefix = entries[M.last].prefix | BIT(entry_count);
+  M.last = entry_count;
+  M.supporters = BIT(m);
+  entry_count++
+}
+
+/* lift_fence takes a member that has applied an entry of an acceptable term. */
+inline lift_fence(id) {
+  is_fence_allowed = members[id].skipped_with_fenced_count != FORBIDDEN_FENCED_COUNT;
+  assert(is_fence_allowed);
+  members[id].is_fenced = false; members[id].required_term = 0; members[id].required_log = 0;
+  members[id].skipped_with_fenced_count = 0;
+  damaged = (damaged == id -> 0 : damaged)
+}
+
+inline receive_append() {
+  RAISE_TERM(P, M.term);
+  P.role = FOLLOWER; P.supporters = 0; P.last = M.last;
+  M.supporters = M.supporters | BIT(p);
+  if
+  :: IS_LAST_COMMITTED ->
+     is_commit_kept = CONTAINS(M.last, committed) || CONTAINS(committed, M.last);
+     assert(is_commit_kept);
+     committed = (CONTAINS(M.last, committed) -> M.last : committed);
+     lift_fence(m);
+     lift_fence(p)
+  :: else
+  fi
+}
+
+inline receive_vote_request() {
+  RAISE_TERM(P, M.term);
+  P.has_voted = true;
+  M.supporters = M.supporters | BIT(p);
+  if
+  :: HAS_QUORUM ->
+     is_leader_unique = !CHECKS_LEADERS || (terms_with_leader & BIT(M.term)) == 0;
+     assert(is_leader_unique);
+     terms_with_leader = terms_with_leader | BIT(M.term);
+     M.role = LEADER;
+     M.supporters = 0
+  :: else
+  fi
+}
+
+inline record_answer() {
+  M.answered = M.answered | BIT(p);
+  M.highest_term = (P.term > M.highest_term -> P.term : M.highest_term);
+  M.required_log = (COVERS(P.last, M.required_log) -> P.last : M.required_log);
+  M.has_unfenced_answer = M.has_unfenced_answer || !P.is_fenced;
+  M.excluding_log_count = M.excluding_log_count + (entries[P.last].standing == EXCLUDED)
+}
+
+/* select_skipped sets skipped to the members whose answers the survey does not need. */
+inline select_skipped() {
+  best = (COVERS(M.last, M.required_log) -> M.last : M.required_log);
+  count = M.excluding_log_count + (entries[M.last].standing == EXCLUDED);
+  if
+  :: FLAW == SKIP_ANY_MEMBER || FLAW == TRUST_ANY_LOG && count > 0 -> skipped = BIT(MEMBER_COUNT)
+  :: FLAW == SKIP_SUSPENDED && entries[best].standing == SUSPENDED -> skipped = BIT(entries[best].subject)
+  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || count >= 2) -> skipped = BIT(entries[best].subject)
+  :: else -> skipped = 0
+  fi
+}
+
+inline complete_survey() {
+  select_skipped();
+  if
+  :: (M.answered | skipped | BIT(m)) == ALL_MEMBERS ->
+     RAISE_TERM(M, M.highest_term);
+     M.required_term = M.term + 1;
+     if
+     :: FORBIDDEN_FENCED_COUNT <= MEMBER_COUNT && (M.answered | BIT(m)) != ALL_MEMBERS ->
+        for (member_id : 1 .. MEMBER_COUNT) {
+          M.skipped_with_fenced_count = M.skipped_with_fenced_count + members[member_id].is_fenced
+        }
+     :: else
+     fi;
+     clear_answers(m)
+  :: else
+  fi
+}
+
+inline restart_member() {
+  restart_count++;
+  M.role = FOLLOWER; M.supporters = 0;
+  M.is_fenced = (FLAW != NO_FENCE); M.required_term = 0; M.required_log = 0; M.skipped_with_fenced_count = 0;
+  clear_answers(m)
+}
+
+#define CAN_RESTART (restart_count < MAX_RESTART_COUNT && m <= LAST_RESTARTABLE)
+/* ROLL_BACK leaves the log that ends at entry, and the term of that entry. */
+#define ROLL_BACK(entry) d_step { \
+  CAN_RESTART && (damaged == 0 || damaged == m) && entry < entry_count && \
+    (entry == 0 || CONTAINS(M.last, entry)) -> \
+  restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; M.has_voted = false }
+
+proctype run_member(byte m) {
+end:
+  do
+  :: d_step { CAN_RESTART -> restart_member() }
+  :: ROLL_BACK(0) :: ROLL_BACK(1) :: ROLL_BACK(2) :: ROLL_BACK(3) :: ROLL_BACK(4) :: ROLL_BACK(5) :: ROLL_BACK(6)
+  :: d_step {
+       M.term < MAX_TERM && STANDING(M.last, m) != EXCLUDED &&
+         ACCEPTS_TERM(M, M.term + 1) && COVERS(M.last, M.required_log) ->
+       M.term++; M.has_voted = true; M.role = CANDIDATE; M.supporters = BIT(m)
+     }
+  /* An ordinary entry keeps the standing. */
+  :: d_step {
+       CAN_APPEND && (entries[M.last].term != M.term || HAS_QUORUM) ->
+       APPEND_ENTRY(entries[M.last].subject, entries[M.last].standing)
+     }
+  :: d_step { CAN_APPEND && entries[M.last].standing == EXCLUDED -> APPEND_ENTRY(entries[M.last].subject, SUSPENDED) }
+  :: d_step {
+       CAN_APPEND && entries[M.last].standing == SUSPENDED && entries[M.last].subject != m &&
+         (IS_LAST_COMMITTED || FLAW == EXCLUDE_BEFORE_COMMIT) ->
+       APPEND_ENTRY(entries[M.last].subject, EXCLUDED)
+     }
+  :: d_step {
+       CAN_APPEND && entries[M.last].standing == SUSPENDED && (IS_LAST_COMMITTED || FLAW == INCLUDE_BEFORE_COMMIT) ->
+       APPEND_ENTRY(0, INCLUDED)
+     }
+  od
+}
+
+/* run_link performs the steps of member m that concern its peer p. */
+proctype run_link(byte m; byte p) {
+end:
+  do
+  :: d_step {
+       CAN_APPEND && p >= FIRST_SUSPENDABLE && entries[M.last].standing == INCLUDED -> APPEND_ENTRY(p, SUSPENDED)
+     }
+  :: d_step {
+       M.role == LEADER && P.term <= M.term && ACCEPTS_TERM(P, M.term) && entries[M.last].term == M.term &&
+         (!IS_BLOCKED(M.last, p) || FLAW == APPEND_TO_BLOCKED) ->
+       receive_append()
+     }
+  :: d_step {
+       M.role == CANDIDATE && (P.term < M.term || P.term == M.term && !P.has_voted) && ACCEPTS_TERM(P, M.term) &&
+         COVERS(M.last, P.last) && COVERS(M.last, P.required_log) && (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED) ->
+       receive_vote_request()
+     }
+  :: d_step {
+       M.is_fenced && M.required_term == 0 && (M.answered & BIT(p)) == 0 -> record_answer(); complete_survey()
+     }
+  od
+}
+
+init {
+  byte m, p;
+  atomic {
+    entries[1].term = 1; entries[1].prefix = BIT(1);
+    entries[1].standing = INITIAL_STANDING; entries[1].subject = (INITIAL_STANDING == INCLUDED -> 0 : MEMBER_COUNT);
+    for (m : 1 .. MEMBER_COUNT) {
+      M.term = 1; M.has_voted = true;
+      if
+      :: !IS_BLOCKED(1, m) -> M.last = 1; members[1].supporters = members[1].supporters | BIT(m)
+      :: else
+      fi;
+      if
+      :: m <= LAST_RESTARTABLE || m == MEMBER_COUNT -> run run_member(m)
+      :: else
+      fi;
+      for (p : 1 .. MEMBER_COUNT) {
+        if
+        :: p != m -> run run_link(m, p)
+        :: else
+        fi
+      }
+    }
+    members[1].role = LEADER
+  }
+}
