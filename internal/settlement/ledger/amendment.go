@@ -29,8 +29,8 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
 	target := l.findOpenObligation(command.Debtor, command.Id)
 	if target == nil || target.cancelRequested {
-		earlier, state := l.findObligation(command.Debtor, command.Id)
-		if earlier.GetCancelRequested() || state == pb.ObligationState_OBLIGATION_STATE_CANCELLED {
+		// The state alone proves no cancellation: a reduced debt whose rest was paid is CANCELLED too.
+		if earlier, state := l.findObligation(command.Debtor, command.Id); earlier.GetCancelRequested() {
 			return &pb.LedgerResult{Duplicate: true, Obligation: earlier, ObligationState: state}
 		}
 		return l.rejectChange(command.Debtor, command.Id)
@@ -51,7 +51,7 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 	if err := swap.ValidateID("id", id); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	description := "cancelled"
+	description := "cancelled or written off"
 	switch _, state := l.findObligation(debtor, id); state {
 	case pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
 		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,

@@ -65,7 +65,7 @@ func TestObligationIDOutlivesHistory(t *testing.T) {
 	closed := pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED
 	f.expectCode(&pb.AmendCommand{RequestId: "late-amend", Debtor: "alice", Id: "x", Amount: 200}, closed)
 	f.expectCode(&pb.CancelObligationCommand{RequestId: "late-cancel", Debtor: "alice", Id: "x"}, closed)
-	f.expectDuplicate(&pb.CancelObligationCommand{RequestId: "second-cancel", Debtor: "alice", Id: "y"}, 0)
+	f.expectCode(&pb.CancelObligationCommand{RequestId: "second-cancel", Debtor: "alice", Id: "y"}, closed)
 }
 
 func TestRequestIDOutlivesHistory(t *testing.T) {
@@ -150,6 +150,15 @@ func TestOnlyOperatorReducesSuspendedDebts(t *testing.T) {
 			t.Errorf("event={%v}, expected operator=root and cancelled=%d", event, expectedWriteOff)
 		}
 	}
+}
+
+func TestPaidRestOfAReducedDebtCannotBeCancelled(t *testing.T) {
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.AmendCommand{RequestId: "1", Debtor: "alice", Id: "x", Amount: 15})
+	f.requireAccepted(withLock(buildLastLeg("s", "x", 15)))
+	f.requireAccepted(buildClaim("s"))
+	f.expectCode(&pb.CancelObligationCommand{RequestId: "2", Debtor: "alice", Id: "x"},
+		pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
 }
 
 func TestReductionIsWriteOff(t *testing.T) {
