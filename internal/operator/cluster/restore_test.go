@@ -84,7 +84,9 @@ func readTransferIDs(ctx context.Context, api *client.Client, isOwnStream bool, 
 		return nil
 	}
 	if isOwnStream {
-		request := &pb.StreamParticipantEventsRequest{Participant: "alice", AfterCursors: map[uint32]uint64{1: afterCursor}}
+		request := &pb.StreamParticipantEventsRequest{
+			Participant: "alice", Ledgers: []uint32{1}, AfterCursors: map[uint32]uint64{1: afterCursor},
+		}
 		err = api.FollowParticipant(ctx, request, handle)
 	} else {
 		err = api.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1, AfterCursor: afterCursor}, handle)
