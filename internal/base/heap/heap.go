@@ -4,33 +4,72 @@ package heap
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 )
 
-// ballastBytes sets a floor under the heap size at which the collector runs. A
-// node with little open state would otherwise collect every 4 MiB, many times a
-// second under load. The ballast itself is never touched, so it is not resident.
-const ballastBytes = 32 << 20
+const (
+	// limitedGrowthPercent replaces Go's default of 100, which would double the memory.
+	limitedGrowthPercent = 20
+	// A small heap may grow by what the process allocates in collectionInterval,
+	// within these limits. It would otherwise be collected many times a second under load.
+	collectionInterval                 = 2 * time.Second
+	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
+	// minBaseBytes is Go's minimum heap size, which it also scales by the percentage.
+	minBaseBytes = 4 << 20
+)
 
-// limitedGrowthPercent replaces Go's default of 100, which would double the memory.
-const limitedGrowthPercent = 20
-
-var ballast []byte
-
-// Configure must run early, before the heap grows. It leaves precedence to the GOGC variable.
-func Configure() {
-	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, ballastBytes)
-		runtime.KeepAlive(ballast)
-	}
-	RequestHugePages()
-}
-
-// LimitGrowth suits a heap with almost no pointers, such as a finder's, whose
-// collection costs little. It leaves precedence to the GOGC variable.
+// LimitGrowth suits a heap with almost no pointers, whose collection costs
+// little. It leaves precedence to the GOGC variable.
 func LimitGrowth() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(limitedGrowthPercent)
 	}
+}
+
+// Pacer sets the heap's growth between collections from what a collection costs,
+// instead of from the heap's size. It is not safe for concurrent use.
+type Pacer struct {
+	samples        []metrics.Sample
+	sampledAt      time.Time
+	allocatedBytes uint64
+	percent        int
+	isDisabled     bool
+}
+
+// NewPacer leaves precedence to the GOGC variable.
+func NewPacer() *Pacer {
+	return &Pacer{
+		samples: []metrics.Sample{
+			{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		},
+		sampledAt:  time.Now(),
+		isDisabled: os.Getenv("GOGC") != "",
+	}
+}
+
+// Adjust samples the heap and sets the collector's target. Call it several times a second.
+func (p *Pacer) Adjust() {
+	if p.isDisabled {
+		return
+	}
+	metrics.Read(p.samples)
+	now, allocatedBytes := time.Now(), p.samples[2].Value.Uint64()
+	bytesPerSecond := float64(allocatedBytes-p.allocatedBytes) / max(now.Sub(p.sampledAt), 1).Seconds()
+	p.sampledAt, p.allocatedBytes = now, allocatedBytes
+	percent := computeGrowthPercent(float64(p.samples[0].Value.Uint64()), float64(p.samples[1].Value.Uint64()), bytesPerSecond)
+	// Each change stops the world, so small ones are skipped.
+	if 4*percent < 3*p.percent || 3*percent > 4*p.percent {
+		p.percent = percent
+		debug.SetGCPercent(percent)
+	}
+}
+
+// computeGrowthPercent allows one byte of growth for each byte that a collection
+// scans, so it equals Go's default for a heap in which every object has pointers.
+func computeGrowthPercent(liveBytes, scannedBytes, allocatedBytesPerSecond float64) int {
+	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), minHeadroomBytes), maxHeadroomBytes)
+	headroomBytes = max(headroomBytes, min(scannedBytes, liveBytes))
+	return max(int(100*headroomBytes/max(liveBytes, minBaseBytes)), limitedGrowthPercent)
 }

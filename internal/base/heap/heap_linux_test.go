@@ -9,9 +9,9 @@ import (
 	"github.com/cervane/cervane/internal/base/heap"
 )
 
-func TestConfigureNeitherTouchesNorKeepsItsRange(t *testing.T) {
+func TestRequestHugePagesNeitherTouchesNorKeepsItsRange(t *testing.T) {
 	const limitBytes = 256 << 20
-	heap.Configure()
+	heap.RequestHugePages()
 	var usage unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
 		t.Fatal(err)

@@ -10,10 +10,10 @@ import (
 	"testing"
 )
 
-func TestConfigureSurvivesAddressSpaceLimit(t *testing.T) {
+func TestRequestHugePagesSurvivesAddressSpaceLimit(t *testing.T) {
 	const childVariable = "HEAP_TEST_CHILD"
 	if os.Getenv(childVariable) != "" {
-		Configure()
+		RequestHugePages()
 		return
 	}
 	for _, option := range []string{"-v", "-d"} {
@@ -21,7 +21,7 @@ func TestConfigureSurvivesAddressSpaceLimit(t *testing.T) {
 		child := exec.CommandContext(t.Context(), "sh", "-c", script, os.Args[0])
 		child.Env = append(os.Environ(), childVariable+"=1")
 		if output, err := child.CombinedOutput(); err != nil {
-			t.Errorf("Configure under ulimit %s of 4 GiB: %v\n%.300s", option, err, output)
+			t.Errorf("RequestHugePages under ulimit %s of 4 GiB: %v\n%.300s", option, err, output)
 		}
 	}
 }

@@ -16,11 +16,6 @@ import (
 
 const lockFileName = "supervisor.lock"
 
-// localMaxProcs limits each role's threads, because all nodes share the
-// machine's cores. Finders and gateways are few and have parallel work. See
-// journal/process-tuning.md.
-var localMaxProcs = map[config.Role]int{config.RoleLedger: 2, config.RoleCoordinator: 4}
-
 // prepareDirectory locks the directory, and writes the files of a new cluster
 // or updates those of an existing one.
 func (l *Local) prepareDirectory(layout layout) error {
@@ -63,7 +58,7 @@ func writeLocalFiles(layout layout, cluster *config.Cluster, isNew bool) (err er
 	var group errgroup.Group
 	group.Go(func() error { return layout.issueNodeCredentials(authority, cluster.Nodes...) })
 	for _, node := range cluster.Nodes {
-		file := config.NodeFile{DataDirectory: dataDirectoryName, MaxProcs: localMaxProcs[node.ID.Role]}
+		file := config.NodeFile{DataDirectory: dataDirectoryName}
 		group.Go(func() error { return layout.writeNodeFile(node, file) })
 	}
 	if err := group.Wait(); err != nil {

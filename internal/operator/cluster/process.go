@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -84,7 +85,7 @@ func (p *process) runOnceLocked() error {
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := threads.StartWithTimerSlack(command); err != nil {
 		return err
 	}
 	p.running = command.Process

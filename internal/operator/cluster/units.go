@@ -28,6 +28,7 @@ Restart=always
 RestartSec=500ms
 TimeoutStopSec=30
 LimitNOFILE=65536
+TimerSlackNSec=1ms
 UMask=0077
 NoNewPrivileges=yes
 PrivateDevices=yes

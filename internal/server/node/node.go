@@ -65,7 +65,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	slog.SetDefault(environment.Logger)
-	tuneRuntime(environment.file)
+	environment.startRuntimeTuning()
 	if err := environment.startNode(); err != nil {
 		environment.cancel(err)
 	}

@@ -1,17 +1,27 @@
 package node
 
 import (
-	"os"
-	"runtime"
+	"context"
+	"time"
 
 	"github.com/cervane/cervane/internal/base/heap"
-	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/base/threads"
+	"github.com/cervane/cervane/internal/base/wait"
 )
 
-// tuneRuntime leaves precedence to the GOMAXPROCS variable.
-func tuneRuntime(file *config.NodeFile) {
-	if file.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(file.MaxProcs, runtime.GOMAXPROCS(0)))
-	}
-	heap.Configure()
+// tuningInterval bounds the delay with which a node adds threads for a rising load.
+const tuningInterval = 250 * time.Millisecond
+
+// startRuntimeTuning adapts the thread count and the collector to the load. It
+// must run before the heap grows.
+func (e *Environment) startRuntimeTuning() {
+	scaler, pacer := threads.NewScaler(e.file.MaxProcs), heap.NewPacer()
+	heap.RequestHugePages()
+	e.Go("tune the runtime", func(ctx context.Context) error {
+		for wait.SleepUnlessDone(ctx, tuningInterval) {
+			scaler.Adjust()
+			pacer.Adjust()
+		}
+		return nil
+	})
 }

@@ -1,0 +1,83 @@
+// Package threads reduces the cost of thread wake-ups, which exceeds that of the
+// useful work in a lightly loaded node. See journal/process-tuning.md.
+package threads
+
+import (
+	"math"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// threadsPerBusyCore leaves room for bursts, and triples the threads of a saturated process at each sample.
+	threadsPerBusyCore = 3
+	// scaleDownDelay is the period for which a thread count outlasts the load that required it.
+	scaleDownDelay = 2 * time.Second
+)
+
+// limit is 0 until a Scaler exists.
+var limit atomic.Int64
+
+// GetLimit returns the number of threads that the process may use under load.
+// Unlike GOMAXPROCS, it is suitable for sizing a worker pool.
+func GetLimit() int {
+	if count := limit.Load(); count > 0 {
+		return int(count)
+	}
+	return runtime.GOMAXPROCS(0)
+}
+
+// Scaler keeps GOMAXPROCS in proportion to the CPU usage of the process. With an
+// idle thread available, Go wakes it for each goroutine that becomes runnable.
+// It is not safe for concurrent use.
+type Scaler struct {
+	minCount, maxCount, count int
+	// requiredAt is the time of the last sample that required count threads.
+	requiredAt time.Time
+	sampledAt  time.Time
+	cpuTime    time.Duration
+}
+
+// NewScaler limits the process to maxCount threads, or to the available cores if
+// maxCount is 0. The GOMAXPROCS variable takes precedence, and disables scaling.
+func NewScaler(maxCount int) *Scaler {
+	available, now := GetLimit(), time.Now()
+	scaler := &Scaler{minCount: 1, maxCount: available, requiredAt: now, sampledAt: now, cpuTime: getCPUTime()}
+	if os.Getenv("GOMAXPROCS") != "" {
+		scaler.minCount = available
+	} else if maxCount > 0 {
+		scaler.maxCount = min(maxCount, available)
+	}
+	scaler.count = scaler.maxCount
+	limit.Store(int64(scaler.count))
+	runtime.GOMAXPROCS(scaler.count)
+	return scaler
+}
+
+// Adjust samples the CPU usage since the previous call, and sets GOMAXPROCS.
+func (s *Scaler) Adjust() { runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime())) }
+
+func (s *Scaler) computeCount(now time.Time, cpuTime time.Duration) int {
+	busyCores := float64(cpuTime-s.cpuTime) / float64(max(now.Sub(s.sampledAt), 1))
+	s.sampledAt, s.cpuTime = now, cpuTime
+	requiredCount := min(max(int(math.Ceil(busyCores*threadsPerBusyCore)), s.minCount), s.maxCount)
+	if requiredCount >= s.count || now.Sub(s.requiredAt) >= scaleDownDelay {
+		s.count, s.requiredAt = requiredCount, now
+	}
+	return s.count
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	// The call fails only for invalid arguments.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// TimerSlack is the duration by which the kernel may defer a node's timers. With
+// Linux's default of 50 us, the Go runtime's monitor thread wakes every 70 us while
+// any goroutine runs. Go's own timers have a resolution of 1 ms anyway.
+const TimerSlack = time.Millisecond
