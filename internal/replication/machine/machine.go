@@ -49,7 +49,7 @@ type Entry struct {
 type Stream uint8
 
 const (
-	// StreamEvents holds a ledger's LedgerEventBatch records, or a coordinator
+	// StreamEvents holds a ledger's journal batches, or a coordinator
 	// shard's finished cycles.
 	StreamEvents Stream = iota
 	// StreamNotices holds a ledger's NoticeBatch records, or a coordinator
@@ -72,6 +72,9 @@ type History interface {
 	// Append adds the current entry's record to stream, at most once for each
 	// entry and stream. It takes ownership of record.
 	Append(stream Stream, record []byte)
+	// GetRecord returns the record that an earlier entry added to stream, or nil.
+	// It may read a file. The caller must not modify the result.
+	GetRecord(stream Stream, cursor uint64) []byte
 	// GetID returns the record of a used ID. IDs have their own, longer retention
 	// period. A miss seldom reads a file, and neither method allocates.
 	GetID(key IDKey) (record IDRecord, isFound bool)
@@ -86,6 +89,8 @@ type History interface {
 type HistoryReader interface {
 	// Get returns the value of key, or nil.
 	Get(key []byte) ([]byte, error)
+	// GetRecord returns the record of stream at cursor, or nil. The caller must not modify it.
+	GetRecord(stream Stream, cursor uint64) ([]byte, error)
 	// GetID returns the record of a used ID.
 	GetID(key IDKey) (record IDRecord, isFound bool, err error)
 	// Scan visits the keys in [start, end) in ascending order until visit

@@ -12,6 +12,13 @@ const (
 	NewestVersion = 2
 )
 
+// Rewriter is implemented by the History that Migration.Convert receives.
+type Rewriter interface {
+	// RewriteRecords replaces each retained record of stream, in order, with a non-empty
+	// result of convert, whose ownership it takes. Cursors and times stay.
+	RewriteRecords(stream Stream, convert func(cursor uint64, record []byte) ([]byte, error)) error
+}
+
 // Migration stands in for a StateMachine until the first entry of OldestVersion.
 type Migration interface {
 	// Restore replaces the earlier version's state with a snapshot of that version.

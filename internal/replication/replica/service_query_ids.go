@@ -8,3 +8,10 @@ func (r *boundedReader) GetID(key machine.IDKey) (record machine.IDRecord, isFou
 	}
 	return r.history.GetID(key)
 }
+
+func (r *boundedReader) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
+	if err := r.ctx.Err(); err != nil {
+		return nil, err
+	}
+	return r.history.GetRecord(stream, cursor)
+}

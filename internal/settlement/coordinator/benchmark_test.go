@@ -18,6 +18,7 @@ func (discardedHistory) Put(_, _ []byte)                                  {}
 func (discardedHistory) Append(machine.Stream, []byte)                    {}
 func (discardedHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
 func (discardedHistory) PrefetchIDs([]machine.IDKey)                      {}
+func (discardedHistory) GetRecord(machine.Stream, uint64) []byte          { return nil }
 func (discardedHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
 // benchmarkHopCount legs are on distinct ledgers, so every leg costs two commands.

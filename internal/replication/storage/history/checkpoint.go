@@ -24,7 +24,7 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 	checkpoint := &Checkpoint{position: h.entry}
 	for streamID := range machine.StreamCount {
 		if h.getFailure() == nil {
-			_ = h.recordFailure(h.writeRecordBlock(streamID))
+			_ = h.recordFailure(h.writeRecordBlock(&h.writers[streamID], &h.streams[streamID]))
 		}
 		source := &h.streams[streamID]
 		checkpoint.streams[streamID] = stream{deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments)}

@@ -93,7 +93,7 @@ func (w *streamWriter) publishRecord(target *stream) {
 func (h *History) maintainStream(streamID machine.Stream) {
 	writer, target := &h.writers[streamID], &h.streams[streamID]
 	if len(writer.items) >= recordBlockBytes {
-		_ = h.recordFailure(h.writeRecordBlock(streamID))
+		_ = h.recordFailure(h.writeRecordBlock(writer, target))
 	}
 	if len(target.segments) == 0 || target.segments[0].newestTimeMS >= h.entry.horizonMS {
 		return
@@ -109,9 +109,8 @@ func (h *History) maintainStream(streamID machine.Stream) {
 	expired.file.Release()
 }
 
-// writeRecordBlock writes the records that are in no segment yet.
-func (h *History) writeRecordBlock(streamID machine.Stream) (err error) {
-	writer, target := &h.writers[streamID], &h.streams[streamID]
+// writeRecordBlock writes the records of target that are in no segment yet.
+func (h *History) writeRecordBlock(writer *streamWriter, target *stream) (err error) {
 	if len(writer.items) == 0 {
 		return nil
 	}

@@ -72,6 +72,31 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 	h.streams[stream] = append(h.streams[stream], record{cursor: h.index, timeMS: h.timeMS, data: data})
 }
 
+// GetRecord implements machine.History.
+func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
+	records := h.streams[stream]
+	index := sort.Search(len(records), func(index int) bool { return records[index].cursor >= cursor })
+	if index == len(records) || records[index].cursor != cursor || records[index].timeMS < h.horizonMS {
+		return nil
+	}
+	return records[index].data
+}
+
+// RewriteRecords implements machine.Rewriter.
+func (h *History) RewriteRecords(stream machine.Stream, convert func(uint64, []byte) ([]byte, error)) (err error) {
+	records := slices.Clone(h.streams[stream])
+	for index, stored := range records {
+		if stored.timeMS < h.horizonMS {
+			continue
+		}
+		if records[index].data, err = convert(stored.cursor, stored.data); err != nil {
+			return err
+		}
+	}
+	h.streams[stream] = records
+	return nil
+}
+
 // Clone returns an independent copy, the counterpart of a snapshot.
 func (h *History) Clone() *History {
 	clone := *h
@@ -95,6 +120,11 @@ type Reader struct {
 // Get implements machine.HistoryReader.
 func (r Reader) Get(key []byte) ([]byte, error) {
 	return r.history.Get(key), nil
+}
+
+// GetRecord implements machine.HistoryReader.
+func (r Reader) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
+	return r.history.GetRecord(stream, cursor), nil
 }
 
 // GetHorizonMS implements machine.HistoryReader.
