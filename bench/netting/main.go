@@ -18,7 +18,6 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/operator/dayfile"
-	"github.com/cervane/cervane/internal/operator/netplan"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -125,7 +124,7 @@ func measureFinder(parsed options, finderConfig finder.Config, loaded *day) (*me
 	ctx, result := context.Background(), &measurement{}
 	var nowMS int64
 	offline := finder.NewOffline(finderConfig, func(cycle *finder.SettledCycle) { result.addCycle(cycle, nowMS) })
-	offline.SetBalances(netplan.ConvertAccounts(loaded.accounts))
+	offline.SetBalances(ConvertAccounts(loaded.accounts))
 	backlogCount := len(loaded.debts)
 	if parsed.isStream {
 		backlogCount = loaded.backlogCount
@@ -141,10 +140,10 @@ func measureFinder(parsed options, finderConfig finder.Config, loaded *day) (*me
 	}
 	defer stopProfile()
 	startTime := time.Now()
-	offline.AddBacklog(netplan.ConvertObligations(loaded.debts[:backlogCount]))
+	offline.AddBacklog(ConvertObligations(loaded.debts[:backlogCount]))
 	for ; len(stream) > 0; nowMS += tickMS {
 		dueCount := sort.Search(len(stream), func(index int) bool { return getArrivalMS(stream[index]) > nowMS })
-		offline.Post(netplan.ConvertObligations(stream[:dueCount]))
+		offline.Post(ConvertObligations(stream[:dueCount]))
 		stream = stream[dueCount:]
 		if err := offline.Advance(ctx, nowMS); err != nil {
 			return nil, err

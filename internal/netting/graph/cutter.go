@@ -139,29 +139,13 @@ func (c *cutter) cutRound() {
 		if len(roots)*retryRatio >= len(earlier) {
 			roots = append(earlier, roots...)
 		}
-		var queue sizeQueue
+		var queue SizeQueue[int32]
 		for _, index := range roots {
-			queue.push(index, c.network.GetEdge(index).Capacity)
+			queue.Push(index, c.network.GetEdge(index).Capacity)
 		}
 		for c.cutBatch(&queue) {
 		}
 	}
-}
-
-// sizeQueue holds edges by the bit length of their capacities.
-type sizeQueue [64]compact.Queue[int32]
-
-func (q *sizeQueue) push(index int32, capacity int64) {
-	q[bits.Len64(uint64(capacity))].Push(index)
-}
-
-func (q *sizeQueue) popLargest(count int) (edges []int32) {
-	for level := len(q) - 1; level >= 0; level-- {
-		for q[level].GetLength() > 0 && len(edges) < count {
-			edges = append(edges, q[level].Pop())
-		}
-	}
-	return edges
 }
 
 func (c *cutter) getBatchSize() int {
@@ -172,8 +156,8 @@ func (c *cutter) getBatchSize() int {
 }
 
 // cutBatch cuts one cycle through each of the largest edges of queue. It reports false if queue is empty.
-func (c *cutter) cutBatch(queue *sizeQueue) bool {
-	edges := queue.popLargest(c.getBatchSize())
+func (c *cutter) cutBatch(queue *SizeQueue[int32]) bool {
+	edges := queue.PopBatch(c.getBatchSize())
 	for batch := range slices.Chunk(edges, maxBatchSize) {
 		c.matchEdges(batch)
 	}
@@ -197,7 +181,7 @@ func (c *cutter) cutBatch(queue *sizeQueue) bool {
 		if c.network.IsCurrent(result) {
 			c.addCycle(result.Cycle, min(c.network.GetLimits(&result.Cycle)))
 		}
-		queue.push(index, c.network.GetEdge(index).Capacity)
+		queue.Push(index, c.network.GetEdge(index).Capacity)
 	}
 	return len(edges) > 0
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
+// MaxScanLimit exceeds the breadth-first search of any graph that fits in
+// memory. It only stops the enumeration of paths in a graph built to defeat it.
+const MaxScanLimit = 200_000_000
+
 // Query describes the cycles that a search accepts.
 type Query struct {
 	// Payer pays the cycle's first hop.

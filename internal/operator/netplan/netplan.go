@@ -1,5 +1,5 @@
-// Package netplan implements "cervane net": it runs the finder on files, with no
-// cluster, and writes the planned legs and a report.
+// Package netplan implements "cervane net": it plans the obligations of files,
+// with no cluster, and writes the planned legs and a report.
 package netplan
 
 import (
@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/offline"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -33,15 +33,14 @@ const batchPaymentCount = 4096
 
 // cycleBatch is a copy of consecutive cycles.
 type cycleBatch struct {
-	cycles   []finder.SettledCycle
-	payments []finder.Payment
-	ids      []byte
+	cycles   []offline.SettledCycle
+	payments []offline.Payment
 }
 
 type run struct {
 	options       Options
 	format        dayfile.Format
-	offline       *finder.Offline
+	book          *offline.Book
 	tally         *tally
 	unusedColumns []string
 	// Cycles reach the goroutine that tallies and writes them in batches.
@@ -53,21 +52,23 @@ type run struct {
 // nothing if an input file is invalid.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	r := &run{options: options, tally: newTally(options.Settings.GetLedgers())}
+	bookConfig := offline.Config{SetOff: options.Settings.SetOff, WorkerCount: config.GetSearchWorkerCount()}
 	for _, ledger := range options.Settings.GetLedgers() {
+		bookConfig.Currencies = append(bookConfig.Currencies, ledger.Currency)
 		r.format.AddLedger(ledger.Currency, ledger.Decimals)
 	}
-	r.offline = finder.NewOffline(options.Settings.BuildFinderConfig(""), r.copyCycle)
+	r.book = offline.NewBook(bookConfig)
 	if err := r.loadFiles(); err != nil {
 		return nil, err
 	}
 	// The rows are garbage now. Collecting them lets planning reuse their memory.
 	runtime.GC()
 	startTime := time.Now()
-	r.tally.computeBounds(r.offline, options.AccountsFile != "")
+	r.tally.computeBounds(r.book, options.AccountsFile != "")
 	if err := r.writeLegs(ctx); err != nil {
 		return nil, err
 	}
-	report := r.tally.buildReport(r.offline.GetParticipants())
+	report := r.tally.buildReport(r.book.ListParticipants())
 	report.UnusedColumns = r.unusedColumns
 	report.PlanningSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()
 	return report, dayfile.WriteJSON(filepath.Join(options.OutputDirectory, dayfile.ReportFile), report)
@@ -89,10 +90,12 @@ func (r *run) loadFiles() error {
 	if err != nil {
 		return err
 	}
-	r.offline.SetBalances(ConvertAccounts(accounts))
-	r.offline.AddBacklog(ConvertObligations(book.Obligations))
+	for _, row := range accounts {
+		r.book.SetBalance(row.Ledger, row.Participant, row.Balance)
+	}
 	for _, row := range book.Obligations {
-		r.tally.addObligation(row.Ledger, r.offline.FindParticipant(row.Debtor), r.offline.FindParticipant(row.Creditor), row.Amount)
+		debtor, creditor := r.book.AddObligation(row.Ledger, row.ID, row.Debtor, row.Creditor, row.Amount)
+		r.tally.addObligation(row.Ledger, debtor, creditor, row.Amount)
 	}
 	r.tally.repeatedRowCount, r.unusedColumns = book.RepeatedRowCount, reader.UnusedColumns
 	return nil
@@ -111,7 +114,7 @@ func (r *run) writeLegs(ctx context.Context) error {
 		return err
 	}
 	r.batch, r.batches = newCycleBatch(), make(chan *cycleBatch, 8)
-	names := r.offline.GetParticipants()
+	names := r.book.ListParticipants()
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for batch := range r.batches {
@@ -121,7 +124,7 @@ func (r *run) writeLegs(ctx context.Context) error {
 			}
 		}
 	})
-	err = r.offline.Finish(ctx)
+	err = r.book.Plan(ctx, r.copyCycle)
 	r.batches <- r.batch
 	close(r.batches)
 	writer.Wait()
@@ -129,24 +132,20 @@ func (r *run) writeLegs(ctx context.Context) error {
 }
 
 func newCycleBatch() *cycleBatch {
-	return &cycleBatch{payments: make([]finder.Payment, 0, batchPaymentCount+swap.MaxHops)}
+	return &cycleBatch{payments: make([]offline.Payment, 0, batchPaymentCount+swap.MaxHops)}
 }
 
-func (r *run) copyCycle(cycle *finder.SettledCycle) {
+func (r *run) copyCycle(cycle *offline.SettledCycle) {
 	batch, firstIndex := r.batch, len(r.batch.payments)
-	for _, payment := range cycle.Payments {
-		batch.ids = append(batch.ids, payment.ObligationID...)
-		payment.ObligationID = batch.ids[len(batch.ids)-len(payment.ObligationID):]
-		batch.payments = append(batch.payments, payment)
-	}
-	batch.cycles = append(batch.cycles, finder.SettledCycle{Amount: cycle.Amount, Payments: batch.payments[firstIndex:]})
+	batch.payments = append(batch.payments, cycle.Payments...)
+	batch.cycles = append(batch.cycles, offline.SettledCycle{Amount: cycle.Amount, Payments: batch.payments[firstIndex:]})
 	if len(batch.payments) >= batchPaymentCount {
 		r.batches <- batch
 		r.batch = newCycleBatch()
 	}
 }
 
-func writeCycle(legs *dayfile.File[dayfile.LegRow], cycleID string, cycle *finder.SettledCycle, names []string) {
+func writeCycle(legs *dayfile.File[dayfile.LegRow], cycleID string, cycle *offline.SettledCycle, names []string) {
 	for _, payment := range cycle.Payments {
 		legs.Write(dayfile.LegRow{
 			CycleID: cycleID, LegIndex: payment.LegIndex, Ledger: payment.Ledger,

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/money"
-	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/offline"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -107,7 +107,7 @@ func (t *tally) addObligation(ledger uint32, debtor, creditor int32, amount int6
 	t.byLedger[ledger-1].addDebt(debtor, creditor, amount)
 }
 
-func (t *tally) addCycle(cycle *finder.SettledCycle) {
+func (t *tally) addCycle(cycle *offline.SettledCycle) {
 	t.cycleCount++
 	t.legCount += cycle.Payments[len(cycle.Payments)-1].LegIndex + 1
 	for _, payment := range cycle.Payments {
@@ -133,9 +133,9 @@ func (t *tally) addCycle(cycle *finder.SettledCycle) {
 }
 
 // computeBounds must run before any cycle. Without limited balances the two bounds are equal.
-func (t *tally) computeBounds(offline *finder.Offline, hasBalances bool) {
+func (t *tally) computeBounds(book *offline.Book, hasBalances bool) {
 	for _, currency := range t.currencies {
-		problem := offline.CopyProblem(currency.ledger.ID)
+		problem := book.BuildProblem(currency.ledger.ID)
 		currency.fundedBound, currency.isBoundExact = graph.ComputeBound(problem)
 		currency.bound = currency.fundedBound
 		if hasBalances {

@@ -12,8 +12,8 @@ import (
 const (
 	// maxSubmitDelay covers the path from a finder's plan to the log of a shard that fails over.
 	maxSubmitDelay = 5 * time.Second
-	// maxFinderWorkerCount is where the serial part of a search batch starts to dominate.
-	maxFinderWorkerCount = 8
+	// maxSearchWorkerCount is where the serial part of a search batch starts to dominate.
+	maxSearchWorkerCount = 8
 )
 
 var reservationStrategies = map[string]pb.ReservationStrategy{
@@ -43,11 +43,16 @@ func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 	return result
 }
 
+// GetSearchWorkerCount returns the number of goroutines that may search for cycles.
+func GetSearchWorkerCount() int {
+	return min(runtime.GOMAXPROCS(0), maxSearchWorkerCount)
+}
+
 // BuildFinderConfig returns the parameters of a finder.
 func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 	result := finder.Config{
 		Incarnation:   incarnation,
-		WorkerCount:   min(runtime.GOMAXPROCS(0), maxFinderWorkerCount),
+		WorkerCount:   GetSearchWorkerCount(),
 		SetOff:        s.SetOff,
 		NettingWindow: s.NettingWindow,
 		// The rest of the coordinators' limit stays free for cycles that operators submit.

@@ -1,4 +1,4 @@
-package netplan
+package main
 
 import (
 	"iter"

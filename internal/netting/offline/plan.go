@@ -1,0 +1,155 @@
+package offline
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+const (
+	// partCapacity lets the cutter run ahead of settlement by about half a million cycles.
+	partCapacity       = 256
+	prefetchCycleCount = 32
+)
+
+// planner nets the debts of one currency.
+type planner struct {
+	book       *Book
+	visitCycle func(*SettledCycle)
+	settled    SettledCycle
+	prefetcher compact.Prefetcher
+	// pairIndexes maps the edges of the current problem to Book.pairs.
+	pairIndexes []int32
+
+	// network holds what the maximum circulation has left. Every fundable cycle
+	// in it contains the edge or the account of one of queries.
+	network *graph.Network
+	queries graph.SizeQueue[graph.Query]
+	dust    map[graph.Account]graph.DustRecord
+}
+
+// Plan settles cycles until no fundable one is left, and passes each to
+// visitCycle, which must not retain it. It fails only if ctx ends.
+func (b *Book) Plan(ctx context.Context, visitCycle func(*SettledCycle)) error {
+	b.pairsByParties = compact.HashIndex{}
+	for index, currency := range b.config.Currencies {
+		if slices.Index(b.config.Currencies, currency) < index {
+			continue
+		}
+		p := &planner{book: b, visitCycle: visitCycle, dust: map[graph.Account]graph.DustRecord{}}
+		if err := p.settleCirculation(ctx, currency); err != nil {
+			return err
+		}
+		if err := p.settleRemainder(ctx, currency); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *planner) getPair(edge int32) *pair {
+	return p.book.pairs.Get(p.pairIndexes[edge])
+}
+
+// settleCirculation settles each part of the cut circulation while the next one is computed.
+func (p *planner) settleCirculation(ctx context.Context, currency string) error {
+	var problem *graph.Problem
+	problem, p.pairIndexes = p.book.buildProblem(currency)
+	parts := make(chan []graph.PlannedCycle, partCapacity)
+	go func() {
+		defer close(parts)
+		graph.ComputePlan(problem, p.book.config.WorkerCount, func(part []graph.PlannedCycle) {
+			select {
+			case parts <- part:
+			case <-ctx.Done():
+			}
+		})
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case part, isOpen := <-parts:
+			if !isOpen {
+				return ctx.Err()
+			}
+			for batch := range slices.Chunk(part, prefetchCycleCount) {
+				p.prefetchCycles(batch)
+				for index := range batch {
+					p.settleCycle(&batch[index].Cycle, batch[index].Amount)
+				}
+			}
+		}
+	}
+}
+
+// settleRemainder settles the shortest cycle through each edge that can still have one, largest edge first.
+func (p *planner) settleRemainder(ctx context.Context, currency string) error {
+	var problem *graph.Problem
+	problem, p.pairIndexes = p.book.buildProblem(currency)
+	feedbackEdges := graph.FindFeedbackEdges(problem)
+	if len(feedbackEdges) == 0 {
+		return nil
+	}
+	p.network = problem.NewNetwork()
+	for _, edge := range problem.Edges {
+		p.network.AddEdge(edge)
+	}
+	for _, index := range feedbackEdges {
+		p.queueSearch(problem.Edges[index].GetPayerAccount(), index)
+	}
+	pool := graph.NewPool(p.network, p.book.config.WorkerCount)
+	for p.queries.GetLength() > 0 && ctx.Err() == nil {
+		queries := slices.DeleteFunc(p.queries.PopBatch(pool.GetBatchSize()), func(query graph.Query) bool {
+			return query.Edge != compact.None && p.network.GetEdge(query.Edge).Capacity == 0
+		})
+		for index, result := range pool.FindCycles(queries) {
+			if result.Outcome != graph.OutcomeFound {
+				continue
+			}
+			if p.network.IsCurrent(&result) {
+				p.settleFoundCycle(&result.Cycle)
+			}
+			p.queueSearch(queries[index].Payer, queries[index].Edge)
+		}
+	}
+	return ctx.Err()
+}
+
+// queueSearch schedules a search through edge or, if that is compact.None, through any edge that payer pays.
+func (p *planner) queueSearch(payer graph.Account, edge int32) {
+	amount := p.network.GetCash(payer)
+	if edge != compact.None {
+		amount = p.network.GetEdge(edge).Capacity
+	}
+	query := graph.Query{Payer: payer, Edge: edge, Ledgers: graph.AllLedgers, MinAmount: 1, ScanLimit: graph.MaxScanLimit}
+	p.queries.Push(query, amount)
+}
+
+func (p *planner) settleFoundCycle(cycle *graph.Cycle) {
+	debtLimit, cashLimit := p.network.GetLimits(cycle)
+	amount := min(debtLimit, cashLimit)
+	p.settleCycle(cycle, amount)
+	for hopIndex, index := range cycle.GetEdges() {
+		payer := p.network.GetEdge(index).GetPayerAccount()
+		if graph.IsDust(amount, debtLimit) && p.network.NeedsCash(cycle, hopIndex) && amount == p.network.GetCash(payer) {
+			p.dust[payer] = p.dust[payer].AddCycle(debtLimit)
+		}
+	}
+	for _, index := range cycle.GetEdges() {
+		p.network.SetCapacity(index, p.getPair(index).getCapacity())
+		p.publishCash(p.network.GetEdge(index).GetPayerAccount())
+		p.publishCash(p.network.GetEdge(index).GetPayeeAccount())
+	}
+}
+
+// publishCash copies a balance to the network, and retries the cycles that waited for it.
+func (p *planner) publishCash(account graph.Account) {
+	wasEmpty := p.network.GetCash(account) == 0
+	p.network.SetCash(account, p.dust[account].LimitCash(*p.book.getBalance(account)))
+	if wasEmpty && p.network.GetCash(account) > 0 {
+		p.queueSearch(account, compact.None)
+	}
+}
