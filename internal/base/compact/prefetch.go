@@ -33,7 +33,9 @@ func (p *Prefetcher) PrefetchString(text string) {
 	}
 }
 
-// Flush loads the queued addresses.
+// Flush loads the queued addresses. It discards the values, so other goroutines may write to them.
+//
+//go:norace
 func (p *Prefetcher) Flush() {
 	checksum := p.checksum
 	for _, address := range p.addresses {
