@@ -63,6 +63,8 @@ A and B, which then committed entries that only B still has. The group must wait
 With 5 members, three answers look sufficient, but the silent peer may be a leader that commits an entry with A's old
 acknowledgement and that of a peer which has already answered. A safe variant needs another round and was not built.
 
+[exclusion.md](exclusion.md) later removed this wait for a member that the group knows to be down.
+
 ## Replacing a member
 
 A replacement has the same ID and an empty disk, which is a case that the fence already handles. Raft's membership changes
