@@ -3,6 +3,7 @@ package journal
 import (
 	"encoding/binary"
 
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -179,11 +180,13 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 }
 
 // AddLeg adds a record of KindLeg.
-func (e *Encoder) AddLeg(leg *Leg) {
+func (e *Encoder) AddLeg(leg *Leg) { e.addLeg(leg, SplitSubmissionID(leg.Terms.SubmissionID)) }
+
+func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 	terms, isClaimed := &leg.Terms, leg.State == pb.LegClaimed
-	number := e.shareTerms(leg)
+	e.shareTerms(terms, id.Prefix)
 	buffer, start := e.startRecord(KindLeg)
-	buffer = appendUint(appendUint(appendUint(buffer, leg.Payer), leg.Payee), number+1)
+	buffer = appendUint(appendUint(appendUint(buffer, leg.Payer), leg.Payee), id.Number+1)
 	hasExtra := terms.Attempt != 0 || leg.Reason != 0 || leg.AwaitsPayer || leg.AwaitedLedgers != 0
 	buffer = append(buffer,
 		byte(leg.State)|byte(leg.PreviousState)<<previousStateShift|
@@ -219,13 +222,11 @@ func (e *Encoder) AddLeg(leg *Leg) {
 	e.buffer = finishSized(buffer, start)
 }
 
-// shareTerms adds the prefix and the schedule of leg if they have changed, and returns its submission's number.
-func (e *Encoder) shareTerms(leg *Leg) int64 {
-	terms := &leg.Terms
-	id := SplitSubmissionID(terms.SubmissionID)
-	if id.Prefix != string(e.prefix) {
-		e.prefix = append(e.prefix[:0], id.Prefix...)
-		e.buffer = appendString(append(e.buffer, byte(kindPrefix)), id.Prefix)
+// shareTerms adds the prefix and the schedule of terms if they have changed.
+func (e *Encoder) shareTerms(terms *wire.Terms, prefix string) {
+	if prefix != string(e.prefix) {
+		e.prefix = append(e.prefix[:0], prefix...)
+		e.buffer = appendString(append(e.buffer, byte(kindPrefix)), prefix)
 	}
 	next := schedule{
 		staggerMS: terms.StaggerMS, leaseGapMS: terms.FirstTimeoutMS - terms.LeaseUntilMS,
@@ -236,5 +237,4 @@ func (e *Encoder) shareTerms(leg *Leg) int64 {
 		buffer = appendUint(appendUint(appendUint(buffer, next.staggerMS), next.leaseGapMS), next.businessDate)
 		e.buffer, e.schedule = finishSized(append(buffer, selectFlag(next.refundGuard, 1)), start), next
 	}
-	return id.Number
 }

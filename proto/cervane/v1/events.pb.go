@@ -962,6 +962,85 @@ func (x *Statement) GetClosingBalance() int64 {
 	return 0
 }
 
+// ObligationPayment is one claimed leg's part of an obligation, or a direct payment.
+type ObligationPayment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Amount int64                  `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The obligation's amount less its settled part, after this payment.
+	Unsettled int64 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// Both are empty for a direct payment.
+	CycleId       string `protobuf:"bytes,4,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	SubmissionId  string `protobuf:"bytes,5,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObligationPayment) Reset() {
+	*x = ObligationPayment{}
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObligationPayment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObligationPayment) ProtoMessage() {}
+
+func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObligationPayment.ProtoReflect.Descriptor instead.
+func (*ObligationPayment) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ObligationPayment) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ObligationPayment) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ObligationPayment) GetUnsettled() int64 {
+	if x != nil {
+		return x.Unsettled
+	}
+	return 0
+}
+
+func (x *ObligationPayment) GetCycleId() string {
+	if x != nil {
+		return x.CycleId
+	}
+	return ""
+}
+
+func (x *ObligationPayment) GetSubmissionId() string {
+	if x != nil {
+		return x.SubmissionId
+	}
+	return ""
+}
+
 var File_cervane_v1_events_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_events_proto_rawDesc = "" +
@@ -1032,7 +1111,13 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
 	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.cervane.v1.StatementEntryR\aentries\x12'\n" +
-	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance*\x93\x01\n" +
+	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance\"\xa2\x01\n" +
+	"\x11ObligationPayment\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1c\n" +
+	"\tunsettled\x18\x03 \x01(\x03R\tunsettled\x12\x19\n" +
+	"\bcycle_id\x18\x04 \x01(\tR\acycleId\x12#\n" +
+	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId*\x93\x01\n" +
 	"\x10ObligationAction\x12!\n" +
 	"\x1dOBLIGATION_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OBLIGATION_ACTION_POSTED\x10\x01\x12\x1d\n" +
@@ -1072,7 +1157,7 @@ func file_cervane_v1_events_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_events_proto_goTypes = []any{
 	(ObligationAction)(0),      // 0: cervane.v1.ObligationAction
 	(ReleaseCause)(0),          // 1: cervane.v1.ReleaseCause
@@ -1085,25 +1170,26 @@ var file_cervane_v1_events_proto_goTypes = []any{
 	(*LegEvent)(nil),           // 8: cervane.v1.LegEvent
 	(*StatementEntry)(nil),     // 9: cervane.v1.StatementEntry
 	(*Statement)(nil),          // 10: cervane.v1.Statement
-	(*Account)(nil),            // 11: cervane.v1.Account
-	(*Obligation)(nil),         // 12: cervane.v1.Obligation
-	(*SwapTerms)(nil),          // 13: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 14: cervane.v1.Leg
-	(*LegStatus)(nil),          // 15: cervane.v1.LegStatus
-	(LegState)(0),              // 16: cervane.v1.LegState
+	(*ObligationPayment)(nil),  // 11: cervane.v1.ObligationPayment
+	(*Account)(nil),            // 12: cervane.v1.Account
+	(*Obligation)(nil),         // 13: cervane.v1.Obligation
+	(*SwapTerms)(nil),          // 14: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 15: cervane.v1.Leg
+	(*LegStatus)(nil),          // 16: cervane.v1.LegStatus
+	(LegState)(0),              // 17: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
 	4,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
 	5,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
 	6,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
 	8,  // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
-	11, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
+	12, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
 	0,  // 5: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	12, // 6: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	13, // 7: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	14, // 8: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	15, // 9: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	16, // 10: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	13, // 6: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	14, // 7: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	15, // 8: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	16, // 9: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	17, // 10: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
 	1,  // 11: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
 	7,  // 12: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
 	2,  // 13: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
@@ -1134,7 +1220,7 @@ func file_cervane_v1_events_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_events_proto_rawDesc), len(file_cervane_v1_events_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1674,6 +1674,8 @@ type LedgerQuery struct {
 	//	*LedgerQuery_OpenState
 	//	*LedgerQuery_ParticipantEvents
 	//	*LedgerQuery_Statement
+	//	*LedgerQuery_AccountNames
+	//	*LedgerQuery_Payments
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1797,6 +1799,24 @@ func (x *LedgerQuery) GetStatement() *StatementQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetAccountNames() *AccountNamesQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_AccountNames); ok {
+			return x.AccountNames
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetPayments() *PaymentsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Payments); ok {
+			return x.Payments
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -1845,6 +1865,16 @@ type LedgerQuery_Statement struct {
 	Statement *StatementQuery `protobuf:"bytes,9,opt,name=statement,proto3,oneof"`
 }
 
+type LedgerQuery_AccountNames struct {
+	// Answered with account_names.
+	AccountNames *AccountNamesQuery `protobuf:"bytes,20,opt,name=account_names,json=accountNames,proto3,oneof"`
+}
+
+type LedgerQuery_Payments struct {
+	// Answered with the obligation, if it is open or retained, and its payments.
+	Payments *PaymentsQuery `protobuf:"bytes,21,opt,name=payments,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -1862,6 +1892,10 @@ func (*LedgerQuery_OpenState) isLedgerQuery_Kind() {}
 func (*LedgerQuery_ParticipantEvents) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Statement) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_AccountNames) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 
 type LedgerStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1997,7 +2031,8 @@ func (x *AccountsQuery) GetPageToken() []byte {
 }
 
 // ObligationsQuery returns the obligations that match every field that is set: those that were open at the first
-// page, in posting order, then those that were closed, by ID. A page may be short, or empty, and still have a next_page_token.
+// page, in posting order, then those that were closed, in closing order. A page may be short, or empty, and still
+// have a next_page_token.
 type ObligationsQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2409,6 +2444,121 @@ func (x *StatementQuery) GetPageToken() []byte {
 	return nil
 }
 
+// AccountNamesQuery returns a page of names in the order of the account numbers that the journal uses.
+type AccountNamesQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstNumber   uint32                 `protobuf:"varint,1,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountNamesQuery) Reset() {
+	*x = AccountNamesQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountNamesQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountNamesQuery) ProtoMessage() {}
+
+func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
+func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *AccountNamesQuery) GetFirstNumber() uint32 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+// PaymentsQuery returns an obligation's retained payments, newest first.
+type PaymentsQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Debtor string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A page ends at the first batch boundary at or after this number of payments, or earlier.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentsQuery) Reset() {
+	*x = PaymentsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentsQuery) ProtoMessage() {}
+
+func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
+func (*PaymentsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PaymentsQuery) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *PaymentsQuery) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PaymentsQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *PaymentsQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
 type LedgerQueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2416,14 +2566,16 @@ type LedgerQueryResult struct {
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Empty on the last page.
-	NextPageToken []byte              `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Status        *LedgerStatus       `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
-	Accounts      []*Account          `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Obligations   []*Obligation       `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Submissions   []*SubmissionRecord `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Relay         *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
-	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
+	NextPageToken []byte               `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Status        *LedgerStatus        `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	Accounts      []*Account           `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Obligations   []*Obligation        `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	Submissions   []*SubmissionRecord  `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Relay         *RelayCommand        `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	EventBatches  []*LedgerEventBatch  `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
+	Statement     *Statement           `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
+	AccountNames  []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
+	Payments      []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2432,7 +2584,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2596,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2609,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -2537,6 +2689,20 @@ func (x *LedgerQueryResult) GetStatement() *Statement {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetAccountNames() []string {
+	if x != nil {
+		return x.AccountNames
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetPayments() []*ObligationPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
 	if x != nil {
 		return x.CompleteFromMs
@@ -2578,7 +2744,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2756,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2769,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -2766,7 +2932,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2944,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2957,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -2830,7 +2996,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3008,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3021,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -2907,7 +3073,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3085,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3098,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3106,7 +3272,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\anotices\x18\x01 \x03(\v2\x15.cervane.v1.LegNoticeR\anotices\"V\n" +
 	"\tLegNotice\x12\x1a\n" +
 	"\bhashlock\x18\x01 \x01(\fR\bhashlock\x12-\n" +
-	"\x06status\x18\x02 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\"\xcc\x04\n" +
+	"\x06status\x18\x02 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\"\xcb\x05\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3118,7 +3284,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"open_state\x18\a \x01(\v2\x1a.cervane.v1.OpenStateQueryH\x00R\topenState\x12S\n" +
 	"\x12participant_events\x18\b \x01(\v2\".cervane.v1.ParticipantEventsQueryH\x00R\x11participantEvents\x12:\n" +
-	"\tstatement\x18\t \x01(\v2\x1a.cervane.v1.StatementQueryH\x00R\tstatementB\x06\n" +
+	"\tstatement\x18\t \x01(\v2\x1a.cervane.v1.StatementQueryH\x00R\tstatement\x12D\n" +
+	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
+	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpaymentsB\x06\n" +
 	"\x04kind\"\x13\n" +
 	"\x11LedgerStatusQuery\"\x10\n" +
 	"\x0eOpenStateQuery\"f\n" +
@@ -3159,7 +3327,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\fR\tpageToken\"\xc4\x04\n" +
+	"page_token\x18\x05 \x01(\fR\tpageToken\"6\n" +
+	"\x11AccountNamesQuery\x12!\n" +
+	"\ffirst_number\x18\x01 \x01(\rR\vfirstNumber\"l\n" +
+	"\rPaymentsQuery\x12\x16\n" +
+	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa4\x05\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3172,7 +3348,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\v2\x18.cervane.v1.RelayCommandR\x05relay\x12A\n" +
 	"\revent_batches\x18\n" +
 	" \x03(\v2\x1c.cervane.v1.LedgerEventBatchR\feventBatches\x123\n" +
-	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12(\n" +
+	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12#\n" +
+	"\raccount_names\x18\x14 \x03(\tR\faccountNames\x129\n" +
+	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
@@ -3234,7 +3412,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3267,22 +3445,25 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevealsQuery)(nil),            // 28: cervane.v1.RevealsQuery
 	(*ParticipantEventsQuery)(nil),  // 29: cervane.v1.ParticipantEventsQuery
 	(*StatementQuery)(nil),          // 30: cervane.v1.StatementQuery
-	(*LedgerQueryResult)(nil),       // 31: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 32: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 33: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 34: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 35: cervane.v1.LegRecord
-	nil,                             // 36: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 37: cervane.v1.Error
-	(*Obligation)(nil),              // 38: cervane.v1.Obligation
-	(*Account)(nil),                 // 39: cervane.v1.Account
-	(*LegStatus)(nil),               // 40: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 41: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 42: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 43: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 44: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 45: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 46: cervane.v1.Statement
+	(*AccountNamesQuery)(nil),       // 31: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 32: cervane.v1.PaymentsQuery
+	(*LedgerQueryResult)(nil),       // 33: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 34: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 35: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 36: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 37: cervane.v1.LegRecord
+	nil,                             // 38: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 39: cervane.v1.Error
+	(*Obligation)(nil),              // 40: cervane.v1.Obligation
+	(*Account)(nil),                 // 41: cervane.v1.Account
+	(*LegStatus)(nil),               // 42: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 43: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 44: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 45: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 46: cervane.v1.Leg
+	(*LedgerEventBatch)(nil),        // 47: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 48: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 49: cervane.v1.ObligationPayment
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3301,21 +3482,21 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	16, // 13: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
 	18, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	12, // 15: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	37, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	38, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	39, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	40, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	41, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	42, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	37, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	41, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	43, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	44, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	43, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	41, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	39, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	40, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	41, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	42, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	43, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	44, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	39, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	43, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	45, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	46, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	45, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	43, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
 	17, // 28: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
 	20, // 29: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
-	40, // 30: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
+	42, // 30: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
 	22, // 31: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
 	24, // 32: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
 	25, // 33: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
@@ -3325,28 +3506,31 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	23, // 37: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
 	29, // 38: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
 	30, // 39: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	42, // 40: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	37, // 41: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	32, // 42: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	39, // 43: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	38, // 44: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	33, // 45: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	18, // 46: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	45, // 47: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	46, // 48: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	36, // 49: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	10, // 50: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	34, // 51: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	41, // 52: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	43, // 53: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	35, // 54: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	44, // 55: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	40, // 56: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	31, // 40: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	32, // 41: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	44, // 42: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	39, // 43: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	34, // 44: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	41, // 45: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	40, // 46: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	35, // 47: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	18, // 48: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	47, // 49: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	48, // 50: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	49, // 51: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	38, // 52: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	10, // 53: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	36, // 54: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	43, // 55: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	45, // 56: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	37, // 57: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	46, // 58: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	42, // 59: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3384,6 +3568,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_OpenState)(nil),
 		(*LedgerQuery_ParticipantEvents)(nil),
 		(*LedgerQuery_Statement)(nil),
+		(*LedgerQuery_AccountNames)(nil),
+		(*LedgerQuery_Payments)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3391,7 +3577,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,96 @@
+package journal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+const (
+	// claimBlockBits makes a block's value at most about 3 KB.
+	claimBlockBits = 10
+	// maxPendingClaims bounds the linear search of a look-up to a few microseconds.
+	maxPendingClaims = 4096
+)
+
+// claimIndex maps a finder's submission ID to the batch that claimed its legs.
+// A finder numbers its submissions densely, so one key covers a block of them.
+// Its slices are never overwritten, so a copy may share them.
+type claimIndex struct {
+	prefixes []string
+	// pending holds the claims that are in no block yet.
+	pending []claim
+}
+
+type claim struct {
+	number      int64
+	cursor      uint64
+	prefixIndex int
+}
+
+func (x *claimIndex) addClaim(id SubmissionID, cursor uint64) {
+	prefixIndex := slices.Index(x.prefixes, id.Prefix)
+	if prefixIndex < 0 {
+		prefixIndex, x.prefixes = len(x.prefixes), append(x.prefixes, strings.Clone(id.Prefix))
+	}
+	x.pending = append(x.pending, claim{number: id.Number, cursor: cursor, prefixIndex: prefixIndex})
+}
+
+func buildClaimKey(id SubmissionID) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{keyClaims}, uint64(id.Number>>claimBlockBits)), id.Prefix...)
+}
+
+// storeIfFull appends the pending claims to their blocks. A block is a series
+// of runs: a count, and for each claim a cursor difference and its number's low bits.
+func (x *claimIndex) storeIfFull(history machine.History) {
+	if len(x.pending) < maxPendingClaims {
+		return
+	}
+	type run struct {
+		first      claim
+		count      int
+		lastCursor uint64
+		entries    []byte
+	}
+	var runs []*run
+	var current *run
+	runByBlock := map[claim]*run{}
+	for _, next := range x.pending {
+		block := claim{number: next.number >> claimBlockBits << claimBlockBits, prefixIndex: next.prefixIndex}
+		if current == nil || current.first != block {
+			if current = runByBlock[block]; current == nil {
+				current = &run{first: block}
+				runByBlock[block], runs = current, append(runs, current)
+			}
+		}
+		current.entries = appendUint(appendUint(current.entries, next.cursor-current.lastCursor), next.number-block.number)
+		current.count, current.lastCursor = current.count+1, next.cursor
+	}
+	for _, stored := range runs {
+		key := buildClaimKey(SubmissionID{Prefix: x.prefixes[stored.first.prefixIndex], Number: stored.first.number})
+		history.Put(key, append(appendUint(history.Get(key), stored.count), stored.entries...))
+	}
+	*x = claimIndex{pending: make([]claim, 0, maxPendingClaims+maxPendingClaims/4)}
+}
+
+// findCursor returns the cursor of the last claim of id, or 0.
+func (x *claimIndex) findCursor(source source, id SubmissionID) (found uint64, err error) {
+	for index := len(x.pending) - 1; index >= 0; index-- {
+		if candidate := &x.pending[index]; candidate.number == id.Number && x.prefixes[candidate.prefixIndex] == id.Prefix {
+			return candidate.cursor, nil
+		}
+	}
+	block, err := source.Get(buildClaimKey(id))
+	d, offset := decoder{data: block}, uint64(id.Number&(1<<claimBlockBits-1))
+	for d.hasMore() {
+		for count, cursor := d.readUint(), uint64(0); count > 0 && d.hasMore(); count-- {
+			if cursor += d.readUint(); d.readUint() == offset {
+				found = cursor
+			}
+		}
+	}
+	return found, cmp.Or(err, d.getError())
+}

@@ -1,0 +1,193 @@
+package journal
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxReadCost bounds the work of one page to some tens of milliseconds. Reading
+	// a batch costs its size, and at least that of the block that is decompressed
+	// for it. Building an event's message costs eventCost.
+	maxReadCost  = 32 << 20
+	minBatchCost = 64 << 10
+	eventCost    = 2 << 10
+	// maxCachedBytes bounds the batches that one Lookup holds.
+	maxCachedBytes = 64 << 20
+)
+
+// source is the part of history that both Apply and queries can read.
+type source interface {
+	Get(key []byte) ([]byte, error)
+	GetRecord(stream machine.Stream, cursor uint64) ([]byte, error)
+}
+
+// applySource adapts the history of the current entry, which reports its failures itself.
+type applySource struct{ history machine.History }
+
+func (s applySource) Get(key []byte) ([]byte, error) { return s.history.Get(key), nil }
+
+func (s applySource) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
+	return s.history.GetRecord(stream, cursor), nil
+}
+
+// Lookup finds single items by the cursors of their batches. An item that has
+// expired is reported like an unknown one. It is not safe for concurrent use.
+type Lookup struct {
+	source   source
+	renderer Renderer
+	claims   claimIndex
+	// writer is nil outside Apply.
+	writer *Writer
+	// batches holds, by cursor, a reader after the last item that was found. Items
+	// are mostly looked up in the order of their records, so searches are short.
+	batches     map[uint64]*Reader
+	cachedBytes int
+	// cost is the work so far, in the unit of maxReadCost.
+	cost int
+}
+
+// GetLookup returns a Lookup for the current entry, whose own records it includes.
+// The result is valid until the next record. It answers equally on every replica.
+func (w *Writer) GetLookup() *Lookup {
+	if w.lookup == nil {
+		w.lookup = &Lookup{source: applySource{w.history}, writer: w, renderer: Renderer{Ledger: w.ledger}}
+	}
+	w.lookup.renderer.Names, w.lookup.claims = w.names, w.claims
+	return w.lookup
+}
+
+// getReader returns a reader at some record of the batch at cursor, which has none if it has expired.
+func (l *Lookup) getReader(cursor uint64) (*Reader, error) {
+	reader := l.batches[cursor]
+	if reader != nil {
+		return reader, nil
+	}
+	if reader = new(Reader); l.writer != nil && cursor == l.writer.cursor {
+		reader.Reset(l.writer.encoder.GetBatch())
+		return reader, nil
+	}
+	batch, err := l.readBatch(cursor)
+	if l.cachedBytes += cap(batch); l.batches == nil || l.cachedBytes > maxCachedBytes {
+		l.batches, l.cachedBytes = map[uint64]*Reader{}, cap(batch)
+	}
+	if reader.Reset(batch); err == nil {
+		l.batches[cursor] = reader
+	}
+	return reader, err
+}
+
+func (l *Lookup) readBatch(cursor uint64) ([]byte, error) {
+	if cursor == 0 {
+		return nil, nil
+	}
+	batch, err := l.source.GetRecord(machine.StreamEvents, cursor)
+	l.cost += max(len(batch), minBatchCost)
+	return batch, err
+}
+
+// searchBatch visits each record of the batch at cursor once, in a rotated order, until visit returns false.
+func (l *Lookup) searchBatch(cursor uint64, visit func(*Reader) bool) error {
+	reader, err := l.getReader(cursor)
+	if err != nil {
+		return err
+	}
+	startOffset := reader.records.offset
+	for reader.ReadRecord() {
+		if !visit(reader) {
+			return reader.GetError()
+		}
+	}
+	if err := reader.GetError(); err != nil {
+		return err
+	}
+	for reader.Reset(reader.records.data); reader.records.offset < startOffset && reader.ReadRecord() && visit(reader); {
+	}
+	return reader.GetError()
+}
+
+// visitObligations decodes the current record of reader, and visits each obligation in it with the amount that
+// the record pays. The arguments of visit are valid only during the call.
+func (r *Renderer) visitObligations(reader *Reader, visit func(o *Obligation, paid int64)) {
+	switch reader.Kind {
+	case KindObligation:
+		reader.DecodeObligation(&r.change)
+		visit(&r.change.Obligation, r.change.Paid)
+	case KindLeg:
+		reader.DecodeLeg(&r.leg)
+		reader.DecodeAllocations(&r.leg)
+		for index := range r.leg.Allocations {
+			if allocation := &r.leg.Allocations[index]; r.leg.State == pb.LegClaimed {
+				visit(&allocation.Obligation, allocation.Amount)
+			} else {
+				visit(&allocation.Obligation, 0)
+			}
+		}
+	default:
+	}
+}
+
+// buildObligation returns the message of an obligation in the current record of reader.
+func (r *Renderer) buildObligation(reader *Reader, o *Obligation) *pb.Obligation {
+	message := &pb.Obligation{}
+	// The renderer's own output is well formed.
+	_ = message.UnmarshalVT(r.appendObligation(make([]byte, 0, 128), reader.Payer, reader.Payee, o, reader.TimeMS))
+	return message
+}
+
+// FindClosedObligation returns the obligation of debtor that the batch at cursor closed, or nil.
+func (l *Lookup) FindClosedObligation(cursor uint64, debtor uint32, id string) (found *pb.Obligation, err error) {
+	err = l.searchBatch(cursor, func(reader *Reader) bool {
+		if reader.Payer == debtor {
+			l.renderer.visitObligations(reader, func(o *Obligation, _ int64) {
+				if o.IsClosed && o.ID == id {
+					found = l.renderer.buildObligation(reader, o)
+				}
+			})
+		}
+		return found == nil
+	})
+	return found, err
+}
+
+// FindClaimedSubmission returns the record of a submission whose legs on this
+// ledger were all claimed by one entry, or nil. The journal indexes a finder's
+// submissions. For a client's, clientCursor is the cursor of that entry.
+func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64) (*pb.SubmissionRecord, error) {
+	id, cursor := SplitSubmissionID(submissionID), clientCursor
+	var err error
+	if strings.HasPrefix(submissionID, swap.FinderPrefix) {
+		if cursor, err = l.claims.findCursor(l.source, id); err != nil {
+			return nil, err
+		}
+	}
+	claimed, ownLegCount := &pb.SwapRecord{}, 0
+	var buildErr error
+	err = l.searchBatch(cursor, func(reader *Reader) bool {
+		if reader.Kind != KindLeg {
+			return true
+		}
+		if candidate, state := reader.PeekLeg(); state != pb.LegClaimed || candidate != id {
+			return true
+		}
+		var event *pb.LedgerEvent
+		event, buildErr = l.renderer.BuildEvent(reader)
+		leg := event.GetLeg()
+		claimed.Terms, claimed.Legs = leg.GetTerms(), append(claimed.Legs, &pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()})
+		ownLegCount = bytes.Count(l.renderer.leg.Terms.GetLedgers(), []byte{byte(l.renderer.Ledger)})
+		return buildErr == nil && len(claimed.Legs) < ownLegCount
+	})
+	if err := cmp.Or(err, buildErr); err != nil || len(claimed.Legs) == 0 {
+		return nil, err
+	}
+	slices.SortFunc(claimed.Legs, func(left, right *pb.LegRecord) int {
+		return cmp.Compare(left.Status.LegIndex, right.Status.LegIndex)
+	})
+	return &pb.SubmissionRecord{SubmissionId: strings.Clone(submissionID), Swaps: []*pb.SwapRecord{claimed}}, nil
+}

@@ -1,0 +1,114 @@
+package journal
+
+import (
+	"encoding/binary"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+const (
+	// bucketBits balances the cache lines that a writer touches against the share of an index that a reader scans.
+	bucketBits  = 10
+	bucketCount = 1 << bucketBits
+	// chunkBytes is the size at which a bucket moves to history. One write then indexes 100 to 250 entries.
+	chunkBytes = 512
+)
+
+// The first bytes of the journal's history keys.
+const (
+	// keyActivity, keyClosedID and keyClosing, bucket, last cursor: a chunk of a termIndex.
+	keyActivity = 'A'
+	keyClosedID = 'I'
+	keyClosing  = 'Q'
+	// keyClaims, block, prefix: a block of the claimIndex.
+	keyClaims = 'F'
+	// keyTime, second: a pb.TimeIndexRecord.
+	keyTime = 't'
+)
+
+// termIndex maps a term to the cursors of the batches that have it. Terms share
+// buckets, so the index has a fixed size in memory and writes few keys. The low
+// bits of a term select the bucket, and the others are its tag.
+type termIndex struct {
+	kind byte
+	// buckets is nil until the first entry.
+	buckets []bucket
+}
+
+type bucket struct {
+	// entries holds a cursor difference and a tag for each entry after
+	// storedCursor. Its bytes are never overwritten, so a copy may share them.
+	entries                  []byte
+	storedCursor, lastCursor uint64
+}
+
+func (x *termIndex) addEntry(history machine.History, term, cursor uint64) {
+	if x.buckets == nil {
+		x.buckets = make([]bucket, bucketCount)
+	}
+	target := &x.buckets[term%bucketCount]
+	// A chunk ends between two cursors, which makes its key unique.
+	if len(target.entries) >= chunkBytes && target.lastCursor != cursor {
+		history.Put(buildChunkKey(x.kind, term, target.lastCursor), target.entries)
+		target.entries, target.storedCursor = make([]byte, 0, chunkBytes+chunkBytes/8), target.lastCursor
+	}
+	difference := cursor
+	if len(target.entries) > 0 {
+		difference -= target.lastCursor
+	}
+	target.entries, target.lastCursor = appendUint(appendUint(target.entries, difference), term>>bucketBits), cursor
+}
+
+func buildChunkKey(kind byte, term, cursor uint64) []byte {
+	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 11), kind), uint16(term%bucketCount))
+	return binary.BigEndian.AppendUint64(key, cursor)
+}
+
+// bucketView is the bucket of term at one moment.
+type bucketView struct {
+	bucket
+	kind byte
+	term uint64
+}
+
+func (x *termIndex) captureBucket(term uint64) bucketView {
+	view := bucketView{kind: x.kind, term: term}
+	if x.buckets != nil {
+		view.bucket = x.buckets[term%bucketCount]
+	}
+	return view
+}
+
+// visitEntries visits the bucket's entries after afterCursor, in cursor order, until visit returns false.
+func (v *bucketView) visitEntries(
+	history machine.HistoryReader, afterCursor uint64, visit func(cursor, tag uint64) bool,
+) error {
+	isDone := afterCursor >= v.lastCursor
+	visitChunk := func(_, entries []byte) bool {
+		for d, cursor := (decoder{data: entries}), uint64(0); d.hasMore() && !isDone; {
+			cursor += d.readUint()
+			tag := d.readUint()
+			isDone = cursor > afterCursor && !visit(cursor, tag)
+		}
+		return !isDone
+	}
+	if afterCursor < v.storedCursor {
+		start, end := buildChunkKey(v.kind, v.term, afterCursor+1), buildChunkKey(v.kind, v.term, v.storedCursor+1)
+		if err := history.Scan(start, end, visitChunk); err != nil {
+			return err
+		}
+	}
+	visitChunk(nil, v.entries)
+	return nil
+}
+
+// visitCursors is visitEntries for the view's term. It visits each cursor once.
+func (v *bucketView) visitCursors(history machine.HistoryReader, afterCursor uint64, visit func(uint64) bool) error {
+	return v.visitEntries(history, afterCursor, func(cursor, tag uint64) bool {
+		if tag != v.term>>bucketBits || cursor == afterCursor {
+			return true
+		}
+		afterCursor = cursor
+		return visit(cursor)
+	})
+}

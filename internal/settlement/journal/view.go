@@ -1,0 +1,102 @@
+package journal
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// View is a journal as it was between two entries. It serves one query,
+// concurrently with later entries, once SetHistory has been called.
+type View struct {
+	Lookup
+	history machine.HistoryReader
+	// LastCursor and lastTimeMS describe the last batch.
+	LastCursor uint64
+	lastTimeMS int64
+	// activity is the part of the index that has the view's account.
+	activity bucketView
+}
+
+// CaptureView takes constant time. account is the one whose activity will be read, or NoAccount.
+func (w *Writer) CaptureView(account uint32) *View {
+	view := &View{
+		Lookup:     Lookup{renderer: Renderer{Ledger: w.ledger, Names: w.names}, claims: w.claims},
+		LastCursor: w.lastCursor, lastTimeMS: w.lastTimeMS, activity: bucketView{term: NoAccount},
+	}
+	if account != NoAccount {
+		view.activity = w.activity.captureBucket(uint64(account))
+	}
+	return view
+}
+
+// SetHistory precedes the other methods.
+func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.source = history, history }
+
+// IsBudgetSpent reports whether the view has done the work of one page.
+func (v *View) IsBudgetSpent() bool { return v.cost >= maxReadCost }
+
+// FindCursor returns a cursor after which lie all batches from fromMS on. With
+// fromMS = 0 these are the retained ones. It fails if a batch at or after a
+// bound that is not 0 has expired, because a balance at that bound is unknown.
+func (v *View) FindCursor(fromMS, untilMS int64) (uint64, error) {
+	record := &pb.TimeIndexRecord{PreviousCursor: &v.LastCursor, PreviousTimeMs: v.lastTimeMS}
+	var decodeErr error
+	err := v.history.Scan(buildTimeKey(fromMS), []byte{keyTime + 1}, func(_, value []byte) bool {
+		record = &pb.TimeIndexRecord{}
+		decodeErr = record.UnmarshalVT(value)
+		return false
+	})
+	switch expiredMS := record.PreviousTimeMs; {
+	case err != nil || decodeErr != nil:
+		return 0, cmp.Or(err, decodeErr)
+	case fromMS > 0 && expiredMS >= fromMS:
+		return 0, fmt.Errorf("from_ms=%d, expected more than %d: %w", fromMS, expiredMS, machine.ErrCursorExpired)
+	case untilMS > 0 && expiredMS >= untilMS:
+		return 0, fmt.Errorf("until_ms=%d, expected more than %d: %w", untilMS, expiredMS, machine.ErrCursorExpired)
+	}
+	return record.GetPreviousCursor(), nil
+}
+
+// VisitActivity calls visit with the events of the view's account in each batch after afterCursor that
+// has some, until visit returns false. It calls hasRoom before it reads a batch, and stops if that returns false.
+func (v *View) VisitActivity(afterCursor uint64, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool) error {
+	// An expired index chunk leaves no trace, so expiry is checked on the stream.
+	if err := v.history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false }); err != nil {
+		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
+	}
+	var readErr error
+	err := v.activity.visitCursors(v.history, afterCursor, func(cursor uint64) bool {
+		if !hasRoom(cursor) {
+			return false
+		}
+		var events *pb.LedgerEventBatch
+		events, readErr = v.readEvents(cursor)
+		return readErr == nil && (len(events.Events) == 0 || visit(events))
+	})
+	return cmp.Or(err, readErr)
+}
+
+func (v *View) readEvents(cursor uint64) (*pb.LedgerEventBatch, error) {
+	batch, err := v.readBatch(cursor)
+	if batch == nil {
+		return nil, cmp.Or(err, fmt.Errorf("cursor=%d: %w", cursor, machine.ErrCursorExpired))
+	}
+	events := &pb.LedgerEventBatch{Ledger: v.renderer.Ledger, Cursor: cursor}
+	var reader Reader
+	for reader.Reset(batch); reader.ReadRecord(); {
+		if !reader.HasParty(uint32(v.activity.term)) {
+			continue
+		}
+		event, err := v.renderer.BuildEvent(&reader)
+		if err != nil {
+			return nil, err
+		}
+		if v.cost += eventCost; event != nil {
+			events.Events, events.TimeMs = append(events.Events, event), event.TimeMs
+		}
+	}
+	return events, reader.GetError()
+}

@@ -1,0 +1,190 @@
+package journal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// closedIDBits makes a tag two bytes. A look-up then reads one batch in vain for each 16 million closings.
+const closedIDBits = bucketBits + 14
+
+// Writer appends a ledger's batches to its history, and indexes them. It is part of the replicated state.
+type Writer struct {
+	state
+	// The remaining fields are valid from BeginEntry to FinishEntry.
+	encoder        Encoder
+	history        machine.History
+	cursor         uint64
+	hasPublicEvent bool
+	// activeAccounts lists the set bits of isActive.
+	activeAccounts []uint32
+	isActive       []uint64
+	lookup         *Lookup
+}
+
+// state is what a snapshot holds of a Writer.
+type state struct {
+	ledger uint32
+	names  NameTable
+	// lastCursor and lastTimeMS describe the last batch, and eventCursor the last that has a public event.
+	lastCursor, eventCursor uint64
+	lastTimeMS              int64
+	lastSequence            uint64
+	// activity has account numbers, closedIDs the results of hashClosedID, and closings those of getClosingTerm.
+	activity, closedIDs, closings termIndex
+	claims                        claimIndex
+}
+
+// NewWriter returns the writer of a ledger at genesis, when the issuer has account 0.
+func NewWriter(ledger uint32) *Writer {
+	return &Writer{state: state{
+		ledger: ledger, names: newGenesisNames(),
+		activity: termIndex{kind: keyActivity}, closedIDs: termIndex{kind: keyClosedID}, closings: termIndex{kind: keyClosing},
+	}}
+}
+
+// GetNames returns the names of the accounts so far.
+func (w *Writer) GetNames() NameTable { return w.names }
+
+// GetEventCursor returns the cursor of the last batch with a public event, or 0.
+func (w *Writer) GetEventCursor() uint64 { return w.eventCursor }
+
+// GetLastTimeMS returns the time of the last batch, or 0.
+func (w *Writer) GetLastTimeMS() int64 { return w.lastTimeMS }
+
+// BeginEntry starts the batch of the log entry at cursor.
+func (w *Writer) BeginEntry(history machine.History, cursor uint64, timeMS int64) {
+	w.history, w.cursor, w.hasPublicEvent = history, cursor, false
+	w.encoder.BeginBatch(Header{TimeMS: timeMS, PreviousCursor: w.eventCursor, BaseSequence: w.lastSequence})
+}
+
+// SetActor is Encoder.SetActor.
+func (w *Writer) SetActor(actor Actor) { w.encoder.SetActor(actor) }
+
+// SetTime is Encoder.SetTime.
+func (w *Writer) SetTime(timeMS int64) { w.encoder.SetTime(timeMS) }
+
+// AddAccountOpened gives name the next account number.
+func (w *Writer) AddAccountOpened(name string) {
+	w.encoder.AddAccountOpened(w.names.GetCount(), name)
+	w.names.AddName(name)
+}
+
+// AddAccount is Encoder.AddAccount.
+func (w *Writer) AddAccount(account *Account) {
+	w.encoder.AddAccount(account)
+	w.markEvent(account.Number, account.Number)
+}
+
+// AddPaused is Encoder.AddPaused.
+func (w *Writer) AddPaused(isPaused bool) {
+	w.encoder.AddPaused(isPaused)
+	w.hasPublicEvent = true
+}
+
+// AddTransfer is Encoder.AddTransfer.
+func (w *Writer) AddTransfer(transfer *Transfer) {
+	w.encoder.AddTransfer(transfer)
+	w.markEvent(transfer.Payer, transfer.Payee)
+}
+
+// AddObligation is Encoder.AddObligation.
+func (w *Writer) AddObligation(change *ObligationChange) {
+	w.encoder.AddObligation(change)
+	w.lastSequence = max(w.lastSequence, change.Obligation.Sequence)
+	if change.Action != pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED {
+		w.markEvent(change.Debtor, change.Creditor)
+	}
+	if change.Obligation.IsClosed {
+		w.indexClosing(change.Debtor, change.Creditor, &change.Obligation)
+	}
+}
+
+// AddLeg is Encoder.AddLeg. Only the record that closes an obligation may have IsClosed.
+func (w *Writer) AddLeg(leg *Leg) {
+	id := SplitSubmissionID(leg.Terms.SubmissionID)
+	w.encoder.addLeg(leg, id)
+	w.markEvent(leg.Payer, leg.Payee)
+	for index := range leg.Allocations {
+		if paid := &leg.Allocations[index].Obligation; paid.IsClosed {
+			w.indexClosing(leg.Payer, leg.Payee, paid)
+		}
+	}
+	if leg.State == pb.LegClaimed && strings.HasPrefix(id.Prefix, swap.FinderPrefix) {
+		w.claims.addClaim(id, w.cursor)
+	}
+}
+
+func (w *Writer) markEvent(first, second uint32) {
+	w.hasPublicEvent = true
+	w.markActive(first)
+	w.markActive(second)
+}
+
+func (w *Writer) markActive(account uint32) {
+	for int(account/64) >= len(w.isActive) {
+		w.isActive = append(w.isActive, 0)
+	}
+	if word, bit := &w.isActive[account/64], uint64(1)<<(account%64); *word&bit == 0 {
+		*word |= bit
+		w.activeAccounts = append(w.activeAccounts, account)
+	}
+}
+
+func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - closedIDBits) }
+
+func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
+	w.markActive(debtor)
+	w.markActive(creditor)
+	w.closedIDs.addEntry(w.history, hashClosedID(closed.ID), w.cursor)
+	w.closings.addEntry(w.history, getClosingTerm(closed.Sequence, debtor, creditor), w.cursor)
+}
+
+// FinishEntry appends the entry's batch to history, unless it has no record.
+func (w *Writer) FinishEntry(escrowTotal int64, openObligationCount int) {
+	history, previous := w.history, pb.TimeIndexRecord{PreviousCursor: new(w.lastCursor), PreviousTimeMs: w.lastTimeMS}
+	batch := w.FinishBatch(escrowTotal, openObligationCount)
+	if batch == nil {
+		return
+	}
+	history.Append(machine.StreamEvents, batch)
+	if *previous.PreviousCursor == 0 || getSecond(w.lastTimeMS) != getSecond(previous.PreviousTimeMs) {
+		history.Put(buildTimeKey(w.lastTimeMS), pb.Encode(&previous))
+	}
+}
+
+// FinishBatch returns the entry's batch, or nil if it has no record. Unlike
+// FinishEntry, it leaves the stream and its time index to the caller.
+func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte {
+	history := w.history
+	if w.history, w.lookup = nil, nil; w.encoder.GetSize() == 0 {
+		return nil
+	}
+	for _, account := range w.activeAccounts {
+		w.isActive[account/64] = 0
+		w.activity.addEntry(history, uint64(account), w.cursor)
+	}
+	w.activeAccounts = w.activeAccounts[:0]
+	w.claims.storeIfFull(history)
+
+	header := &w.encoder.Header
+	header.EscrowTotal, header.OpenObligationCount = escrowTotal, uint32(openObligationCount)
+	header.AccountCount, header.NameChecksum = w.names.GetCount(), w.names.getChecksum(w.names.GetCount())
+	if w.lastCursor, w.lastTimeMS = w.cursor, header.TimeMS; w.hasPublicEvent {
+		w.eventCursor = w.cursor
+	}
+	return bytes.Clone(w.encoder.GetBatch())
+}
+
+func getSecond(timeMS int64) uint64 { return uint64(max(timeMS, 0) / 1000) }
+
+func buildTimeKey(timeMS int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyTime}, getSecond(timeMS))
+}
