@@ -28,10 +28,7 @@ const (
 	// with must accept messages of this size.
 	MaxMessageBytes = 64 << 20
 
-	// The default batch window is half of the commit delay, within these limits.
-	minDefaultBatchWindow = 4 * time.Millisecond
-	maxDefaultBatchWindow = 10 * time.Millisecond
-
+	defaultBatchWindow     = 4 * time.Millisecond
 	defaultElectionTimeout = 600 * time.Millisecond
 	defaultRetention       = 24 * time.Hour
 	defaultSnapshotBytes   = 32 << 20
@@ -143,7 +140,7 @@ func (c *Config) validateAndFillDefaults() error {
 		return fmt.Errorf("configure %s: commit_delay=%s, batch_window=%s, election_timeout=%s, retention=%s, expected none to be negative",
 			c.Group, c.CommitDelay, c.BatchWindow, c.ElectionTimeout, c.Retention)
 	}
-	c.BatchWindow = cmp.Or(c.BatchWindow, min(max(c.CommitDelay/2, minDefaultBatchWindow), maxDefaultBatchWindow))
+	c.BatchWindow = cmp.Or(c.BatchWindow, defaultBatchWindow)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, defaultElectionTimeout)
 	c.Retention = cmp.Or(c.Retention, defaultRetention)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)

@@ -122,7 +122,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		StateMachine:  stateMachine,
 		Hooks:         hooks,
 		Identify:      identifyCaller,
-		BatchWindow:   e.GetSettings().BatchWindow,
+		BatchWindow:   e.GetSettings().GetBatchWindow(e.ID),
 		SnapshotBytes: int64(e.GetSettings().SnapshotBytes),
 		Faults:        e.getReplicaFaults(),
 		Logger:        e.Logger,
