@@ -61,6 +61,8 @@ silent member would have been awaited. Two lost disks of three were already outs
 - The first idea for both was that a blocked member does not campaign. It can deadlock: a readmitted member may hold the longest
   log, which a fence then requires, and which still ends in its suspension.
 - With five members, a survey that keeps each peer's first answer waits for ever for a member that is excluded a moment later.
+- A restarted leader took a peer that it had never heard for one that had just been heard, and readmitted it for 3 s. The next
+  restart then stopped the group. Only the test on real processes, which restarts three times in a row, found this.
 - A restarted member has no clock reading of the excluded one, and two clocks have no median. It takes an unfenced peer's median.
 
 ## Checks

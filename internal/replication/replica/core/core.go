@@ -83,8 +83,8 @@ type peer struct {
 	maxVersion uint8
 	digest     peerDigest
 
-	// lastContactAt is the time of the peer's last message of any kind. isDisconnected is true if its stream has ended
-	// since.
+	// lastContactAt is the time of the peer's last message of any kind. isDisconnected is true before the first one,
+	// and if the peer's stream has ended since the last.
 	lastContactAt  time.Duration
 	isDisconnected bool
 
@@ -118,7 +118,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
-			c.peers = append(c.peers, &peer{id: id, lastContactAt: now.Monotonic})
+			c.peers = append(c.peers, &peer{id: id, isDisconnected: true})
 		}
 	}
 	if err := c.loadExclusions(); err != nil {

@@ -85,7 +85,13 @@ func TestGroupSurvivesRestartsWhileAMemberIsDown(t *testing.T) {
 			}
 			g.runFor(time.Second)
 			g.commitCommand()
-			g.expectServing(2, slices.Delete(members, testCase.downIndex, testCase.downIndex+1)...)
+			running := slices.Delete(members, testCase.downIndex, testCase.downIndex+1)
+			g.expectServing(2, running...)
+			for _, m := range running {
+				if !m.core.IsBlocked(down.getID()) {
+					t.Fatalf("member %d has readmitted member %d, which is down", m.getID(), down.getID())
+				}
+			}
 
 			// The member that returns is readmitted, and completes a quorum with either of the others.
 			g.startMember(down.getID(), down.disk)
