@@ -31,16 +31,17 @@ func (m *ledgerMigration) Convert(past machine.HistoryReader, history machine.Hi
 
 type shardMigration struct {
 	*oldshard.Machine
-	target *coordinator.Machine
+	shardCount int
+	target     *coordinator.Machine
 }
 
 // NewForShard returns the migration into target, which is the given shard at genesis.
 func NewForShard(shard, shardCount int, target *coordinator.Machine) machine.Migration {
-	return &shardMigration{Machine: oldshard.NewMachine(shard, shardCount), target: target}
+	return &shardMigration{Machine: oldshard.NewMachine(shard, shardCount), shardCount: shardCount, target: target}
 }
 
 func (m *shardMigration) Convert(past machine.HistoryReader, history machine.History) error {
 	state := m.Export()
 	m.Machine = nil
-	return convertShard(state, m.target, past, history)
+	return convertShard(state, m.shardCount, m.target, past, history)
 }

@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	oldpb "github.com/cervane/cervane/internal/migration/format1/pb"
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/ledger"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -60,35 +55,4 @@ func convertLedgerIDs(past machine.HistoryReader, history machine.History) error
 		scanMessages(past, keyObligation, func(_ string, closed *pb.Obligation) { importer.ImportClosedObligation(closed) }),
 		scanMessages(past, keySubmission, func(_ string, record *pb.SubmissionRecord) { importer.ImportSubmission(record) }),
 	)
-}
-
-// convertShardIDs copies the IDs of clients' finished cycles. A history key has
-// no_wait and the cycle's location, and the event stream has its legs.
-func convertShardIDs(past machine.HistoryReader, history machine.History) error {
-	firstCursor, noWaitIDs := uint64(math.MaxUint64), map[string]bool{}
-	err := scanMessages(past, keySubmission, func(submissionID string, finished *oldpb.FinishedCycle) {
-		if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
-			if firstCursor = min(firstCursor, finished.Cursor); finished.NoWait {
-				noWaitIDs[submissionID] = true
-			}
-		}
-	})
-	if err != nil || firstCursor == math.MaxUint64 {
-		return err
-	}
-	var decodeErr error
-	err = past.ReadRecords(machine.StreamEvents, firstCursor-1, func(cursor uint64, record []byte) bool {
-		// The present CycleBatch only adds fields to that of format 1.
-		batch := &pb.CycleBatch{}
-		if decodeErr = batch.UnmarshalVT(record); decodeErr != nil {
-			return false
-		}
-		offset := 0
-		for _, cycle := range batch.Cycles {
-			coordinator.RecordSubmissionID(history, cycle, noWaitIDs[cycle.SubmissionId], cursor, uint32(offset))
-			offset += protowire.SizeTag(1) + protowire.SizeBytes(cycle.SizeVT())
-		}
-		return true
-	})
-	return cmp.Or(err, decodeErr)
 }

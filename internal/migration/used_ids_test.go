@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -90,12 +91,18 @@ func TestSubmissionIDsOfFormat1OutliveHistory(t *testing.T) {
 		FirstTimeoutMs: 30_000, MinStaggerMs: 1000, MaxStaggerMs: 1000, RefundGuard: true,
 	}
 	update := pb.Encode(&oldpb.CoordinatorRequest{DriverUpdate: &oldpb.DriverUpdate{Policy: policy}})
-	request := &pb.CoordinatorRequest{Submissions: []*pb.CycleSubmission{submit("first", false), submit("second", true)}}
-	target := coordinator.NewMachine(1, 1)
+	submissions, oldRequest := []*pb.CycleSubmission{submit("first", false), submit("second", true)}, []byte(nil)
+	for _, submission := range submissions {
+		// This is CoordinatorRequest.submissions of format 1.
+		oldRequest, _ = pb.AppendField(oldRequest, 1, submission)
+	}
+	target := coordinator.NewMachine(1)
 	history := convertAndExpire(t, migration.NewForShard(1, 1, target),
-		machine.Request{Caller: machine.RoleSelf, Payload: update}, newGatewayRequest(request))
+		machine.Request{Caller: machine.RoleSelf, Payload: update},
+		machine.Request{Caller: machine.RoleGateway, Payload: oldRequest})
 
-	request.Submissions = append(request.Submissions, submit("second", false))
+	submissions = append(submissions, submit("second", false))
+	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)}
 	response := &pb.CoordinatorResponse{}
 	executeRequest(t, target, history, request, response)
 	for _, result := range response.Results[:2] {

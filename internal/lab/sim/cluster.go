@@ -143,11 +143,11 @@ func (c *Cluster) CountOpenLegs() (count uint64) {
 
 // GetCommands decodes a message to a ledger. It returns nil for one to the shard.
 func (m *Message) GetCommands() []*pb.LedgerCommand {
-	request := &pb.LedgerRequest{}
-	if m.Ledger == 0 || request.UnmarshalVT(m.Payload) != nil {
+	if m.Ledger == 0 {
 		return nil
 	}
-	return request.Commands
+	commands, _ := decodeCommands(m.Ledger, m.Payload)
+	return commands
 }
 
 // HasCommand reports whether the message has a command for which get, such as

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -74,16 +75,18 @@ func (c *Cluster) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.
 // Submit commits submissions as a gateway does, and returns their results.
 func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionResult {
 	c.t.Helper()
-	response := c.Shard.Execute(machine.RoleGateway, &pb.CoordinatorRequest{Submissions: submissions})
+	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)}
+	response := c.Shard.Execute(machine.RoleGateway, request)
 	if response.Error != nil {
 		c.t.Fatal(response.Error)
 	}
-	for index, result := range response.Results {
+	results := expandResults(response, len(submissions))
+	for index, result := range results {
 		if result.Error == nil && !result.Duplicate {
 			c.Auditor.ObserveSubmission(submissions[index], c.GetNowMS())
 		}
 	}
-	return response.Results
+	return results
 }
 
 // StartCycle funds, posts and submits a cycle, and fails the test unless it is admitted.

@@ -46,13 +46,13 @@ func (s *Shard) Kill() {
 func (s *Shard) Restart() {
 	w := s.cluster.world
 	s.Kill()
-	s.IsDown, s.role.state = false, coordinator.NewMachine(1, 1)
+	s.IsDown, s.role.state = false, coordinator.NewMachine(1)
 	w.replaceStateMachine(s.group.reference, s.role.state)
 	s.applyEntry(s.readClockMS())
 	initial := s.role.startDriver(func(cycle *pb.Cycle) { s.role.driver.Inspect(cycle) })
 	s.changes.Records = nil
 	for _, record := range initial.Records {
-		w.rules.observeRecord(record)
+		w.rules.observeRecord(record.BuildMessage())
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Shard) Restart() {
 func (s *Shard) SaveState() (rollBack func()) {
 	w, saved := s.cluster.world, *s.group.reference
 	saved.history = saved.history.Clone()
-	w.replaceStateMachine(&saved, coordinator.NewMachine(1, 1))
+	w.replaceStateMachine(&saved, coordinator.NewMachine(1))
 	return func() {
 		*s.group.reference = saved
 		w.rules.forgetDecisions()

@@ -10,6 +10,7 @@ import (
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/watcher"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -99,6 +100,7 @@ type coordinatorRole struct {
 
 func (r *coordinatorRole) startDriver(inspect func(cycle *pb.Cycle)) (initial coordinator.Changes) {
 	initial = r.state.BeginChanges(inspect)
+	r.world.coordinatorConfig.ShardCount = r.world.settings.ShardCount
 	r.driver = coordinator.NewDriver(r.world.coordinatorConfig, initial, r.world.now.Milliseconds())
 	return initial
 }
@@ -112,8 +114,8 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 	w, driver := r.world, r.driver
 	driver.HandleChanges(changes, w.now.Milliseconds())
 	output := driver.Advance(w.now.Milliseconds())
-	if output.Proposal != nil {
-		r.submitToSelf(output.Proposal, func([]byte) {})
+	for _, proposal := range output.Proposals {
+		r.submitToSelf(proposal, func([]byte) {})
 	}
 	client := caller{r.process, machine.RoleCoordinator}
 	for _, call := range output.Calls {
@@ -126,7 +128,7 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 		if target := w.ledgers[call.Ledger-1]; call.Kind == coordinator.CallQuery {
 			target.queryLinearizable(client, call.Payload, receive)
 		} else {
-			w.rules.checkCoordinatorCall(call.Ledger, decodeMessage[pb.LedgerRequest](w, call.Payload))
+			w.rules.checkCoordinatorCall(call.Ledger, w.decodeCommands(call.Ledger, call.Payload))
 			target.submitCommand(client, call.Payload, call.Kind == coordinator.CallHighPriority, receive)
 		}
 	}
@@ -208,7 +210,7 @@ func startFinder(p *process) {
 		shard.subscriptions = append(shard.subscriptions, &subscription{
 			subscriber: p, stream: machine.StreamNotices, cursor: shard.reference.index, isActive: isCurrent,
 			handle: func(_ uint64, record []byte) {
-				for _, cycle := range decodeMessage[pb.CycleBatch](w, record).GetCycles() {
+				for _, cycle := range w.decodeCycles(record) {
 					r.finder.ApplyOutcome(cycle)
 				}
 			},
@@ -270,14 +272,15 @@ func (r *finderRole) planCycles() {
 // submitCycle gives done the shard's result, or nil if none arrived.
 func (w *world) submitCycle(client caller, submission *pb.CycleSubmission, done func(*pb.SubmissionResult)) {
 	shard := w.shards[swap.GetShard(submission.GetSubmissionId(), len(w.shards))-1]
-	shard.submitCommand(client, pb.Encode(&pb.CoordinatorRequest{Submissions: []*pb.CycleSubmission{submission}}), false, func(encoded []byte) {
+	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submission)}
+	shard.submitCommand(client, pb.Encode(request), false, func(encoded []byte) {
 		switch response := decodeMessage[pb.CoordinatorResponse](w, encoded); {
 		case encoded == nil:
 			done(nil)
 		case response.GetError() != nil:
 			done(&pb.SubmissionResult{Error: response.GetError()})
 		default:
-			done(response.GetResults()[0])
+			done(expandResults(response, 1)[0])
 		}
 	})
 }

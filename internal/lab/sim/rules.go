@@ -125,9 +125,9 @@ func (r *rules) recordDecision(a *attempt, isReveal bool) {
 	}
 }
 
-// checkCoordinatorCall runs when a driver sends request to a ledger.
-func (r *rules) checkCoordinatorCall(ledger uint32, request *pb.LedgerRequest) {
-	for _, command := range request.GetCommands() {
+// checkCoordinatorCall runs when a driver sends commands to a ledger.
+func (r *rules) checkCoordinatorCall(ledger uint32, commands []*pb.LedgerCommand) {
+	for _, command := range commands {
 		if r.world.isStepped {
 			r.checkCurrentCommand(command)
 		}
@@ -204,8 +204,8 @@ func (r *rules) observeLedgerEntry(ledger uint32, entry *machine.Entry, response
 		}
 	}
 	for requestIndex, request := range entry.Requests {
-		results := decodeMessage[pb.LedgerResponse](w, responses[requestIndex]).GetResults()
-		for index, command := range decodeMessage[pb.LedgerRequest](w, request.Payload).GetCommands() {
+		results := w.decodeResults(request.Payload, responses[requestIndex])
+		for index, command := range w.decodeCommands(ledger, request.Payload) {
 			r.checkResult(command, results[index], entry.TimeMS)
 		}
 	}

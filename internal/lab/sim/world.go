@@ -199,7 +199,7 @@ func (w *world) addLedger(id uint32) {
 }
 
 func (w *world) addShard(id int) {
-	newMachine := func() *coordinator.Machine { return coordinator.NewMachine(id, w.settings.ShardCount) }
+	newMachine := func() *coordinator.Machine { return coordinator.NewMachine(id) }
 	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return newCoordinatorMember(m, newMachine()) })
 	state := newMachine()
 	state.BeginChanges(nil)
@@ -210,13 +210,14 @@ func (w *world) addShard(id int) {
 		if slices.ContainsFunc(changes.Admission.GetLedgers(), (*pb.LedgerCondition).GetUnavailable) {
 			w.rules.observeSilentLedger()
 		}
-		for _, record := range changes.Records {
+		for _, changed := range changes.Records {
+			record := changed.BuildMessage()
 			terms := record.GetTerms()
 			w.logger.Info("record", "submission_id", terms.GetSubmissionId(), "attempt", terms.GetAttempt(), "phase", record.GetPhase(),
 				"reason", record.GetReason(), "ledgers", terms.GetLedgers(), "first_timeout_ms", terms.GetFirstTimeoutMs())
 			w.rules.observeRecord(record)
 		}
-		for _, cycle := range decodeMessage[pb.CycleBatch](w, records[machine.StreamEvents]).GetCycles() {
+		for _, cycle := range w.decodeCycles(records[machine.StreamEvents]) {
 			w.rules.observeAdmission(cycle)
 			w.observeOutcome(cycle)
 			w.onLoggedOutcome(cycle)

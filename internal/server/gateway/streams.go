@@ -40,13 +40,17 @@ func (g *Gateway) StreamCycles(
 	if request.Shard < 1 || int64(request.Shard) > int64(len(g.shards)) {
 		return pb.NewError(codeInvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.shards))
 	}
-	shard := g.shards[request.Shard-1]
+	shard, renderer := g.shards[request.Shard-1], &cycleRenderer{}
 	return shard.forwardRecords(
 		ctx,
 		request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
 			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
-			return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, record)
+			fields, err := renderer.renderRecord(record)
+			if err != nil {
+				return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", cursor, err)
+			}
+			return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, fields)
 		},
 	)
 }

@@ -32,7 +32,7 @@ func startCoordinator(environment *Environment) error {
 	shard, shardCount := int(environment.ID.Group), environment.GetSettings().ShardCount
 	role := &coordinatorRole{
 		environment: environment,
-		state:       coordinator.NewMachine(shard, shardCount),
+		state:       coordinator.NewMachine(shard),
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
@@ -66,6 +66,7 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 	term := &driverTerm{role: r, settings: r.environment.GetSettings()}
 	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
 	driverConfig := term.settings.BuildCoordinatorConfig()
+	driverConfig.ShardCount = term.settings.ShardCount
 	term.driver = coordinator.NewDriver(driverConfig, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
 	r.term = term
 	for ledger := range uint32(len(driverConfig.Ledgers)) {

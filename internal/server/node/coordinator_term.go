@@ -37,15 +37,17 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	nowMS := t.role.getNowMS()
 	if settings := t.role.environment.GetSettings(); settings != t.settings {
 		t.settings = settings
-		t.driver.SetConfig(settings.BuildCoordinatorConfig())
+		driverConfig := settings.BuildCoordinatorConfig()
+		driverConfig.ShardCount = settings.ShardCount
+		t.driver.SetConfig(driverConfig)
 	}
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)
 	t.mutex.Unlock()
 
-	if output.Proposal != nil {
+	for _, proposal := range output.Proposals {
 		// The driver repeats a proposal until it sees the effect.
-		t.role.member.Submit(output.Proposal, replica.PriorityHigh, func([]byte, error) {})
+		t.role.member.Submit(proposal, replica.PriorityHigh, func([]byte, error) {})
 	}
 	for _, call := range output.Calls {
 		t.sendCall(call)

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -35,20 +36,22 @@ func (v *finderView) sendSubmissions() error {
 }
 
 func (v *finderView) sendRequest(shardIndex int, submissions []*pb.CycleSubmission) {
-	payload := pb.Encode(&pb.CoordinatorRequest{Submissions: submissions})
+	payload := pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)})
 	v.shards[shardIndex].client.Submit(payload, replica.PriorityNormal, func(encoded []byte, err error) {
 		response, err := decodeShardResponse(encoded, err)
 		var failed []*pb.Cycle
-		for index, submission := range submissions {
-			switch {
-			case err != nil:
+		if err != nil {
+			for _, submission := range submissions {
 				failed = append(failed, &pb.Cycle{SubmissionId: submission.SubmissionId})
-			case response.Results[index].Error != nil:
+			}
+		}
+		for _, result := range response.GetResults() {
+			if submissionID := submissions[result.Index].SubmissionId; result.Error != nil {
 				v.role.environment.Logger.Error("shard rejected a finder's submission",
-					"submission_id", submission.SubmissionId, "cause", response.Results[index].Error)
-				failed = append(failed, &pb.Cycle{SubmissionId: submission.SubmissionId})
-			case response.Results[index].Cycle != nil:
-				failed = append(failed, response.Results[index].Cycle)
+					"submission_id", submissionID, "cause", result.Error)
+				failed = append(failed, &pb.Cycle{SubmissionId: submissionID})
+			} else if result.Cycle != nil {
+				failed = append(failed, result.Cycle)
 			}
 		}
 		if len(failed) > 0 {

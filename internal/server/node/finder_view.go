@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -156,12 +157,12 @@ func (v *finderView) executeInput(ctx context.Context, input func()) error {
 
 func (v *finderView) followShard(ctx context.Context, source *finderSource) error {
 	return source.client.Subscribe(ctx, machine.StreamNotices, replica.CursorTip, func(cursor uint64, _ int64, record []byte) error {
-		batch := &pb.CycleBatch{}
-		if err := batch.UnmarshalVT(record); err != nil {
+		cycles, err := wire.DecodeCycles(record)
+		if err != nil {
 			return fmt.Errorf("decode a shard's notices at cursor=%d: %w", cursor, err)
 		}
 		v.postInput(func() {
-			v.applyOutcomes(batch.Cycles)
+			v.applyOutcomes(cycles)
 			source.heardAt = v.now
 		})
 		return nil

@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -20,25 +23,32 @@ const (
 	clockMeasurementErrorMS = 3_000
 )
 
+// byLedger is indexed by a ledger's number.
+type byLedger[T any] [wire.MaxLedgers + 1]T
+
+// conditions is the logged policy and admission in the form that each submission reads.
+// An unmeasured ledger reads as healthy.
+type conditions struct {
+	unavailable                    wire.LedgerSet
+	commitDelaysMS, clockOffsetsMS byLedger[int64]
+	// watcherLagsMS is indexed by the watcher's ledger, then by the source.
+	watcherLagsMS byLedger[byLedger[int64]]
+}
+
 // load counts the records by the status that a query reports for them.
 type load struct {
 	pendingCount, inDoubtCount, cancellingCount int
-	// pendingCountByLedger is indexed by ledger - 1.
-	pendingCountByLedger []int
+	pendingCounts                               byLedger[int]
 }
 
 // timing is what the admission conditions imply for one set of ledgers.
 type timing struct {
 	// latestClockMS is the present time on the ledger whose clock is furthest
 	// ahead. Timeouts start from it, so skew never shortens them.
-	latestClockMS     int64
-	requiredStaggerMS int64
+	latestClockMS            int64
+	requiredStaggerMS, lagMS int64
 	// clockSpreadMS is the measured distance between the earliest and the latest clock.
 	clockSpreadMS int64
-}
-
-func (m *Machine) getCommitDelayMS(ledger uint32) int64 {
-	return m.policy.CommitDelaysMs[ledger-1]
 }
 
 // getCondition returns nil, which reads as healthy, for an unmeasured ledger.
@@ -49,34 +59,61 @@ func getCondition(admission *pb.AdmissionConditions, ledger uint32) *pb.LedgerCo
 	return nil
 }
 
+// setConditions replaces those of policy and admission that are not nil. It recounts the load
+// if a ledger's availability changed: cycles that await a ledger do not use up admission.
+func (m *Machine) setConditions(policy *pb.CoordinatorPolicy, admission *pb.AdmissionConditions) {
+	if policy == nil && admission == nil {
+		return
+	}
+	m.policy, m.admission = cmp.Or(policy, m.policy), cmp.Or(admission, m.admission)
+	previouslyUnavailable := m.conditions.unavailable
+	m.conditions = conditions{}
+	copy(m.conditions.commitDelaysMS[1:], m.policy.GetCommitDelaysMs())
+	for ledger := uint32(1); ledger <= wire.MaxLedgers; ledger++ {
+		condition := getCondition(m.admission, ledger)
+		m.conditions.clockOffsetsMS[ledger] = condition.GetClockOffsetMs()
+		copy(m.conditions.watcherLagsMS[ledger][1:], condition.GetWatcherLagMs())
+		if condition.GetUnavailable() {
+			m.conditions.unavailable |= wire.NewLedgerSet(ledger)
+		}
+	}
+	if m.conditions.unavailable == previouslyUnavailable {
+		return
+	}
+	view := m.records.captureView()
+	defer view.Release()
+	m.load = load{}
+	for record := range view.iterateRecords() {
+		m.countRecord(record, 1)
+	}
+}
+
 // getWatcherLagMS returns the greatest lag of ledger's watcher behind sources.
 // Only the ledgers of a cycle can hold its secret, so no other lag concerns it.
-func (m *Machine) getWatcherLagMS(ledger uint32, sources []uint32) int64 {
-	lagsMS := getCondition(m.admission, ledger).GetWatcherLagMs()
-	var lagMS int64
+func (m *Machine) getWatcherLagMS(ledger uint8, sources []uint8) (lagMS int64) {
+	lagsMS := &m.conditions.watcherLagsMS[ledger]
 	for _, source := range sources {
-		if int(source) <= len(lagsMS) {
-			lagMS = max(lagMS, lagsMS[source-1])
-		}
+		lagMS = max(lagMS, lagsMS[source])
 	}
 	return lagMS
 }
 
 // measureTiming sizes the stagger as 2 x lag + slowest commit delay + the
 // greatest distance between two clocks; see journal/timeout-staggering.md.
-func (m *Machine) measureTiming(ledgers []uint32) timing {
+func (m *Machine) measureTiming(ledgers []uint8) timing {
 	var lagMS, commitDelayMS int64
 	minOffsetMS, maxOffsetMS := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, ledger := range ledgers {
-		offsetMS := getCondition(m.admission, ledger).GetClockOffsetMs()
+		offsetMS := m.conditions.clockOffsetsMS[ledger]
 		minOffsetMS, maxOffsetMS = min(minOffsetMS, offsetMS), max(maxOffsetMS, offsetMS)
 		lagMS = max(lagMS, m.getWatcherLagMS(ledger, ledgers))
-		commitDelayMS = max(commitDelayMS, m.getCommitDelayMS(ledger))
+		commitDelayMS = max(commitDelayMS, m.conditions.commitDelaysMS[ledger])
 	}
 	clockDistanceMS := max(2*m.policy.MaxClockSkewMs, maxOffsetMS-minOffsetMS+2*offsetToleranceMS)
 	return timing{
 		latestClockMS:     m.timeMS + maxOffsetMS,
 		requiredStaggerMS: 2*lagMS + commitDelayMS + clockDistanceMS,
+		lagMS:             lagMS,
 		clockSpreadMS:     maxOffsetMS - minOffsetMS,
 	}
 }
@@ -86,24 +123,23 @@ func (m *Machine) clampStaggerMS(requiredMS int64) int64 {
 }
 
 // checkAdmission returns the reason to refuse a new cycle, or reasonNone.
-func (m *Machine) checkAdmission(record *pb.CycleRecord) pb.RefusalReason {
-	terms := record.Terms
-	for index, ledger := range terms.Ledgers {
-		if getCondition(m.admission, ledger).GetUnavailable() {
-			record.BlockingLegIndex = new(uint32(index))
+func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason {
+	terms, ledgers := &record.terms, record.terms.GetLedgers()
+	for index, ledger := range ledgers {
+		if m.conditions.unavailable&wire.NewLedgerSet(ledger) != 0 {
+			record.blockingLeg = int8(index)
 			return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
 		}
 	}
-	timing := m.measureTiming(terms.Ledgers)
 	switch {
 	case timing.clockSpreadMS > m.getMaxClockSpreadMS():
-		record.BlockingLegIndex = new(m.findClockOutlier(terms.Ledgers))
+		record.blockingLeg = m.findClockOutlier(ledgers)
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE
-	case terms.LeaseUntilMs <= terms.FirstTimeoutMs-m.policy.FirstTimeoutMs:
+	case terms.LeaseUntilMS <= terms.FirstTimeoutMS-m.policy.FirstTimeoutMs:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMs:
+	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMS:
 		return pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG
-	case m.load.pendingCount >= int(m.policy.MaxInFlight) || m.exceedsLagLimit(terms.Ledgers):
+	case m.load.pendingCount >= int(m.policy.MaxInFlight), timing.lagMS > toleratedLagMS && m.exceedsLagLimit(ledgers):
 		return pb.RefusalReason_REFUSAL_REASON_OVERLOAD
 	}
 	return reasonNone
@@ -118,7 +154,7 @@ func (m *Machine) getMaxClockSpreadMS() int64 {
 
 // findClockOutlier returns the index of the first leg on the ledger whose clock
 // is furthest from the median of all ledgers' clocks and the shard's own.
-func (m *Machine) findClockOutlier(ledgers []uint32) uint32 {
+func (m *Machine) findClockOutlier(ledgers []uint8) int8 {
 	offsetsMS := []int64{0}
 	for _, condition := range m.admission.GetLedgers() {
 		offsetsMS = append(offsetsMS, condition.ClockOffsetMs)
@@ -128,26 +164,26 @@ func (m *Machine) findClockOutlier(ledgers []uint32) uint32 {
 	var outlierIndex int
 	var maxDistanceMS int64
 	for index, ledger := range ledgers {
-		errorMS := getCondition(m.admission, ledger).GetClockOffsetMs() - medianMS
+		errorMS := m.conditions.clockOffsetsMS[ledger] - medianMS
 		if distanceMS := max(errorMS, -errorMS); distanceMS > maxDistanceMS {
 			outlierIndex, maxDistanceMS = index, distanceMS
 		}
 	}
-	return uint32(outlierIndex)
+	return int8(outlierIndex)
 }
 
 // exceedsLagLimit slows admission to a ledger whose watcher lags. Its limit of
 // pending cycles falls with the square of the lag: 20 s leaves about 2%.
-func (m *Machine) exceedsLagLimit(ledgers []uint32) bool {
+func (m *Machine) exceedsLagLimit(ledgers []uint8) bool {
 	for _, ledger := range ledgers {
 		lagMS := m.getWatcherLagMS(ledger, ledgers)
-		if lagMS <= toleratedLagMS || int(ledger) > len(m.load.pendingCountByLedger) {
+		if lagMS <= toleratedLagMS {
 			continue
 		}
 		lagMS = min(lagMS, maxSlowdown*toleratedLagMS)
 		limit := int64(m.policy.MaxInFlight) * toleratedLagMS * toleratedLagMS / (lagMS * lagMS)
 		limit = max(limit, int64(m.policy.MaxInFlight)/maxSlowdown, 1)
-		if int64(m.load.pendingCountByLedger[ledger-1]) >= limit {
+		if int64(m.load.pendingCounts[ledger]) >= limit {
 			return true
 		}
 	}
@@ -155,57 +191,22 @@ func (m *Machine) exceedsLagLimit(ledgers []uint32) bool {
 }
 
 // getAwaitedLedgers returns the unreachable ledgers that make a cycle IN_DOUBT.
-func getAwaitedLedgers(record *pb.CycleRecord, admission *pb.AdmissionConditions) []uint32 {
-	var unavailable []uint32
-	for _, ledger := range record.Terms.Ledgers {
-		if getCondition(admission, ledger).GetUnavailable() {
-			unavailable = append(unavailable, ledger)
-		}
-	}
-	if unavailable == nil {
-		return record.AwaitedLedgers
-	}
-	return sortLedgers(append(unavailable, record.AwaitedLedgers...))
-}
-
-func sortLedgers(ledgers []uint32) []uint32 {
-	slices.Sort(ledgers)
-	return slices.Compact(ledgers)
+func (r *Record) getAwaitedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
+	return r.awaitedLedgers | r.getLedgerSet()&unavailable
 }
 
 // countRecord adds record to the load if delta is 1, and removes it if delta is -1.
-func (m *Machine) countRecord(record *pb.CycleRecord, delta int) {
+func (m *Machine) countRecord(record *Record, delta int) {
 	switch {
-	case record.Phase == pb.CyclePhase_CYCLE_PHASE_RETIRED:
-	case record.Phase == pb.CyclePhase_CYCLE_PHASE_CANCELLING:
+	case record.phase == phaseRetired:
+	case record.phase == phaseCancelling:
 		m.load.cancellingCount += delta
-	case len(getAwaitedLedgers(record, m.admission)) > 0:
+	case record.getAwaitedLedgers(m.conditions.unavailable) != 0:
 		m.load.inDoubtCount += delta
 	default:
 		m.load.pendingCount += delta
-		ledgers := record.Terms.Ledgers
-		for index, ledger := range ledgers {
-			for int(ledger) > len(m.load.pendingCountByLedger) {
-				m.load.pendingCountByLedger = append(m.load.pendingCountByLedger, 0)
-			}
-			if !slices.Contains(ledgers[:index], ledger) {
-				m.load.pendingCountByLedger[ledger-1] += delta
-			}
+		for ledgers := uint64(record.getLedgerSet()); ledgers != 0; ledgers &= ledgers - 1 {
+			m.load.pendingCounts[bits.TrailingZeros64(ledgers)+1] += delta
 		}
-	}
-}
-
-// setAdmission replaces the conditions, and recounts the load if a ledger's
-// availability changed: cycles that await a ledger do not use up admission.
-func (m *Machine) setAdmission(admission *pb.AdmissionConditions) {
-	isAvailabilityUnchanged := slices.EqualFunc(m.admission.GetLedgers(), admission.GetLedgers(),
-		func(previous, next *pb.LedgerCondition) bool { return previous.Unavailable == next.Unavailable })
-	m.admission = admission
-	if isAvailabilityUnchanged {
-		return
-	}
-	m.load = load{}
-	for _, record := range m.records {
-		m.countRecord(record, 1)
 	}
 }

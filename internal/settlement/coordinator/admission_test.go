@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,7 +117,7 @@ func TestClockThatHasNotStartedGivesNoOffset(t *testing.T) {
 			t.Fatal(err)
 		}
 		request := &pb.CoordinatorRequest{}
-		if err := request.UnmarshalVT(driver.Advance(1_000).Proposal); err != nil {
+		if err := request.UnmarshalVT(driver.Advance(1_000).Proposals[0]); err != nil {
 			t.Fatal(err)
 		}
 		if offsetMS := request.DriverUpdate.Admission.Ledgers[0].ClockOffsetMs; offsetMS != 0 {
@@ -132,7 +133,7 @@ func TestQuorumLossMakesASilentLedgerUnavailableSooner(t *testing.T) {
 	for nowMS := int64(0); nowMS <= 1_000; nowMS += coordinator.TickIntervalMS {
 		driver.HandleQuorumLoss(1)
 		request := &pb.CoordinatorRequest{}
-		if err := request.UnmarshalVT(driver.Advance(nowMS).Proposal); err != nil {
+		if err := request.UnmarshalVT(slices.Concat(driver.Advance(nowMS).Proposals...)); err != nil {
 			t.Fatal(err)
 		}
 		admission = cmp.Or(request.DriverUpdate.GetAdmission(), admission)

@@ -2,102 +2,106 @@ package coordinator_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // discardedHistory measures the shard without its disk.
-type discardedHistory struct{}
+type discardedHistory struct{ machine.History }
 
-func (discardedHistory) Get([]byte) []byte                                { return nil }
-func (discardedHistory) Put(_, _ []byte)                                  {}
-func (discardedHistory) Append(machine.Stream, []byte)                    {}
-func (discardedHistory) GetID(machine.IDKey) (_ machine.IDRecord, _ bool) { return }
-func (discardedHistory) PrefetchIDs([]machine.IDKey)                      {}
-func (discardedHistory) GetRecord(machine.Stream, uint64) []byte          { return nil }
-func (discardedHistory) PutID(machine.IDKey, machine.IDRecord)            {}
+func (discardedHistory) Get([]byte) []byte             { return nil }
+func (discardedHistory) Put(_, _ []byte)               {}
+func (discardedHistory) Append(machine.Stream, []byte) {}
 
-// benchmarkHopCount legs are on distinct ledgers, so every leg costs two commands.
-const benchmarkHopCount = 4
+const (
+	// benchmarkHopCount legs are on distinct ledgers, so every leg costs two commands.
+	benchmarkHopCount    = 4
+	benchmarkLedgerCount = 14
+	benchmarkBatchSize   = 1000
+	// responseDelayEntries keeps about 70,000 cycles in flight, as the commit delays do.
+	responseDelayEntries = 22
+)
 
-func encodeSubmissions(batchIndex, count int) []byte {
-	request := &pb.CoordinatorRequest{}
-	for index := range count {
-		submission := &pb.CycleSubmission{SubmissionId: fmt.Sprintf("finder/0123456789/%08d%04d", batchIndex, index), Amount: 100_000}
-		for leg := range benchmarkHopCount {
-			submission.Legs = append(submission.Legs, &pb.Leg{
-				Ledger:      uint32((index+leg)%14 + 1),
-				Payer:       fmt.Sprintf("participant-%05d", index+leg),
-				Payee:       fmt.Sprintf("participant-%05d", index+(leg+1)%benchmarkHopCount),
-				Allocations: []*pb.Allocation{{ObligationId: fmt.Sprint("obligation-", batchIndex), Amount: 100_000}},
-			})
+// encodeFoundCycles puts leg i of a cycle on a ledger that is i modulo 4, which tells grantCall the leg of a claim.
+func encodeFoundCycles(batchIndex uint64) []byte {
+	var batch []byte
+	for index := range benchmarkBatchSize {
+		submission := wire.Submission{
+			ID: fmt.Sprintf("finder/0123456789/%d%03d", batchIndex, index), Amount: 100_000, HopCount: benchmarkHopCount,
 		}
-		request.Submissions = append(request.Submissions, submission)
+		for leg := range benchmarkHopCount {
+			ledger := 1 + (leg+1)%benchmarkHopCount
+			if ledger > 1 {
+				ledger += benchmarkHopCount * rand.IntN(3)
+			}
+			submission.Legs[leg] = wire.Leg{Ledger: uint8(ledger), Payer: fmt.Sprint("firm-", rand.IntN(400_000))}
+		}
+		batch = wire.AppendSubmission(batch, &submission)
 	}
-	return pb.Encode(request)
+	return pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch})
 }
 
-// grantCall answers as a ledger that grants everything. legIndexes remembers its leg of each submission.
-func grantCall(b *testing.B, call *coordinator.Call, timeMS int64, legIndexes map[string]uint32) []byte {
-	if call.Kind == coordinator.CallQuery {
+// grantCall answers as a ledger that grants everything.
+func grantCall(call *coordinator.Call, timeMS int64) []byte {
+	if !wire.IsCommandBatch(call.Payload) {
 		return pb.Encode(&pb.LedgerQueryResult{TimeMs: timeMS})
 	}
-	request, response := &pb.LedgerRequest{}, &pb.LedgerResponse{TimeMs: timeMS}
-	if err := request.UnmarshalVT(call.Payload); err != nil {
-		b.Fatal(err)
-	}
-	for _, command := range request.Commands {
-		status := &pb.LegStatus{LegIndex: legIndexes[command.GetClaim().GetSubmissionId()], State: claimed}
-		if reserve := command.GetReserve(); reserve != nil {
-			status = &pb.LegStatus{LegIndex: reserve.LegIndex, State: locked}
-			legIndexes[reserve.Terms.SubmissionId] = reserve.LegIndex
+	var command wire.Command
+	allocations, response := wire.AppendAllocation(nil, "invoice-1234567", 100_000), wire.StartResults(nil, timeMS)
+	for reader := wire.NewCommandReader(call.Payload); reader.ReadCommand(&command); {
+		status := wire.LegStatus{LegIndex: uint8((call.Ledger + 2) % benchmarkHopCount), State: claimed}
+		if command.Kind == wire.CommandReserve {
+			status.State, status.Allocations = locked, allocations
 		}
-		delete(legIndexes, command.GetClaim().GetSubmissionId())
-		response.Results = append(response.Results, &pb.LedgerResult{Legs: []*pb.LegStatus{status}})
+		response = wire.AppendLegStatus(wire.AppendResult(response, wire.Result{LegCount: 1}), &status)
 	}
-	return pb.Encode(response)
+	return response
 }
 
-// BenchmarkLeader measures the Machine and the Driver together, on one goroutine.
+// BenchmarkLeader measures the Machine and the Driver for found cycles, on one goroutine.
 func BenchmarkLeader(b *testing.B) {
-	const batchSize = 1000
-	settings, err := config.NewSettings("reservation=optimistic")
+	settings, err := config.NewSettings(fmt.Sprint("ledger_count=", benchmarkLedgerCount))
 	if err != nil {
 		b.Fatal(err)
 	}
-	driverConfig := settings.BuildCoordinatorConfig()
-	shard, entry := coordinator.NewMachine(1, 1), &machine.Entry{TimeMS: 1, NeedsResponses: true}
-	driver := coordinator.NewDriver(driverConfig, shard.BeginChanges(nil), 0)
-	legIndexes := map[uint32]map[string]uint32{}
-	for ledger := range uint32(settings.LedgerCount) {
-		legIndexes[ledger+1] = map[string]uint32{}
-	}
+	shard, entry := coordinator.NewMachine(1), &machine.Entry{TimeMS: 1, NeedsResponses: true}
+	driver := coordinator.NewDriver(settings.BuildCoordinatorConfig(), shard.BeginChanges(nil), 0)
+	var unanswered [responseDelayEntries][]*coordinator.Call
+	var machineTime, driverTime time.Duration
 	for b.Loop() {
 		entry.Index, entry.TimeMS = entry.Index+1, entry.TimeMS+10
-		b.StopTimer()
-		entry.Requests = append(entry.Requests, machine.Request{Caller: machine.RoleFinder, Payload: encodeSubmissions(int(entry.Index), batchSize)})
-		b.StartTimer()
-		shard.Apply(entry, discardedHistory{})
-		driver.HandleChanges(shard.TakeChanges(), entry.TimeMS)
-		output := driver.Advance(entry.TimeMS)
-		entry.Requests = []machine.Request{{Caller: machine.RoleSelf, Payload: output.Proposal}}
-		b.StopTimer()
-		responses := make([][]byte, len(output.Calls))
-		for index, call := range output.Calls {
-			responses[index] = grantCall(b, call, entry.TimeMS, legIndexes[call.Ledger])
+		request := machine.Request{Caller: machine.RoleFinder, Payload: encodeFoundCycles(entry.Index)}
+		entry.Requests = append(entry.Requests, request)
+		calls := &unanswered[entry.Index%responseDelayEntries]
+		var responses [][]byte
+		for _, call := range *calls {
+			responses = append(responses, grantCall(call, entry.TimeMS))
 		}
-		b.StartTimer()
-		for index, call := range output.Calls {
+		startTime := time.Now()
+		shard.Apply(entry, discardedHistory{})
+		appliedTime := time.Now()
+		for index, call := range *calls {
 			if err := driver.HandleResponse(call, responses[index], entry.TimeMS); err != nil {
 				b.Fatal(err)
 			}
 		}
+		driver.HandleChanges(shard.TakeChanges(), entry.TimeMS)
+		output := driver.Advance(entry.TimeMS)
+		machineTime, driverTime = machineTime+appliedTime.Sub(startTime), driverTime+time.Since(appliedTime)
+		*calls, entry.Requests = output.Calls, nil
+		for _, proposal := range output.Proposals {
+			entry.Requests = append(entry.Requests, machine.Request{Caller: machine.RoleSelf, Payload: proposal})
+		}
 	}
 	for _, outcome := range shard.GetStatus().Outcomes {
-		b.ReportMetric(float64(outcome.Count)/b.Elapsed().Seconds(), outcome.Status.String()+"/s")
+		b.ReportMetric(float64(machineTime)/float64(outcome.Count), "machine-ns/"+outcome.Status.String())
+		b.ReportMetric(float64(driverTime)/float64(outcome.Count), "driver-ns/"+outcome.Status.String())
 	}
 }

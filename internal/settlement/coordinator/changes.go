@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -10,14 +9,14 @@ import (
 
 // Changes is the committed state that a Driver follows.
 type Changes struct {
-	Shard, ShardCount int
+	Shard int
 	// TimeMS is the shard's clock at the last applied entry.
 	TimeMS int64
 	// Policy and Admission are nil until the first leader has logged them.
 	Policy    *pb.CoordinatorPolicy
 	Admission *pb.AdmissionConditions
-	// Records holds each new version of a record, in commit order.
-	Records []*pb.CycleRecord
+	// Records holds each new version of a record, in commit order. It is valid until the next TakeChanges.
+	Records []Record
 }
 
 // BeginChanges starts collecting changes for a new Driver, and returns the
@@ -28,34 +27,32 @@ type Changes struct {
 // The collection is bounded: without the Driver, no cycle finishes, and
 // admission stops at the limit of cycles in flight.
 func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
+	view := m.records.captureView()
+	defer view.Release()
 	m.isFollowed, m.inspect = true, inspect
-	m.changes = sortRecords(m.listRecords())
+	m.changes, m.takenChanges = make([]Record, 0, m.records.slab.GetCount()), nil
+	for _, record := range slices.SortedFunc(view.iterateRecords(), compareSequences) {
+		m.publishChange(record)
+	}
 	return m.TakeChanges()
 }
 
 // TakeChanges returns what was committed since the previous call.
 func (m *Machine) TakeChanges() Changes {
-	changes := Changes{
-		Shard: m.shard, ShardCount: m.shardCount,
-		TimeMS: m.timeMS, Policy: m.policy, Admission: m.admission, Records: m.changes,
-	}
-	m.changes = nil
-	return changes
+	clear(m.takenChanges)
+	m.changes, m.takenChanges = m.takenChanges[:0], m.changes
+	return Changes{Shard: m.shard, TimeMS: m.timeMS, Policy: m.policy, Admission: m.admission, Records: m.takenChanges}
 }
 
 // EndChanges stops the collection when the replica ceases to be the leader.
 func (m *Machine) EndChanges() {
-	m.isFollowed, m.inspect, m.changes = false, nil, nil
+	m.isFollowed, m.inspect, m.changes, m.takenChanges = false, nil, nil, nil
 }
 
-// listRecords returns the records in no particular order.
-func (m *Machine) listRecords() []*pb.CycleRecord {
-	return slices.AppendSeq(make([]*pb.CycleRecord, 0, len(m.records)), maps.Values(m.records))
+func (m *Machine) publishChange(record *Record) {
+	if m.isFollowed {
+		m.changes = append(m.changes, *record)
+	}
 }
 
-func sortRecords(records []*pb.CycleRecord) []*pb.CycleRecord {
-	slices.SortFunc(records, func(left, right *pb.CycleRecord) int {
-		return cmp.Compare(left.Sequence, right.Sequence)
-	})
-	return records
-}
+func compareSequences(left, right *Record) int { return cmp.Compare(left.sequence, right.sequence) }

@@ -9,7 +9,8 @@ import (
 // Config holds the settings of a shard's leader.
 type Config struct {
 	// Ledgers is indexed by ledger - 1.
-	Ledgers []LedgerConfig
+	Ledgers    []LedgerConfig
+	ShardCount int
 	// FirstTimeout is the interval from admission to the timeout of the last leg.
 	FirstTimeout time.Duration
 	// MinStagger and MaxStagger clamp the interval between consecutive timeouts.
@@ -44,7 +45,7 @@ type LedgerConfig struct {
 // ledgers. Cycles in flight keep their terms.
 func (d *Driver) SetConfig(config Config) {
 	d.config, d.policy, d.settingsRetryMS = config, config.buildPolicy(), d.nowMS
-	for index, target := range d.links {
+	for index, target := range d.configuredLinks {
 		target.commitDelayMS = config.Ledgers[index].CommitDelay.Milliseconds()
 	}
 }
@@ -59,6 +60,7 @@ func (c *Config) buildPolicy() *pb.CoordinatorPolicy {
 		SetOff:         c.SetOff,
 		MaxInFlight:    uint64(c.MaxInFlight),
 		Reservation:    c.Reservation,
+		ShardCount:     uint32(c.ShardCount),
 	}
 	for _, ledger := range c.Ledgers {
 		policy.Currencies = append(policy.Currencies, ledger.Currency)

@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,39 +16,45 @@ func selectLeg(index int) legSet { return 1 << index }
 // getFirst returns the lowest leg index of a set that is not empty.
 func (s legSet) getFirst() int { return bits.TrailingZeros8(uint8(s)) }
 
+// findFirst is getFirst, but returns wire.NoLeg for an empty set.
+func (s legSet) findFirst() int8 {
+	if s == 0 {
+		return wire.NoLeg
+	}
+	return int8(s.getFirst())
+}
+
 // cycle is what the Driver knows about one record.
 type cycle struct {
-	record *pb.CycleRecord
-	// position is the index in Driver.cycles.
-	position int
 	// taskCount is the number of tasks, of any attempt, that are queued or unanswered.
-	taskCount int
+	taskCount int32
+	// position is the index in Driver.cycles.
+	position  int32
 	recheckMS int64
 	// refusalMarker is the reason of the markers that ledgers have confirmed, if any.
 	refusalMarker pb.RefusalReason
 	attemptProgress
+	record Record
+	// allocations holds what the ledgers chose for the pair legs of the current attempt. They alias the responses.
+	allocations [swap.MaxHops]wire.Allocations
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
 type attemptProgress struct {
-	legs [swap.MaxHops]legView
+	// observed holds the legs by their latest known pb.LegState.
+	observed [pb.LegRefused + 1]legSet
+	// awaitsPayer holds the RESERVED legs that only their payers can lock.
+	awaitsPayer legSet
 	// requested and answered hold, for each kind of task, the legs that it covers.
 	requested, answered [taskKindCount]legSet
+	reasons             [swap.MaxHops]uint8
 	proposal            proposal
-	// reservationOrder and the deadlines are set on first use.
-	reservationOrder                            []int
-	lockDeadline, pollDeadline, overdueDeadline deadline
+	// The deadlines are set on first use.
+	pollDeadline, lockDeadline, overdueDeadline deadline
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.
-	awaitedLedgers []uint32
+	awaitedLedgers wire.LedgerSet
 	// views collects the answers from which an aborted cycle's outcome is derived.
 	views map[uint32]swap.LedgerView
-}
-
-// legView is the latest known state of a leg.
-type legView struct {
-	state       pb.LegState
-	reason      pb.RefusalReason
-	awaitsPayer bool
 }
 
 // deadline is a time that is fixed by the first check.
@@ -65,85 +71,74 @@ func (d *deadline) hasPassed(nowMS, durationMS int64) bool {
 	return nowMS >= d.timeMS
 }
 
-func (c *cycle) getHashlock() [swap.SecretSize]byte {
-	return [swap.SecretSize]byte(c.record.Terms.Hashlock)
-}
-
-func (c *cycle) getLegs() []legView {
-	return c.legs[:len(c.record.Legs)]
-}
-
 func (c *cycle) getAllLegs() legSet {
-	return ^legSet(0) >> (swap.MaxHops - len(c.record.Legs))
+	return ^legSet(0) >> (swap.MaxHops - int(c.record.terms.HopCount))
 }
 
 // selectLegs returns the legs whose state is from first to last, in the order of pb.LegState.
-func (c *cycle) selectLegs(first, last pb.LegState) legSet {
-	var selected legSet
-	for index, leg := range c.getLegs() {
-		if first <= leg.state && leg.state <= last {
-			selected |= selectLeg(index)
-		}
+func (c *cycle) selectLegs(first, last pb.LegState) (selected legSet) {
+	for _, legs := range c.observed[first : last+1] {
+		selected |= legs
 	}
 	return selected
 }
 
-func (c *cycle) selectLegsAwaitingPayer() legSet {
-	var selected legSet
-	for index, leg := range c.getLegs() {
-		if leg.state == pb.LegReserved && leg.awaitsPayer {
-			selected |= selectLeg(index)
+func (c *cycle) getLegState(index int) pb.LegState {
+	for state, legs := range c.observed {
+		if legs&selectLeg(index) != 0 {
+			return pb.LegState(state)
 		}
 	}
-	return selected
+	return pb.LegUnknown
 }
 
-func (c *cycle) selectLegsOnLedger(ledger uint32) legSet {
-	var selected legSet
-	for index, other := range c.record.Terms.Ledgers {
-		if other == ledger {
-			selected |= selectLeg(index)
-		}
+func (c *cycle) selectLegsOnLedgers(ledgers wire.LedgerSet) (selected legSet) {
+	for index, ledger := range c.record.terms.GetLedgers() {
+		selected |= legSet(ledgers>>(ledger-1)&1) << index
 	}
 	return selected
 }
 
 // observeLeg merges a ledger's report about the current attempt. Reports arrive
 // in any order, but a leg's state only ascends, so the highest one is the latest.
-func (c *cycle) observeLeg(status *pb.LegStatus) {
-	if status == nil || int(status.LegIndex) >= len(c.record.Legs) {
+func (c *cycle) observeLeg(status *wire.LegStatus) {
+	if status.LegIndex >= c.record.terms.HopCount || status.State > pb.LegRefused {
 		return
 	}
-	if leg := &c.legs[status.LegIndex]; leg.state <= pb.LegLocked && leg.state < status.State {
-		*leg = legView{state: status.State, reason: status.Reason, awaitsPayer: status.AwaitsPayer}
-		c.pollDeadline = deadline{}
+	leg := selectLeg(int(status.LegIndex))
+	if state := c.getLegState(int(status.LegIndex)); state <= pb.LegLocked && state < status.State {
+		c.observed[state] &^= leg
+		c.observed[status.State] |= leg
+		if c.awaitsPayer &^= leg; status.AwaitsPayer && status.State == pb.LegReserved {
+			c.awaitsPayer |= leg
+		}
+		c.reasons[status.LegIndex], c.pollDeadline = uint8(status.Reason), deadline{}
+	}
+	if len(status.Allocations) > 0 && c.record.phase == phaseUndecided {
+		c.allocations[status.LegIndex] = status.Allocations
 	}
 	if status.State == pb.LegRefused && status.Reason == swap.ReasonAbandoned {
 		c.refusalMarker = swap.ReasonAbandoned
 	}
-	for _, ledger := range status.AwaitedLedgers {
-		if !slices.Contains(c.awaitedLedgers, ledger) {
-			c.awaitedLedgers = append(c.awaitedLedgers, ledger)
-		}
-	}
+	c.awaitedLedgers |= status.AwaitedLedgers
 }
 
-// findBlockingLeg returns the leg that the cycle waits for, or nil.
-func (c *cycle) findBlockingLeg() *uint32 {
+// selectBlockingLegs returns the legs that the cycle waits for.
+func (c *cycle) selectBlockingLegs() legSet {
 	candidates := []legSet{
 		c.selectLegs(pb.LegQueued, pb.LegQueued),
-		c.selectLegsAwaitingPayer(),
+		c.awaitsPayer,
 		c.requested[taskReserve] &^ c.answered[taskReserve],
 		c.requested[taskLock] &^ c.answered[taskLock],
 		c.requested[taskReveal] &^ c.answered[taskReveal],
 	}
-	if c.record.Phase == pb.CyclePhase_CYCLE_PHASE_REVEALED {
+	if c.record.phase == phaseRevealed {
 		candidates = append(candidates[len(candidates)-1:], c.selectLegs(pb.LegUnknown, pb.LegLocked))
 	}
 	for _, legs := range candidates {
 		if legs != 0 {
-			return new(uint32(legs.getFirst()))
+			return legs
 		}
 	}
-	return nil
+	return 0
 }

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -12,53 +15,76 @@ const attemptsPerCycle = 256
 
 // applyUpdate applies the decisions that fit the present phase of their cycles
 // and ignores the others, which are repeated or come from a deposed leader.
-func (a *application) applyUpdate(update *pb.DriverUpdate) {
-	if update.Policy != nil {
-		a.policy = update.Policy
-	}
-	if update.Admission != nil {
-		a.setAdmission(update.Admission)
-	}
-	for _, packed := range update.Reveals {
-		if record := a.findUndecided(packed/attemptsPerCycle, uint32(packed%attemptsPerCycle)); record != nil {
-			a.setPhase(record, pb.CyclePhase_CYCLE_PHASE_REVEALED)
-		}
-	}
+func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
+	m.setConditions(update.Policy, update.Admission)
+	m.applyReveals(update.Reveals, update.RevealAllocations)
 	for _, abort := range update.Aborts {
-		if record := a.findUndecided(abort.Sequence, abort.Attempt); record != nil {
-			a.applyAbort(record, abort)
+		if record := m.findUndecided(abort.Sequence, abort.Attempt); record != nil {
+			m.applyAbort(record, abort)
 		}
 	}
-	a.events = slices.Grow(a.events, typicalCycleBytes*(len(update.Settled)+len(update.Outcomes)))
 	for _, sequence := range update.Settled {
-		if record := a.records[sequence]; record.GetPhase() == pb.CyclePhase_CYCLE_PHASE_REVEALED {
-			a.finishCycle(record, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
+		if record := m.records.findBySequence(sequence); record != nil && record.phase == phaseRevealed {
+			m.finishCycle(record, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
 		}
 	}
 	for _, outcome := range update.Outcomes {
-		if record := a.records[outcome.Sequence]; permitsOutcome(record.GetPhase(), outcome.Status) {
-			a.finishCycle(record, outcome.Status, outcome.Reason)
+		record := m.records.findBySequence(outcome.Sequence)
+		if record != nil && permitsOutcome(record.phase, outcome.Status) {
+			m.finishCycle(record, outcome.Status, outcome.Reason)
 		}
 	}
 	for _, sequence := range update.Retired {
-		if record := a.records[sequence]; record.GetPhase() == pb.CyclePhase_CYCLE_PHASE_CANCELLING {
-			a.setPhase(record, pb.CyclePhase_CYCLE_PHASE_RETIRED)
+		if record := m.records.findBySequence(sequence); record != nil && record.phase == phaseCancelling {
+			m.endPhase(record, phaseRetired)
 		}
 	}
 	for _, overdue := range update.Overdue {
-		if record := a.records[overdue.Sequence]; record != nil && !hasOutcome(record) {
-			next := copyRecord(record)
-			next.AwaitedLedgers = overdue.AwaitedLedgers
-			a.storeRecord(record, next)
+		if record := m.records.findBySequence(overdue.Sequence); record != nil && !record.hasOutcome() {
+			m.countRecord(record, -1)
+			record.awaitedLedgers = wire.NewLedgerSet(overdue.AwaitedLedgers...)
+			m.countRecord(record, 1)
+			m.publishChange(record)
 		}
 	}
 }
 
+// applyReveals retains allocations.
+func (m *Machine) applyReveals(reveals []uint64, allocations []byte) {
+	for _, packed := range reveals {
+		var revealed []byte
+		revealed, allocations = cutRevealAllocations(allocations)
+		if record := m.findUndecided(packed/attemptsPerCycle, uint32(packed%attemptsPerCycle)); record != nil {
+			record.phase, record.revealedAllocations = phaseRevealed, revealed
+			m.publishChange(record)
+		}
+	}
+}
+
+// cutRevealAllocations returns the legs of the first reveal in encoded, which are well formed, and the rest.
+func cutRevealAllocations(encoded []byte) (legs, rest []byte) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	end := 1
+	for range encoded[0] {
+		_, size := protowire.ConsumeBytes(encoded[end:])
+		if size < 0 {
+			return nil, nil
+		}
+		end += size
+	}
+	if end == 1 {
+		return nil, encoded[end:]
+	}
+	return encoded[1:end], encoded[end:]
+}
+
 // findUndecided returns the record whose current attempt is attempt and has no
 // decision, or nil. It is the only path to a decision, so they exclude each other (S2).
-func (m *Machine) findUndecided(sequence uint64, attempt uint32) *pb.CycleRecord {
-	record := m.records[sequence]
-	if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_UNDECIDED || record.Terms.Attempt != attempt {
+func (m *Machine) findUndecided(sequence uint64, attempt uint32) *Record {
+	record := m.records.findBySequence(sequence)
+	if record == nil || record.phase != phaseUndecided || uint32(record.terms.Attempt) != attempt {
 		return nil
 	}
 	return record
@@ -67,54 +93,43 @@ func (m *Machine) findUndecided(sequence uint64, attempt uint32) *pb.CycleRecord
 // permitsOutcome allows any outcome after ABORT, because the ledgers are the
 // authority (S6), even over a shard that was restored to a time before its REVEAL.
 func permitsOutcome(phase pb.CyclePhase, status pb.CycleStatus) bool {
-	return status.IsFinal() && (phase == pb.CyclePhase_CYCLE_PHASE_ABORTED ||
-		phase == pb.CyclePhase_CYCLE_PHASE_REVEALED && status != pb.CycleStatus_CYCLE_STATUS_REFUSED)
+	return status.IsFinal() &&
+		(phase == phaseAborted || phase == phaseRevealed && status != pb.CycleStatus_CYCLE_STATUS_REFUSED)
 }
 
-func (m *Machine) setPhase(record *pb.CycleRecord, phase pb.CyclePhase) {
-	next := copyRecord(record)
-	next.Phase = phase
-	m.storeRecord(record, next)
-}
-
-func (a *application) applyAbort(record *pb.CycleRecord, abort *pb.AbortDecision) {
-	next := copyRecord(record)
+func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 	if abort.Supersede && abort.Attempt+1 < attemptsPerCycle {
-		a.supersededAttemptCount++
-		next.SupersededHashlocks = append(slices.Clip(record.SupersededHashlocks), record.Terms.Hashlock)
-		next.Terms = copyTerms(record.Terms, abort.Attempt+1, nil)
-		next.ContendedLegIndex = abort.BlockingLegIndex
-		a.drawSecret(next)
+		m.supersededAttemptCount++
+		record.supersededHashlocks = slices.Concat(record.supersededHashlocks, record.terms.Hashlock[:])
+		record.terms.Attempt++
+		record.contendedLeg = wire.ConvertLegIndex(abort.BlockingLegIndex)
+		m.drawSecret(record)
 	} else {
-		next.Phase = pb.CyclePhase_CYCLE_PHASE_ABORTED
-		next.Reason, next.BlockingLegIndex = abort.Reason, abort.BlockingLegIndex
+		record.phase, record.reason = phaseAborted, abort.Reason
+		record.blockingLeg = wire.ConvertLegIndex(abort.BlockingLegIndex)
 	}
-	a.storeRecord(record, next)
-}
-
-// copyTerms returns the terms of another attempt of the same submission.
-func copyTerms(terms *pb.SwapTerms, attempt uint32, hashlock []byte) *pb.SwapTerms {
-	return &pb.SwapTerms{
-		Hashlock:       hashlock,
-		SubmissionId:   terms.SubmissionId,
-		Attempt:        attempt,
-		Amount:         terms.Amount,
-		Ledgers:        terms.Ledgers,
-		FirstTimeoutMs: terms.FirstTimeoutMs,
-		StaggerMs:      terms.StaggerMs,
-		LeaseUntilMs:   terms.LeaseUntilMs,
-		RefundGuard:    terms.RefundGuard,
-	}
+	m.publishChange(record)
 }
 
 // finishCycle reports an outcome. An aborted cycle stays until the Driver
 // retires it, so that a new leader also completes its cancellations.
-func (a *application) finishCycle(record *pb.CycleRecord, status pb.CycleStatus, reason pb.RefusalReason) {
-	a.reportOutcome(record, status, reason)
-	delete(a.sequences, record.Terms.SubmissionId)
-	if record.Phase == pb.CyclePhase_CYCLE_PHASE_ABORTED {
-		a.setPhase(record, pb.CyclePhase_CYCLE_PHASE_CANCELLING)
+func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
+	m.reportOutcome(record, status, reason)
+	m.records.releaseSubmissionID(record)
+	if record.phase == phaseAborted {
+		m.endPhase(record, phaseCancelling)
 	} else {
-		a.setPhase(record, pb.CyclePhase_CYCLE_PHASE_RETIRED)
+		m.endPhase(record, phaseRetired)
+	}
+}
+
+// endPhase moves record to CANCELLING, or to RETIRED, which removes it.
+func (m *Machine) endPhase(record *Record, next pb.CyclePhase) {
+	m.countRecord(record, -1)
+	record.phase = next
+	m.countRecord(record, 1)
+	m.publishChange(record)
+	if next == phaseRetired {
+		m.records.removeRecord(record)
 	}
 }

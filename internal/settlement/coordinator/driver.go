@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,6 +19,8 @@ const (
 	// recheckIntervalMS is the precision of a cycle's deadlines. One sweep over
 	// all cycles replaces a timer for each.
 	recheckIntervalMS = 200
+	// maxSweptCycles bounds the work of a tick. With 100,000 cycles in flight, a sweep takes 350 ms.
+	maxSweptCycles = 16_384
 	// proposalTimeoutMS is the time after which an uncommitted proposal is repeated.
 	proposalTimeoutMS = 1_000
 )
@@ -32,31 +38,40 @@ type Driver struct {
 	// committed has no records.
 	committed  Changes
 	shardClock clockEstimate
-	// links is indexed by ledger - 1.
-	links []*link
+	// links has every possible ledger. One that is not in configuredLinks stays unavailable,
+	// for the cycles that a leader with more ledgers has admitted.
+	links           byLedger[link]
+	configuredLinks []*link
 
+	// slots is indexed like the Machine's records, and cycles lists those in use.
+	slots      compact.Table[cycle]
 	cycles     []*cycle
-	bySequence map[uint64]*cycle
-	byHashlock map[[swap.SecretSize]byte]*cycle
+	byHashlock compact.HashIndex
+	// sweepPosition is the index in cycles at which the next tick continues.
+	sweepPosition int
 
-	// update collects the next proposal; it is nil while that is empty.
-	update *pb.DriverUpdate
+	// update collects the next proposal if hasUpdate is true. proposals holds the complete ones.
+	update    pb.DriverUpdate
+	hasUpdate bool
+	proposals [][]byte
 	// admission is the latest proposed value, or the committed one at takeover.
 	admission                   *pb.AdmissionConditions
 	settingsRetryMS, lastTickMS int64
 	nextRetainMS                int64
 
-	// scratch and payload are reused by each call's encoding.
-	scratch commandScratch
-	payload []byte
+	// The remaining fields are memory that calls reuse.
+	submission wire.Submission
+	results    wire.ResultReader
+	payload    []byte
+	prefetcher compact.Prefetcher
 }
 
 // Output is the work that a Driver asks its caller to start.
 type Output struct {
 	Calls []*Call
-	// Proposal, unless nil, is a request to the shard's own log, from
-	// machine.RoleSelf and with high priority. Its response is not needed.
-	Proposal []byte
+	// Proposals are requests to the shard's own log, from machine.RoleSelf and
+	// with high priority. Their responses are not needed.
+	Proposals [][]byte
 }
 
 // NewDriver takes over the cycles in initial, which is the result of Machine.BeginChanges.
@@ -65,25 +80,24 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 		config:          config,
 		policy:          config.buildPolicy(),
 		nowMS:           nowMS,
-		bySequence:      map[uint64]*cycle{},
-		byHashlock:      map[[swap.SecretSize]byte]*cycle{},
 		admission:       initial.Admission,
 		settingsRetryMS: nowMS,
 		nextRetainMS:    nowMS,
 		lastTickMS:      nowMS - TickIntervalMS,
 	}
+	for ledger := range d.links {
+		d.links[ledger] = link{ledger: uint32(ledger), health: health{isUnavailable: true}}
+	}
 	for index, ledger := range config.Ledgers {
-		condition := getCondition(initial.Admission, uint32(index+1))
-		d.links = append(d.links, &link{
-			ledger:        uint32(index + 1),
-			commitDelayMS: ledger.CommitDelay.Milliseconds(),
-			health:        newHealth(len(config.Ledgers), condition, initial.TimeMS, nowMS),
-		})
+		target := &d.links[index+1]
+		target.commitDelayMS = ledger.CommitDelay.Milliseconds()
+		target.health = newHealth(len(config.Ledgers), getCondition(initial.Admission, target.ledger), initial.TimeMS, nowMS)
+		d.configuredLinks = append(d.configuredLinks, target)
 	}
 	d.HandleChanges(initial, nowMS)
 	// An ordered attempt would otherwise find its position one commit at a time.
 	for _, inherited := range d.cycles {
-		if inherited.record.Phase == pb.CyclePhase_CYCLE_PHASE_UNDECIDED && !inherited.isOptimistic() {
+		if inherited.record.phase == phaseUndecided && !inherited.isOptimistic() {
 			d.requestOnLedgers(inherited, taskQuery, inherited.getAllLegs())
 		}
 	}
@@ -96,60 +110,85 @@ func (d *Driver) HandleChanges(changes Changes, nowMS int64) {
 	d.shardClock.observeTime(changes.TimeMS, nowMS)
 	d.committed = changes
 	d.committed.Records = nil
-	for _, record := range changes.Records {
-		tracked := d.bySequence[record.Sequence]
-		switch {
-		case record.Phase == pb.CyclePhase_CYCLE_PHASE_RETIRED:
-			d.removeCycle(tracked, record)
-			continue
-		case tracked == nil:
-			tracked = &cycle{position: len(d.cycles)}
-			d.cycles = append(d.cycles, tracked)
-			d.bySequence[record.Sequence] = tracked
-			d.beginAttempt(tracked, record)
-		case tracked.record.Terms.Attempt != record.Terms.Attempt:
-			delete(d.byHashlock, tracked.getHashlock())
-			d.beginAttempt(tracked, record)
-		case tracked.record.Phase != record.Phase:
-			tracked.proposal = proposal{}
+	for records := range slices.Chunk(changes.Records, prefetchCount) {
+		for index := range records {
+			d.prefetchCycle(d.slots.Extend(records[index].slot))
 		}
-		tracked.record = record
-		d.advanceCycle(tracked)
+		d.prefetcher.Flush()
+		for index := range records {
+			d.handleRecord(&records[index])
+		}
 	}
 }
 
-func (d *Driver) beginAttempt(tracked *cycle, record *pb.CycleRecord) {
-	tracked.record, tracked.attemptProgress = record, attemptProgress{}
-	d.byHashlock[tracked.getHashlock()] = tracked
+// prefetchCycle queues the cache lines of a cycle's progress and terms.
+func (d *Driver) prefetchCycle(c *cycle) {
+	compact.Prefetch(&d.prefetcher, c)
+	compact.Prefetch(&d.prefetcher, &c.pollDeadline)
+	compact.Prefetch(&d.prefetcher, &c.record)
+	compact.Prefetch(&d.prefetcher, &c.record.terms.HopCount)
 }
 
-func (d *Driver) removeCycle(tracked *cycle, record *pb.CycleRecord) {
-	delete(d.bySequence, record.Sequence)
-	delete(d.byHashlock, tracked.getHashlock())
-	tracked.record = record
+func (d *Driver) handleRecord(record *Record) {
+	tracked := d.slots.Get(record.slot)
+	switch {
+	case record.phase == phaseRetired:
+		d.removeCycle(tracked)
+		return
+	case tracked.record.sequence == 0:
+		tracked.position, d.cycles = int32(len(d.cycles)), append(d.cycles, tracked)
+		d.beginAttempt(tracked, record)
+	case tracked.record.terms.Attempt != record.terms.Attempt:
+		d.byHashlock.Remove(hashHashlock(&tracked.record.terms.Hashlock), record.slot)
+		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]wire.Allocations{}
+		d.beginAttempt(tracked, record)
+	case tracked.record.phase != record.phase:
+		tracked.proposal = proposal{}
+	}
+	tracked.record = *record
+	d.advanceCycle(tracked)
+}
+
+// beginAttempt requires that tracked has no progress.
+func (d *Driver) beginAttempt(tracked *cycle, record *Record) {
+	tracked.observed[pb.LegUnknown] = ^legSet(0) >> (swap.MaxHops - record.terms.HopCount)
+	d.byHashlock.Insert(hashHashlock(&record.terms.Hashlock), record.slot)
+}
+
+func (d *Driver) removeCycle(tracked *cycle) {
+	d.byHashlock.Remove(hashHashlock(&tracked.record.terms.Hashlock), tracked.record.slot)
 	lastIndex := len(d.cycles) - 1
 	moved := d.cycles[lastIndex]
 	d.cycles[tracked.position], moved.position = moved, tracked.position
-	d.cycles[lastIndex] = nil
-	d.cycles = d.cycles[:lastIndex]
+	d.cycles, *tracked = d.cycles[:lastIndex], cycle{}
 }
 
-// HandleNotices takes a record of a ledger's notice stream. Notices only save
-// time: a cycle that waits also polls its ledgers.
+func hashHashlock(hashlock *wire.Hash) uint64 { return binary.LittleEndian.Uint64(hashlock[:]) }
+
+// findCycle returns the cycle whose current attempt has hashlock, or nil.
+func (d *Driver) findCycle(hashlock *wire.Hash) *cycle {
+	for slot := range d.byHashlock.Find(hashHashlock(hashlock)) {
+		if tracked := d.slots.Get(slot); tracked.record.terms.Hashlock == *hashlock {
+			return tracked
+		}
+	}
+	return nil
+}
+
+// HandleNotices takes a record of a ledger's notice stream, and retains it. Notices
+// only save time: a cycle that waits also polls its ledgers.
 func (d *Driver) HandleNotices(record []byte, nowMS int64) error {
 	d.nowMS = nowMS
-	batch := &pb.NoticeBatch{}
-	if err := batch.UnmarshalVT(record); err != nil {
-		return fmt.Errorf("decode NoticeBatch: %w", err)
-	}
-	for _, notice := range batch.Notices {
-		if len(notice.Hashlock) != swap.SecretSize {
-			return fmt.Errorf("notice has a hashlock of %d bytes, expected %d", len(notice.Hashlock), swap.SecretSize)
-		}
-		if tracked := d.byHashlock[[swap.SecretSize]byte(notice.Hashlock)]; tracked != nil {
-			tracked.observeLeg(notice.Status)
+	var notice wire.Notice
+	reader := wire.NewNoticeReader(flattenNotices(record))
+	for reader.ReadNotice(&notice) {
+		if tracked := d.findCycle(&notice.Hashlock); tracked != nil {
+			tracked.observeLeg(&notice.Status)
 			d.advanceCycle(tracked)
 		}
+	}
+	if err := reader.GetError(); err != nil {
+		return fmt.Errorf("decode notices: %w", err)
 	}
 	return nil
 }
@@ -162,27 +201,31 @@ func (d *Driver) Advance(nowMS int64) Output {
 		d.fireDeadlines(elapsedMS)
 	}
 	output := Output{Calls: d.appendRetainCalls(nil)}
-	for _, target := range d.links {
+	for _, target := range d.configuredLinks {
 		output.Calls = d.appendCalls(output.Calls, target)
 	}
-	if d.update != nil {
-		output.Proposal = pb.Encode(&pb.CoordinatorRequest{DriverUpdate: d.update})
-		d.update = nil
+	if d.hasUpdate {
+		d.closeUpdate()
 	}
+	output.Proposals, d.proposals = d.proposals, nil
 	return output
 }
 
 func (d *Driver) fireDeadlines(elapsedMS int64) {
-	for _, target := range d.links {
+	for _, target := range d.configuredLinks {
 		target.health.addSilence(elapsedMS, target.commitDelayMS)
 		target.expireCalls(d.nowMS)
 	}
 	d.proposeSettings()
-	for _, tracked := range d.cycles {
+	if len(d.cycles) <= maxSweptCycles || d.sweepPosition >= len(d.cycles) {
+		d.sweepPosition = 0
+	}
+	for _, tracked := range d.cycles[d.sweepPosition:min(d.sweepPosition+maxSweptCycles, len(d.cycles))] {
 		if d.nowMS >= tracked.recheckMS {
 			d.advanceCycle(tracked)
 		}
 	}
+	d.sweepPosition += maxSweptCycles
 }
 
 // proposeSettings logs the policy and the admission conditions when they differ from the committed ones.
@@ -201,13 +244,6 @@ func (d *Driver) proposeSettings() {
 	}
 }
 
-func (d *Driver) getUpdate() *pb.DriverUpdate {
-	if d.update == nil {
-		d.update = &pb.DriverUpdate{}
-	}
-	return d.update
-}
-
 // Inspect adds to a description of a cycle in flight the states of its legs and
 // the leg that it waits for, as far as the Driver knows them.
 func (d *Driver) Inspect(description *pb.Cycle) {
@@ -215,16 +251,17 @@ func (d *Driver) Inspect(description *pb.Cycle) {
 	if err != nil {
 		return
 	}
-	tracked := d.byHashlock[[swap.SecretSize]byte(hashlock)]
+	tracked := d.findCycle((*wire.Hash)(hashlock))
 	if tracked == nil {
 		return
 	}
-	for index, leg := range tracked.getLegs() {
+	for index := range int(tracked.record.terms.HopCount) {
 		description.LegStatuses = append(description.LegStatuses, &pb.LegStatus{
-			LegIndex: uint32(index), State: leg.state, Reason: leg.reason, AwaitsPayer: leg.awaitsPayer,
+			LegIndex: uint32(index), State: tracked.getLegState(index), Reason: pb.RefusalReason(tracked.reasons[index]),
+			AwaitsPayer: tracked.awaitsPayer&selectLeg(index) != 0,
 		})
 	}
 	if description.BlockingLegIndex == nil {
-		description.BlockingLegIndex = tracked.findBlockingLeg()
+		description.BlockingLegIndex = wire.BuildLegIndex(tracked.selectBlockingLegs().findFirst())
 	}
 }

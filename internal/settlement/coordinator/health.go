@@ -96,7 +96,7 @@ func (h *health) addSilence(elapsedMS, commitDelayMS int64) {
 // HandleQuorumLoss records that most members of ledger refuse
 // connections. No election can succeed then, so its cycles are refused sooner.
 func (d *Driver) HandleQuorumLoss(ledger uint32) {
-	h := &d.links[ledger-1].health
+	h := &d.links[ledger].health
 	h.isUnavailable = h.isUnavailable || h.silenceMS >= quorumLossSilenceMS
 }
 
@@ -121,7 +121,7 @@ func (d *Driver) handleStatus(target *link, response []byte) error {
 		return fmt.Errorf("status of ledger=%d: %w", target.ledger, err)
 	}
 	measured.observeTime(result.TimeMs, d.nowMS)
-	for index, source := range d.links {
+	for index, source := range d.configuredLinks {
 		if source == target || !source.health.clock.isMeasured {
 			continue
 		}
@@ -138,13 +138,13 @@ func (d *Driver) handleStatus(target *link, response []byte) error {
 // measureAdmission returns the conditions to log. Each value stays as it was
 // last proposed until the measurement leaves its tolerance.
 func (d *Driver) measureAdmission() *pb.AdmissionConditions {
-	admission := &pb.AdmissionConditions{Ledgers: make([]*pb.LedgerCondition, len(d.links))}
-	for index, target := range d.links {
+	admission := &pb.AdmissionConditions{Ledgers: make([]*pb.LedgerCondition, len(d.configuredLinks))}
+	for index, target := range d.configuredLinks {
 		previous := getCondition(d.admission, target.ledger)
 		condition := &pb.LedgerCondition{
 			Unavailable:   target.health.isUnavailable,
 			ClockOffsetMs: previous.GetClockOffsetMs(),
-			WatcherLagMs:  make([]int64, len(d.links)),
+			WatcherLagMs:  make([]int64, len(d.configuredLinks)),
 		}
 		offsetMS := target.health.clock.offsetMS - d.shardClock.offsetMS
 		errorMS := max(offsetMS-condition.ClockOffsetMs, condition.ClockOffsetMs-offsetMS)
@@ -155,7 +155,7 @@ func (d *Driver) measureAdmission() *pb.AdmissionConditions {
 		for sourceIndex, lagMS := range target.health.lagsMS {
 			// No new cycle uses an unavailable source, so its ever growing lag is not logged.
 			loggedMS := &condition.WatcherLagMs[sourceIndex]
-			if !d.links[sourceIndex].health.isUnavailable && (lagMS > *loggedMS || lagMS < *loggedMS-lagStepMS-lagHysteresisMS) {
+			if !d.configuredLinks[sourceIndex].health.isUnavailable && (lagMS > *loggedMS || lagMS < *loggedMS-lagStepMS-lagHysteresisMS) {
 				*loggedMS = (lagMS + lagStepMS - 1) / lagStepMS * lagStepMS
 			}
 		}

@@ -1,78 +1,174 @@
 package coordinator
 
 import (
-	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The cycle ID index maps a hashlock to its cycle in the event stream. Every
-// cycle writes to it and few queries read it, so it trades a scan for writes:
-// entries collect in buckets by hashlock, and a full bucket becomes one history
-// value. A look-up reads 16 bytes for every 1,024 retained cycles. See
-// journal/coordinator-throughput.md.
+// The outcome index maps a key (a cycle ID, a finder's submission ID, a payer or a
+// status) to the records of the event stream that may have such an outcome. Every
+// cycle writes to it and few queries read it, so it trades a scan for writes: entries
+// collect in buckets by key, and a full bucket becomes one history value. A look-up reads
+// at most 8 bytes for every 2,048 retained entries. See journal/coordinator-data-path.md.
 const (
-	indexKeyPrefix   = 'h'
-	indexBucketCount = 1024
-	// An entry is four bytes of the hashlock that its bucket does not imply, a cursor and an offset.
-	indexTagSize   = 4
-	indexEntrySize = indexTagSize + 8 + 4
-	indexValueSize = 32 * indexEntrySize
+	indexKeyPrefix   = 'i'
+	indexBucketCount = 2048
+	// An entry is the 16 highest bits of its key, and a cursor.
+	indexEntrySize  = 8
+	indexCursorMask = 1<<48 - 1
+	indexValueSize  = 128 * indexEntrySize
+	// A search from the newest record covers firstWindowSize cursors, and then windowGrowth times as many.
+	firstWindowSize = 1 << 10
+	windowGrowth    = 16
 )
 
-func getIndexBucket(hashlock []byte) uint16 {
-	return binary.BigEndian.Uint16(hashlock) % indexBucketCount
+// indexKey is a hash. Keys that collide cost a query time, and do not change its answer.
+type indexKey uint64
+
+// anyOutcomeKey has an entry for every record.
+var anyOutcomeKey = getStatusKey(pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED)
+
+func getHashlockKey(hashlock []byte) indexKey { return indexKey(binary.LittleEndian.Uint64(hashlock)) }
+
+func getSubmissionKey(submissionID string) indexKey {
+	return indexKey(^xxhash.Sum64String(submissionID))
 }
 
-func getIndexTag(hashlock []byte) []byte {
-	return hashlock[2 : 2+indexTagSize]
+func getParticipantKey(payer string) indexKey { return indexKey(xxhash.Sum64String(payer)) }
+
+func getStatusKey(status pb.CycleStatus) indexKey { return indexKey(status) }
+
+func (k indexKey) getBucket() uint16 { return uint16(k % indexBucketCount) }
+
+func (k indexKey) buildEntry(cursor uint64) uint64 { return uint64(k)&^indexCursorMask | cursor }
+
+// buildValueKey returns the start of the history key of a bucket's value whose last entry has cursor.
+func buildValueKey(bucket uint16, cursor uint64) []byte {
+	key := append(make([]byte, 0, 24), indexKeyPrefix)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, bucket), cursor)
 }
 
-func appendBucketPrefix(key []byte, bucket uint16) []byte {
-	return binary.BigEndian.AppendUint16(append(key, indexKeyPrefix), bucket)
+// outcomeIndex holds the newest entries. A bucket's array is only appended to, so a slice taken earlier stays valid.
+type outcomeIndex struct {
+	buckets [indexBucketCount][]byte
+	// valueCount makes the history keys unique.
+	valueCount uint64
+	// pendingKeys belong to the record under construction.
+	pendingKeys []indexKey
 }
 
-// indexAttempt only appends to a bucket's array, so a slice taken earlier stays valid.
-func (a *application) indexAttempt(hashlock []byte, location eventLocation) {
-	bucket := getIndexBucket(hashlock)
-	entries := a.indexBuckets[bucket]
-	entries = append(slices.Grow(entries, indexValueSize-len(entries)), getIndexTag(hashlock)...)
-	entries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(entries, location.cursor), location.offset)
-	if len(entries) == indexValueSize {
-		// The last entry makes the key unique.
-		a.key = append(appendBucketPrefix(a.key[:0], bucket), entries[indexValueSize-indexEntrySize:]...)
-		a.history.Put(a.key, entries)
-		entries = nil
+func (x *outcomeIndex) addKey(key indexKey) { x.pendingKeys = append(x.pendingKeys, key) }
+
+// flushKeys adds an entry with cursor for each pending key.
+func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History) {
+	x.addKey(anyOutcomeKey)
+	for _, key := range x.pendingKeys {
+		bucket, entry := &x.buckets[key.getBucket()], key.buildEntry(cursor)
+		entries := *bucket
+		if len(entries) > 0 && binary.LittleEndian.Uint64(entries[len(entries)-indexEntrySize:]) == entry {
+			continue
+		}
+		entries = binary.LittleEndian.AppendUint64(slices.Grow(entries, indexValueSize-len(entries)), entry)
+		if len(entries) == indexValueSize {
+			x.valueCount++
+			history.Put(binary.BigEndian.AppendUint64(buildValueKey(key.getBucket(), cursor), x.valueCount), entries)
+			entries = nil
+		}
+		*bucket = entries
 	}
-	a.indexBuckets[bucket] = entries
+	x.pendingKeys = x.pendingKeys[:0]
 }
 
-// findIndexedCycle returns the finished cycle that has an attempt with
-// hashlock, or nil. newestEntries is the hashlock's bucket in memory.
-func findIndexedCycle(events *eventReader, hashlock, newestEntries []byte) (*pb.Cycle, error) {
-	var candidates []eventLocation
-	collect := func(_, entries []byte) bool {
-		for entry := range slices.Chunk(entries, indexEntrySize) {
-			if location, hasTag := bytes.CutPrefix(entry, getIndexTag(hashlock)); hasTag && len(entry) == indexEntrySize {
-				candidates = append(candidates, eventLocation{binary.BigEndian.Uint64(location), binary.BigEndian.Uint32(location[8:])})
+// indexSearch reads the records of one key, concurrently with Apply.
+type indexSearch struct {
+	key           indexKey
+	newestEntries []byte
+}
+
+func (x *outcomeIndex) prepareSearch(key indexKey) indexSearch {
+	return indexSearch{key: key, newestEntries: x.buckets[key.getBucket()]}
+}
+
+// listCursors returns the key's cursors in (afterCursor, lastCursor], in ascending
+// order. It returns them all, or at least the first minCount.
+func (s indexSearch) listCursors(
+	history machine.HistoryReader, afterCursor, lastCursor uint64, minCount int,
+) (cursors []uint64, err error) {
+	collect := func(_, entries []byte) (needsMore bool) {
+		var cursor uint64
+		for ; len(entries) >= indexEntrySize; entries = entries[indexEntrySize:] {
+			entry := binary.LittleEndian.Uint64(entries)
+			cursor = entry & indexCursorMask
+			// Skipping what is listed covers newestEntries that have reached the history meanwhile.
+			if entry == s.key.buildEntry(cursor) && afterCursor < cursor && cursor <= lastCursor {
+				cursors, afterCursor = append(cursors, cursor), cursor
 			}
 		}
-		return true
+		return cursor <= lastCursor && len(cursors) < minCount
 	}
-	collect(nil, newestEntries)
-	bucket := getIndexBucket(hashlock)
-	if err := events.history.Scan(appendBucketPrefix(nil, bucket), appendBucketPrefix(nil, bucket+1), collect); err != nil {
-		return nil, err
+	bucket := s.key.getBucket()
+	err = history.Scan(buildValueKey(bucket, afterCursor+1), buildValueKey(bucket+1, 0), collect)
+	if len(cursors) < minCount {
+		collect(nil, s.newestEntries)
 	}
-	cycleID := swap.FormatCycleID(hashlock)
-	for _, location := range candidates {
-		cycle, err := events.readCycle(location)
-		if err != nil || cycle.GetCycleId() == cycleID || slices.Contains(cycle.GetSupersededCycleIds(), cycleID) {
-			return cycle, err
+	return cursors, err
+}
+
+// recordVisitor returns false to end a search.
+type recordVisitor func(cursor uint64, record []byte) (bool, error)
+
+// visitRecords visits the retained records at cursors, and reports whether the search goes on.
+func visitRecords(history machine.HistoryReader, cursors []uint64, visit recordVisitor) (bool, error) {
+	for _, cursor := range cursors {
+		record, err := history.GetRecord(machine.StreamEvents, cursor)
+		if err != nil {
+			return false, err
+		}
+		if record == nil {
+			continue
+		}
+		if mayContinue, err := visit(cursor, record); !mayContinue || err != nil {
+			return false, err
 		}
 	}
-	return nil, nil
+	return true, nil
+}
+
+// visitNewestFirst visits the key's retained records from lastCursor down.
+func (s indexSearch) visitNewestFirst(history machine.HistoryReader, lastCursor uint64, visit recordVisitor) error {
+	for windowSize := uint64(firstWindowSize); lastCursor > 0; windowSize *= windowGrowth {
+		afterCursor := lastCursor - min(windowSize, lastCursor)
+		cursors, err := s.listCursors(history, afterCursor, lastCursor, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		slices.Reverse(cursors)
+		if mayContinue, err := visitRecords(history, cursors, visit); !mayContinue {
+			return err
+		}
+		lastCursor = afterCursor
+	}
+	return nil
+}
+
+// visitOldestFirst visits the key's retained records in (afterCursor, lastCursor].
+func (s indexSearch) visitOldestFirst(
+	history machine.HistoryReader, afterCursor, lastCursor uint64, visit recordVisitor,
+) error {
+	for {
+		cursors, err := s.listCursors(history, afterCursor, lastCursor, firstWindowSize)
+		if err != nil {
+			return err
+		}
+		if mayContinue, err := visitRecords(history, cursors, visit); !mayContinue || len(cursors) < firstWindowSize {
+			return err
+		}
+		afterCursor = cursors[len(cursors)-1]
+	}
 }

@@ -9,27 +9,28 @@ import (
 )
 
 const (
-	// maxCallTasks keeps a call of the largest legs below the replica's payload limit.
-	maxCallTasks = 512
+	// maxCallTasks and maxCallBytes end a call. The latter is far below the replica's payload limit.
+	maxCallTasks = 2048
+	maxCallBytes = 256 << 10
+	// maxQueryTasks keeps the time for which a query holds a ledger's state lock short.
+	maxQueryTasks = 512
 	// maxUnansweredTasks bounds each queue's tasks on their way to one ledger, so
 	// that a takeover or a ledger's return causes no burst. At a commit delay of
-	// 250 ms it allows 65,000 commands/s.
-	maxUnansweredTasks = 16_384
+	// 250 ms it allows 260,000 commands/s.
+	maxUnansweredTasks = 65_536
 	// CallTimeoutMS, plus the commit delay, is the time after which a call counts as lost.
 	CallTimeoutMS = 5_000
 	// retryDelayMS is the pause of a queue after a failed call.
 	retryDelayMS = 100
-	// ledgerRequestCommandsField lets a request be encoded one command at a time.
-	ledgerRequestCommandsField = 1
 )
 
 // CallKind says how to send a Call.
 type CallKind uint8
 
 const (
-	// CallHighPriority is a LedgerRequest that finishes work in progress.
+	// CallHighPriority is a request that finishes work in progress.
 	CallHighPriority CallKind = iota
-	// CallNewWork is a LedgerRequest that an overloaded ledger may refuse.
+	// CallNewWork is a request that an overloaded ledger may refuse.
 	CallNewWork
 	// CallQuery is a linearizable LedgerQuery.
 	CallQuery
@@ -78,16 +79,13 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 			continue
 		}
 		for len(queue.tasks) > 0 && queue.unansweredCount < maxUnansweredTasks {
-			tasks := queue.takeTasks()
-			if len(tasks) == 0 {
+			call := d.takeCall(queue, kind)
+			if call == nil {
 				break
 			}
-			call := &Call{
-				Ledger:     target.ledger,
-				Kind:       kind,
-				Payload:    d.encodeTasks(kind, tasks),
-				tasks:      tasks,
-				deadlineMS: d.nowMS + CallTimeoutMS + target.commitDelayMS,
+			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
+			if kind != CallQuery {
+				call.Payload = unflattenCommands(call.Payload, target.ledger)
 			}
 			target.calls = append(target.calls, call)
 			calls = append(calls, call)
@@ -96,41 +94,45 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 	return calls
 }
 
-// takeTasks removes the tasks of the next call, and drops those that are no longer needed.
-func (q *taskQueue) takeTasks() []task {
+// takeCall removes the tasks of the next call, and drops those that are no longer needed. It returns nil if none is.
+func (d *Driver) takeCall(q *taskQueue, kind CallKind) *Call {
+	maxTasks := maxCallTasks
+	if kind == CallQuery {
+		maxTasks = maxQueryTasks
+	}
 	// The result reuses the array of the tasks that it has passed.
-	taken, visitedCount := q.tasks[:0], 0
-	for _, next := range q.tasks {
-		if len(taken) == maxCallTasks {
-			break
-		}
-		visitedCount++
-		if next.isNeeded() {
+	taken, visitedCount, payload := q.tasks[:0], 0, d.payload[:0]
+	for ; visitedCount < len(q.tasks) && len(taken) < maxTasks && len(payload) < maxCallBytes; visitedCount++ {
+		switch next := q.tasks[visitedCount]; {
+		case !next.isNeeded():
+			next.finish()
+		case kind == CallQuery:
 			taken = append(taken, next)
-		} else {
-			next.cycle.taskCount--
+		default:
+			taken, payload = append(taken, next), d.appendCommand(payload, next)
 		}
 	}
-	if q.tasks = q.tasks[visitedCount:]; len(q.tasks) == 0 {
-		q.tasks = nil
-	}
+	d.payload, q.tasks = payload, q.tasks[visitedCount:]
 	q.unansweredCount += len(taken)
-	return taken
+	switch {
+	case len(taken) == 0:
+		return nil
+	case kind != CallQuery:
+		return &Call{Kind: kind, Payload: slices.Clone(payload), tasks: taken}
+	}
+	query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(taken))}
+	for index, next := range taken {
+		query.SubmissionIds[index] = next.cycle.record.terms.SubmissionID
+	}
+	payload = pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	return &Call{Kind: kind, Payload: payload, tasks: taken}
 }
 
-func (d *Driver) encodeTasks(kind CallKind, tasks []task) []byte {
-	if kind == CallQuery {
-		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(tasks))}
-		for index, next := range tasks {
-			query.SubmissionIds[index] = next.cycle.record.Terms.SubmissionId
-		}
-		return pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+func (q *taskQueue) addTask(added task) {
+	if len(q.tasks) == cap(q.tasks) {
+		q.tasks = slices.Grow(q.tasks, max(len(q.tasks), maxCallTasks))
 	}
-	d.payload = d.payload[:0]
-	for _, next := range tasks {
-		d.payload, _ = pb.AppendField(d.payload, ledgerRequestCommandsField, d.buildCommand(next))
-	}
-	return slices.Clone(d.payload)
+	q.tasks = append(q.tasks, added)
 }
 
 func (l *link) finishCall(call *Call) {
@@ -155,11 +157,11 @@ func (l *link) expireCalls(nowMS int64) {
 	})
 }
 
-// HandleResponse takes the response to call, or nil if the call failed. It
-// returns an error for a malformed response, which it treats as a failure.
+// HandleResponse takes and retains the response to call, or nil if the call failed.
+// It returns an error for a malformed response, which it treats as a failure.
 func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error {
 	d.nowMS = nowMS
-	source := d.links[call.Ledger-1]
+	source := &d.links[call.Ledger]
 	var err error
 	switch {
 	case call.isFinished:
@@ -180,28 +182,37 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 		return fmt.Errorf("response of ledger=%d: %w", call.Ledger, err)
 	}
 	source.finishCall(call)
-	for _, answered := range call.tasks {
-		answered.cycle.taskCount--
-		if answered.isCurrent() {
-			answered.cycle.answered[answered.kind] |= answered.legs
-			d.advanceCycle(answered.cycle)
-		}
-	}
 	return nil
 }
 
-func (d *Driver) applyResults(source *link, tasks []task, encoded []byte) error {
-	response := &pb.LedgerResponse{}
-	if err := response.UnmarshalVT(encoded); err != nil {
+// applyResults changes nothing unless the whole response is well formed.
+func (d *Driver) applyResults(source *link, tasks []task, response []byte) error {
+	response = flattenResults(response)
+	results, resultCount := &d.results, 0
+	for results.Reset(response); ; resultCount++ {
+		if _, _, isRead := results.ReadResult(); !isRead {
+			break
+		}
+	}
+	if err := results.GetError(); err != nil {
 		return err
 	}
-	if len(response.Results) != len(tasks) {
-		return fmt.Errorf("results has %d entries, expected %d", len(response.Results), len(tasks))
+	if resultCount != len(tasks) {
+		return fmt.Errorf("the response has %d results, expected %d", resultCount, len(tasks))
 	}
-	source.health.observeTime(response.TimeMs, d.nowMS)
-	for index, answered := range tasks {
-		if answered.isCurrent() {
-			answered.applyResult(response.Results[index])
+	results.Reset(response)
+	source.health.observeTime(results.TimeMS, d.nowMS)
+	for chunk := range slices.Chunk(tasks, prefetchCount) {
+		for _, answered := range chunk {
+			d.prefetchCycle(answered.cycle)
+		}
+		d.prefetcher.Flush()
+		for _, answered := range chunk {
+			result, legs, _ := results.ReadResult()
+			if answered.finish(); answered.isCurrent() {
+				answered.applyResult(result, legs)
+				d.advanceAfterAnswer(answered)
+			}
 		}
 	}
 	return nil
@@ -216,8 +227,9 @@ func (d *Driver) applyViews(source *link, tasks []task, encoded []byte) error {
 		return fmt.Errorf("submissions has %d entries, expected %d", len(result.Submissions), len(tasks))
 	}
 	for index, answered := range tasks {
-		if answered.isCurrent() {
+		if answered.finish(); answered.isCurrent() {
 			answered.applyView(source.ledger, swap.LedgerView{TimeMS: result.TimeMs, Record: result.Submissions[index]})
+			d.advanceAfterAnswer(answered)
 		}
 	}
 	return nil

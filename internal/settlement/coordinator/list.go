@@ -1,59 +1,71 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// These bound the work for one page whose filter matches little.
-	maxScannedCycles = 50_000
-	maxScannedBytes  = 32 << 20
-)
+// maxScannedBytes bounds the work for one page whose filter matches little, to about 100 ms.
+const maxScannedBytes = 64 << 20
 
 // listQuery is the part that the list queries share.
 type listQuery interface {
 	GetParticipant() string
 	GetStatus() pb.CycleStatus
 	GetLimit() uint32
-}
-
-type pagedQuery interface {
-	listQuery
 	GetPageToken() []byte
 }
 
 // cyclePage fills one page of a list.
 type cyclePage struct {
-	query    listQuery
-	position *pb.CycleListPosition
-	result   *pb.CoordinatorQueryResult
-	budget   pb.PageBudget
+	query listQuery
+	view  inFlightView
+	// search has the records that may match the query's filter.
+	search indexSearch
 
-	scannedCount, scannedBytes int
+	history      machine.HistoryReader
+	position     *pb.CycleListPosition
+	result       *pb.CoordinatorQueryResult
+	budget       pb.PageBudget
+	scannedBytes int
+	renderer     wire.Renderer
+	outcome      wire.Outcome
 }
 
-func newCyclePage(query pagedQuery, result *pb.CoordinatorQueryResult) (*cyclePage, error) {
-	page := &cyclePage{
-		query:    query,
-		position: &pb.CycleListPosition{},
-		result:   result,
-		budget:   pb.NewPageBudget(query.GetLimit()),
+// preparePage returns a step that starts a page at the query's token, and lets fill add its cycles.
+func (m *Machine) preparePage(query listQuery, fill func(page *cyclePage) error) queryStep {
+	key := getStatusKey(query.GetStatus())
+	if query.GetParticipant() != "" {
+		key = getParticipantKey(query.GetParticipant())
 	}
-	if err := page.position.UnmarshalVT(query.GetPageToken()); err != nil {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode page_token: %v", err)
+	page := &cyclePage{query: query, view: m.getInFlightView(), search: m.index.prepareSearch(key)}
+	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		page.history, page.result = history, result
+		page.position, page.budget = &pb.CycleListPosition{}, pb.NewPageBudget(query.GetLimit())
+		if err := page.position.UnmarshalVT(query.GetPageToken()); err != nil {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode page_token: %v", err)
+		}
+		return fill(page)
 	}
-	return page, nil
+}
+
+// prepareRecordPage is preparePage for a list that needs the records in flight.
+func (m *Machine) prepareRecordPage(query listQuery, fill func(page *cyclePage, records recordView) error) queryStep {
+	records := m.records.captureView()
+	step := m.preparePage(query, func(page *cyclePage) error { return fill(page, records) })
+	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
+		defer records.Release()
+		return step(history, result)
+	}
 }
 
 // hasRoom reports whether the page goes on. If not, the next page starts at p.position.
 func (p *cyclePage) hasRoom() bool {
-	if p.budget.IsSpent() || p.scannedCount >= maxScannedCycles || p.scannedBytes >= maxScannedBytes {
+	if p.budget.IsSpent() || p.scannedBytes >= maxScannedBytes {
 		p.result.NextPageToken = pb.Encode(p.position)
 	}
 	return p.result.NextPageToken == nil
@@ -64,117 +76,123 @@ func (p *cyclePage) addCycle(cycle *pb.Cycle) {
 	p.budget.ChargeItem(cycle)
 }
 
-func matchesFilter(query listQuery, status pb.CycleStatus, legs []*pb.Leg) bool {
-	if expected := query.GetStatus(); expected != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED && expected != status {
-		return false
+func (p *cyclePage) matchesStatus(status pb.CycleStatus) bool {
+	expected := p.query.GetStatus()
+	return expected == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED || expected == status
+}
+
+func (p *cyclePage) matchesParticipant(submission *wire.Submission) bool {
+	participant := p.query.GetParticipant()
+	for index := range submission.HopCount {
+		if submission.Legs[index].Payer == participant {
+			return true
+		}
 	}
-	participant := query.GetParticipant()
-	return participant == "" || slices.ContainsFunc(legs, func(leg *pb.Leg) bool { return leg.Payer == participant })
+	return participant == ""
+}
+
+// selectRecords returns the cycles in flight that match the query's filter and isSelected.
+func (p *cyclePage) selectRecords(records recordView, isSelected func(*Record) bool) (selected []*Record) {
+	for record := range records.iterateRecords() {
+		if record.hasOutcome() || !isSelected(record) || !p.matchesStatus(p.view.getStatus(record)) {
+			continue
+		}
+		if p.query.GetParticipant() != "" {
+			if record.decodeSubmission(&p.outcome.Submission); !p.matchesParticipant(&p.outcome.Submission) {
+				continue
+			}
+		}
+		selected = append(selected, record)
+	}
+	return selected
 }
 
 func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep {
-	records, view := m.listRecords(), m.getInFlightView()
-	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		page, err := newCyclePage(query, result)
-		if err != nil {
-			return err
-		}
-		records = sortRecords(slices.DeleteFunc(records, func(record *pb.CycleRecord) bool {
-			return record.Sequence <= page.position.LastSequence || hasOutcome(record) ||
-				!matchesFilter(query, view.getStatus(record), record.Legs)
-		}))
-		for _, record := range records {
-			if !page.hasRoom() {
+	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
+		selected := p.selectRecords(records, func(record *Record) bool { return record.sequence > p.position.LastSequence })
+		slices.SortFunc(selected, compareSequences)
+		for _, record := range selected {
+			if !p.hasRoom() {
 				break
 			}
-			page.addCycle(view.describeCycle(record))
-			page.position.LastSequence = record.Sequence
+			p.addCycle(p.view.describeCycle(record, &p.renderer))
+			p.position.LastSequence = record.sequence
 		}
 		return nil
-	}
+	})
 }
 
 func (m *Machine) prepareRecentQuery(query *pb.RecentCyclesQuery) queryStep {
-	recentCycles := m.recentCycles
-	return func(_ machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		page := &cyclePage{result: result, budget: pb.NewPageBudget(query.Limit)}
-		for _, encoded := range slices.Backward(recentCycles) {
-			cycle, err := decodeCycle(encoded)
-			if err != nil {
-				return err
-			}
-			if matchesFilter(query, cycle.Status, cycle.Legs) {
-				page.addCycle(cycle)
-			}
-			if page.budget.IsSpent() {
-				break
-			}
+	return m.preparePage(query, func(p *cyclePage) error {
+		position := p.position
+		if position.StartCursor == 0 || position.StartCursor > p.result.Cursor {
+			position.StartCursor, position.SkippedCount = p.result.Cursor, 0
 		}
-		return nil
-	}
+		return p.search.visitNewestFirst(p.history, position.StartCursor, func(cursor uint64, record []byte) (bool, error) {
+			if cursor != position.StartCursor {
+				position.StartCursor, position.SkippedCount = cursor, 0
+			}
+			reader, offsets, err := p.findMatches(cursor, record, isAnyOutcome)
+			slices.Reverse(offsets)
+			return err == nil && p.addMatches(&reader, offsets, len(record)), err
+		})
+	})
 }
 
-func prepareFinishedQuery(query *pb.FinishedCyclesQuery) queryStep {
-	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		page, err := newCyclePage(query, result)
-		if err != nil {
-			return err
+func isAnyOutcome(*wire.Outcome) bool { return true }
+
+// findMatches returns the offsets of the outcomes in record that match the query's filter and isSelected.
+func (p *cyclePage) findMatches(
+	cursor uint64, record []byte, isSelected func(*wire.Outcome) bool,
+) (reader wire.OutcomeReader, offsets []uint32, err error) {
+	reader = wire.NewOutcomeReader(record)
+	for offset := reader.GetOffset(); reader.ReadOutcome(&p.outcome); offset = reader.GetOffset() {
+		if p.matchesStatus(p.outcome.Status) && p.matchesParticipant(&p.outcome.Submission) && isSelected(&p.outcome) {
+			offsets = append(offsets, offset)
 		}
-		return page.addOutcomes(history, result.Cursor, func(*pb.Cycle) bool { return true })
 	}
+	if err := reader.GetError(); err != nil {
+		return reader, nil, fmt.Errorf("decode the outcomes at cursor=%d: %w", cursor, err)
+	}
+	return reader, offsets, nil
 }
 
-// skipExpiredRecords returns the least cursor in (expired, last] after which no record has expired.
-func skipExpiredRecords(history machine.HistoryReader, expired, last uint64) uint64 {
-	return expired + 1 + uint64(sort.Search(int(last-expired-1), func(offset int) bool {
-		err := history.ReadRecords(machine.StreamEvents, expired+1+uint64(offset), func(uint64, []byte) bool { return false })
-		return !errors.Is(err, machine.ErrCursorExpired)
-	}))
+// addMatches adds the outcomes at offsets that the position has not passed, and reports whether all had room.
+func (p *cyclePage) addMatches(reader *wire.OutcomeReader, offsets []uint32, recordBytes int) bool {
+	if p.scannedBytes >= maxScannedBytes {
+		return p.hasRoom()
+	}
+	for position := p.position; int(position.SkippedCount) < len(offsets); position.SkippedCount++ {
+		if !p.hasRoom() {
+			return false
+		}
+		reader.SetOffset(offsets[position.SkippedCount])
+		reader.ReadOutcome(&p.outcome)
+		p.addCycle(p.renderer.BuildCycle(&p.outcome))
+	}
+	p.scannedBytes += recordBytes
+	return true
+}
+
+func (m *Machine) prepareFinishedQuery(query *pb.FinishedCyclesQuery) queryStep {
+	return m.preparePage(query, func(p *cyclePage) error { return p.addOutcomes(p.result.Cursor, isAnyOutcome) })
 }
 
 // addOutcomes adds the selected outcomes from the page's position through lastCursor, as far as there is room.
-func (p *cyclePage) addOutcomes(
-	history machine.HistoryReader,
-	lastCursor uint64,
-	isSelected func(*pb.Cycle) bool,
-) error {
+func (p *cyclePage) addOutcomes(lastCursor uint64, isSelected func(*wire.Outcome) bool) error {
 	position := p.position
-	for position.AfterCursor < lastCursor && p.result.NextPageToken == nil {
-		var decodeErr error
-		err := history.ReadRecords(machine.StreamEvents, position.AfterCursor, func(cursor uint64, record []byte) bool {
-			if cursor <= lastCursor {
-				decodeErr = p.addRecord(cursor, record, isSelected)
-			}
-			return cursor < lastCursor && decodeErr == nil && p.result.NextPageToken == nil
-		})
-		switch {
-		case errors.Is(err, machine.ErrCursorExpired):
-			position.AfterCursor, position.SkippedCount = skipExpiredRecords(history, position.AfterCursor, lastCursor), 0
-		case err != nil || decodeErr != nil || p.result.NextPageToken != nil:
-			return errors.Join(err, decodeErr)
-		default:
-			position.AfterCursor = lastCursor
-		}
+	if position.AfterCursor >= lastCursor {
+		return nil
 	}
-	return nil
-}
-
-func (p *cyclePage) addRecord(cursor uint64, record []byte, isSelected func(*pb.Cycle) bool) error {
-	batch := &pb.CycleBatch{}
-	if err := batch.UnmarshalVT(record); err != nil {
-		return fmt.Errorf("decode CycleBatch at cursor=%d: %w", cursor, err)
-	}
-	position := p.position
-	for position.AfterCursor = cursor - 1; int(position.SkippedCount) < len(batch.Cycles); position.SkippedCount++ {
-		if !p.hasRoom() {
-			return nil
+	err := p.search.visitOldestFirst(p.history, position.AfterCursor, lastCursor, func(cursor uint64, record []byte) (bool, error) {
+		if cursor-1 != position.AfterCursor {
+			position.AfterCursor, position.SkippedCount = cursor-1, 0
 		}
-		p.scannedCount++
-		if cycle := batch.Cycles[position.SkippedCount]; matchesFilter(p.query, cycle.Status, cycle.Legs) &&
-			isSelected(cycle) {
-			p.addCycle(cycle)
-		}
+		reader, offsets, err := p.findMatches(cursor, record, isSelected)
+		return err == nil && p.addMatches(&reader, offsets, len(record)), err
+	})
+	if p.result.NextPageToken == nil {
+		position.AfterCursor, position.SkippedCount = lastCursor, 0
 	}
-	position.AfterCursor, position.SkippedCount, p.scannedBytes = cursor, 0, p.scannedBytes+len(record)
-	return nil
+	return err
 }

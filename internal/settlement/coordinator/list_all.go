@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,8 +23,8 @@ func (o cycleOrder) compareTo(other cycleOrder) int {
 	return cmp.Or(cmp.Compare(o.submittedAtMS, other.submittedAtMS), cmp.Compare(o.submissionID, other.submissionID))
 }
 
-func getRecordOrder(record *pb.CycleRecord) cycleOrder {
-	return cycleOrder{record.SubmittedAtMs, record.Terms.SubmissionId}
+func getRecordOrder(record *Record) cycleOrder {
+	return cycleOrder{record.submittedAtMS, record.terms.SubmissionID}
 }
 
 // isUnlisted reports whether a cycle that had no outcome at the preceding page has yet to be listed.
@@ -34,45 +34,35 @@ func isUnlisted(position *pb.CycleListPosition, order cycleOrder) bool {
 }
 
 func (m *Machine) prepareAllQuery(query *pb.AllCyclesQuery) queryStep {
-	records, view := m.listRecords(), m.getInFlightView()
-	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		page, err := newCyclePage(query, result)
-		if err != nil {
-			return err
-		}
-		position := page.position
+	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
+		position, result := p.position, p.result
 		if len(query.PageToken) == 0 {
 			position.StartCursor, position.StartTimeMs, position.AfterCursor = result.Cursor, result.TimeMs, result.Cursor
 		}
 		if !position.HasListedInFlight {
-			err := page.addOutcomes(history, result.Cursor, func(cycle *pb.Cycle) bool {
-				return isUnlisted(position, cycleOrder{cycle.SubmittedAtMs, cycle.SubmissionId})
+			err := p.addOutcomes(result.Cursor, func(outcome *wire.Outcome) bool {
+				return isUnlisted(position, cycleOrder{outcome.SubmittedAtMS, outcome.ID})
 			})
-			if err != nil || result.NextPageToken != nil || !page.addUnlistedRecords(records, view) {
+			if err != nil || result.NextPageToken != nil || !p.addUnlistedRecords(records) {
 				return err
 			}
 			position.HasListedInFlight, position.AfterCursor = true, 0
 		}
-		return page.addOutcomes(history, position.StartCursor, func(*pb.Cycle) bool { return true })
-	}
+		records.Release()
+		return p.addOutcomes(position.StartCursor, isAnyOutcome)
+	})
 }
 
 // addUnlistedRecords reports whether the page had room for all of them.
-func (p *cyclePage) addUnlistedRecords(records []*pb.CycleRecord, view inFlightView) bool {
-	records = slices.DeleteFunc(records, func(record *pb.CycleRecord) bool {
-		return hasOutcome(record) || !isUnlisted(p.position, getRecordOrder(record)) ||
-			!matchesFilter(p.query, view.getStatus(record), record.Legs)
-	})
-	slices.SortFunc(
-		records,
-		func(left, right *pb.CycleRecord) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) },
-	)
-	for _, record := range records {
+func (p *cyclePage) addUnlistedRecords(records recordView) bool {
+	selected := p.selectRecords(records, func(record *Record) bool { return isUnlisted(p.position, getRecordOrder(record)) })
+	slices.SortFunc(selected, func(left, right *Record) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) })
+	for _, record := range selected {
 		if !p.hasRoom() {
 			return false
 		}
-		p.addCycle(view.describeCycle(record))
-		p.position.LastSubmittedAtMs, p.position.LastSubmissionId = record.SubmittedAtMs, record.Terms.SubmissionId
+		p.addCycle(p.view.describeCycle(record, &p.renderer))
+		p.position.LastSubmittedAtMs, p.position.LastSubmissionId = record.submittedAtMS, record.terms.SubmissionID
 	}
 	return true
 }

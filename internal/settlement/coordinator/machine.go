@@ -11,9 +11,8 @@
 package coordinator
 
 import (
-	"crypto/sha256"
-
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,15 +21,17 @@ const MaxSubmissions = 10_000
 
 // Machine is the state machine of one shard. It implements machine.StateMachine.
 //
-// A stored record, policy, admission or lease is never modified, only replaced,
-// so snapshots, queries and the Driver share them without copying or locking.
+// A stored policy, admission or lease is never modified, only replaced, so
+// snapshots, queries and the Driver share them without copying or locking.
 type Machine struct {
-	shard, shardCount int
+	shard int
 	state
-	// changes collects replaced records between BeginChanges and EndChanges.
-	changes    []*pb.CycleRecord
-	isFollowed bool
-	inspect    func(cycle *pb.Cycle)
+	// changes collects new versions of records between BeginChanges and EndChanges.
+	// takenChanges is the previous result of TakeChanges, whose memory is reused.
+	changes, takenChanges []Record
+	isFollowed            bool
+	inspect               func(cycle *pb.Cycle)
+	application
 }
 
 // state is everything that a snapshot holds or that is derived from it.
@@ -39,103 +40,87 @@ type state struct {
 	timeMS              int64
 	policy              *pb.CoordinatorPolicy
 	admission           *pb.AdmissionConditions
+	conditions          conditions
 	finderLease         *pb.FinderLease
 	// submittedCount is also the sequence of the latest submission.
 	submittedCount, supersededAttemptCount uint64
-	outcomeCounts                          map[outcomeKey]uint64
-	records                                map[uint64]*pb.CycleRecord
-	// sequences indexes the records that have no outcome by submission ID.
-	sequences map[string]uint64
-	load      load
-	// recentCycles ends with the latest outcomes, encoded.
-	recentCycles [][]byte
-	// indexBuckets holds the newest entries of the cycle ID index.
-	indexBuckets [][]byte
+	outcomeCounts                          outcomeCounts
+	records                                recordTable
+	load                                   load
+	index                                  outcomeIndex
 }
 
-// application is the context of one Apply call.
+// application is the context of one Apply call, and the memory that calls reuse.
 type application struct {
-	*Machine
 	entry   *machine.Entry
 	history machine.History
-	// events and notices are encoded CycleBatch messages under construction.
+	// events and notices are the entry's records under construction.
 	events, notices []byte
-	// The remaining fields are scratch space for history calls.
-	key, value []byte
-	finished   pb.FinishedCycle
-	digest     [sha256.Size]byte
+	// arena is the block to which the submissions of new records are appended.
+	arena      []byte
+	submission wire.Submission
+	outcome    wire.Outcome
+	renderer   wire.Renderer
+	idKeys     []machine.IDKey
+	repeats    repeatReader
 }
 
-// NewMachine returns the genesis state of shard, which is from 1 to shardCount.
-func NewMachine(shard, shardCount int) *Machine {
-	return &Machine{shard: shard, shardCount: shardCount, state: newState()}
-}
-
-func newState() state {
-	return state{
-		outcomeCounts: map[outcomeKey]uint64{},
-		records:       map[uint64]*pb.CycleRecord{},
-		sequences:     map[string]uint64{},
-		indexBuckets:  make([][]byte, indexBucketCount),
-	}
+// NewMachine returns the genesis state of shard, which is numbered from 1.
+func NewMachine(shard int) *Machine {
+	return &Machine{shard: shard}
 }
 
 // Apply implements machine.StateMachine.
 func (m *Machine) Apply(entry *machine.Entry, history machine.History) [][]byte {
-	m.cursor, m.timeMS = entry.Index, entry.TimeMS
-	applying := &application{Machine: m, entry: entry, history: history}
+	m.cursor, m.timeMS, m.entry, m.history = entry.Index, entry.TimeMS, entry, history
 	var responses [][]byte
 	for _, request := range entry.Requests {
 		// An outcome may be decided by a later request of this very entry.
 		response := &pb.CoordinatorResponse{TimeMs: entry.TimeMS, Cursor: entry.Index - 1}
-		response.Error = applying.applyRequest(request, response)
+		response.Error = m.applyRequest(request, response)
 		if entry.NeedsResponses {
 			responses = append(responses, pb.Encode(response))
 		}
 	}
-	applying.appendOutcomes()
+	m.appendOutcomes()
+	m.entry, m.history, m.repeats = nil, nil, repeatReader{}
 	return responses
 }
 
-func (a *application) applyRequest(encoded machine.Request, response *pb.CoordinatorResponse) *pb.Error {
+func (m *Machine) applyRequest(encoded machine.Request, response *pb.CoordinatorResponse) *pb.Error {
 	request := &pb.CoordinatorRequest{}
 	if err := request.UnmarshalVT(encoded.Payload); err != nil {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode CoordinatorRequest: %v", err)
 	}
-	if err := validateRequest(request, encoded.Caller); err != nil {
+	if err := authorizeRequest(request, encoded.Caller); err != nil {
+		return err
+	}
+	if err := m.inspectBatch(request.SubmissionBatch, encoded.Caller); err != nil {
 		return err
 	}
 	if request.DriverUpdate != nil {
-		a.applyUpdate(request.DriverUpdate)
+		m.applyUpdate(request.DriverUpdate)
 	}
 	if request.FinderLease != nil {
-		a.applyFinderLease(request.FinderLease)
-		response.FinderLease = a.finderLease
+		m.applyFinderLease(request.FinderLease)
+		response.FinderLease = m.finderLease
 	}
 	for _, refusal := range request.Refusals {
-		a.applyRefusal(refusal, encoded.Caller)
+		m.applyRefusal(refusal, encoded.Caller)
 	}
-	results := make([]pb.SubmissionResult, len(request.Submissions))
-	response.Results = make([]*pb.SubmissionResult, len(results))
-	for index, submission := range request.Submissions {
-		response.Results[index] = &results[index]
-		a.applySubmission(submission, encoded.Caller, reasonNone, &results[index])
-	}
+	response.Results = m.applyBatch(request.SubmissionBatch, encoded.Caller)
 	return nil
 }
 
-func validateRequest(request *pb.CoordinatorRequest, caller machine.Role) *pb.Error {
+func authorizeRequest(request *pb.CoordinatorRequest, caller machine.Role) *pb.Error {
 	var deniedField string
 	switch {
-	case len(request.Submissions) > MaxSubmissions:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
-			"submissions has %d entries, expected at most %d", len(request.Submissions), MaxSubmissions)
 	case request.DriverUpdate != nil && caller != machine.RoleSelf:
 		deniedField = "driver_update"
 	case request.FinderLease != nil && caller != machine.RoleFinder:
 		deniedField = "finder_lease"
-	case len(request.Submissions) > 0 && caller != machine.RoleFinder && caller != machine.RoleGateway:
-		deniedField = "submissions"
+	case len(request.SubmissionBatch) > 0 && caller != machine.RoleFinder && caller != machine.RoleGateway:
+		deniedField = "submission_batch"
 	default:
 		return nil
 	}
@@ -151,43 +136,4 @@ func (m *Machine) applyFinderLease(request *pb.FinderLeaseRequest) {
 		epoch++
 	}
 	m.finderLease = &pb.FinderLease{Holder: request.Holder, ExpiresAtMs: m.timeMS + request.DurationMs, Epoch: epoch}
-}
-
-// storeRecord replaces previous, which is nil for a new cycle, with record.
-func (m *Machine) storeRecord(previous, record *pb.CycleRecord) {
-	if previous != nil {
-		m.countRecord(previous, -1)
-	}
-	m.countRecord(record, 1)
-	if record.Phase == pb.CyclePhase_CYCLE_PHASE_RETIRED {
-		delete(m.records, record.Sequence)
-	} else {
-		m.records[record.Sequence] = record
-	}
-	if m.isFollowed {
-		m.changes = append(m.changes, record)
-	}
-}
-
-// copyRecord returns a shallow copy of record, to be modified and then stored.
-func copyRecord(record *pb.CycleRecord) *pb.CycleRecord {
-	return &pb.CycleRecord{
-		Sequence:            record.Sequence,
-		Phase:               record.Phase,
-		Terms:               record.Terms,
-		Secret:              record.Secret,
-		Legs:                record.Legs,
-		SupersededHashlocks: record.SupersededHashlocks,
-		Reservation:         record.Reservation,
-		NoWait:              record.NoWait,
-		SubmittedAtMs:       record.SubmittedAtMs,
-		Reason:              record.Reason,
-		BlockingLegIndex:    record.BlockingLegIndex,
-		AwaitedLedgers:      record.AwaitedLedgers,
-		ContendedLegIndex:   record.ContendedLegIndex,
-	}
-}
-
-func hasOutcome(record *pb.CycleRecord) bool {
-	return record.Phase >= pb.CyclePhase_CYCLE_PHASE_CANCELLING
 }

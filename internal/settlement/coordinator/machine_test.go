@@ -14,6 +14,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,7 +24,6 @@ func TestInvalidSubmissionsChangeNothing(t *testing.T) {
 	for expected, mutate := range map[pb.ErrorCode]func(*pb.CycleSubmission){
 		pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT:    func(s *pb.CycleSubmission) { s.Amount = -1 },
 		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER:    func(s *pb.CycleSubmission) { s.Legs[1].Ledger = 5 },
-		pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED:  func(s *pb.CycleSubmission) { s.Legs = s.Legs[:2] },
 		pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT: func(s *pb.CycleSubmission) { s.Legs = s.Legs[:1] },
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:  func(s *pb.CycleSubmission) { s.SubmissionId = "finder/1" },
 	} {
@@ -43,7 +43,7 @@ func TestRequestsAreAuthorizedByRole(t *testing.T) {
 	for caller, request := range map[machine.Role]*pb.CoordinatorRequest{
 		machine.RoleFinder:  {DriverUpdate: &pb.DriverUpdate{}},
 		machine.RoleGateway: {FinderLease: &pb.FinderLeaseRequest{}},
-		machine.RoleLedger:  {Submissions: []*pb.CycleSubmission{{}}},
+		machine.RoleLedger:  {SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{})},
 	} {
 		if code := cluster.Shard.Execute(caller, request).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			t.Errorf("request=%v of role=%d has code=%s, expected PERMISSION_DENIED", request, caller, code)
@@ -193,10 +193,10 @@ func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
 }
 
 func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
-	request := &pb.CoordinatorRequest{Submissions: []*pb.CycleSubmission{{SubmissionId: "cycle"}}}
+	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{SubmissionId: "cycle"})}
 	entry := &machine.Entry{Index: 1, NeedsResponses: true, Requests: []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(request)}}}
 	response := &pb.CoordinatorResponse{}
-	if err := response.UnmarshalVT(memory.NewHistory().Apply(coordinator.NewMachine(1, 1), entry)[0]); err != nil {
+	if err := response.UnmarshalVT(memory.NewHistory().Apply(coordinator.NewMachine(1), entry)[0]); err != nil {
 		t.Fatal(err)
 	}
 	if !response.Results[0].Error.GetRetryable() {
@@ -205,15 +205,15 @@ func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
 }
 
 func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
-	err := coordinator.NewMachine(1, 1).Restore(bytes.NewReader(pb.Encode(&pb.CoordinatorSnapshot{FormatVersion: 2})))
-	if err == nil || !strings.Contains(err.Error(), "format_version=2") {
-		t.Errorf("Restore returned %v, expected an error that names format_version=2", err)
+	err := coordinator.NewMachine(1).Restore(bytes.NewReader(pb.Encode(&pb.CoordinatorSnapshot{FormatVersion: 3})))
+	if err == nil || !strings.Contains(err.Error(), "format_version=3") {
+		t.Errorf("Restore returned %v, expected an error that names format_version=3", err)
 	}
 }
 
 func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	// This many cycles fill some buckets of the index, and leave entries in the others.
-	const cycleCount = 30_000
+	const cycleCount = 260_000
 	cluster := sim.NewCluster(t)
 	template := cluster.PostCycle("template", 100, sim.NewTriangle()...)
 	var cycles []*pb.Cycle
@@ -226,7 +226,7 @@ func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 		cluster.Submit(submissions...)
 	}
 	cluster.Shard.Restart()
-	for index := 0; index < cycleCount; index += 293 {
+	for index := 0; index < cycleCount; index += 2_539 {
 		query := &pb.CyclesQuery{SubmissionIds: []string{cycles[index].SubmissionId}, CycleId: cycles[index].CycleId}
 		for _, found := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}).Cycles {
 			if !proto.Equal(found, cycles[index]) {

@@ -1,145 +1,83 @@
 package coordinator
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// recentCycleCount is the number of outcomes that RecentCyclesQuery covers.
-	recentCycleCount = 1_000
-	// cycleBatchCyclesField lets a cycle be encoded once, into its CycleBatch.
-	cycleBatchCyclesField = 1
-	// typicalCycleBytes sizes the buffer of a CycleBatch.
-	typicalCycleBytes = 448
-)
+// maxReusedBufferBytes keeps one large entry from retaining its buffer.
+const maxReusedBufferBytes = 4 << 20
 
-type outcomeKey struct {
-	status pb.CycleStatus
-	reason pb.RefusalReason
-}
+// outcomeCounts is indexed by status, then by reason.
+type outcomeCounts [pb.CycleStatus_CYCLE_STATUS_PARTIAL + 1][1 << reasonBits]uint64
 
-// describeRecord returns the public fields of record. It omits the secret (S2).
-func describeRecord(record *pb.CycleRecord) *pb.Cycle {
-	terms := record.Terms
-	cycle := &pb.Cycle{
-		SubmissionId:     terms.SubmissionId,
-		CycleId:          swap.FormatCycleID(terms.Hashlock),
-		Amount:           terms.Amount,
-		Legs:             record.Legs,
-		FirstTimeoutMs:   terms.FirstTimeoutMs,
-		StaggerMs:        terms.StaggerMs,
-		SubmittedAtMs:    record.SubmittedAtMs,
-		BlockingLegIndex: record.BlockingLegIndex,
-		HopCount:         uint32(len(record.Legs)),
-	}
-	for _, hashlock := range record.SupersededHashlocks {
-		cycle.SupersededCycleIds = append(cycle.SupersededCycleIds, swap.FormatCycleID(hashlock))
-	}
-	return cycle
-}
-
-// reportOutcome writes the final state of record to the history and the streams.
-func (a *application) reportOutcome(record *pb.CycleRecord, status pb.CycleStatus, reason pb.RefusalReason) *pb.Cycle {
-	cycle := describeRecord(record)
-	cycle.Status, cycle.Reason, cycle.FinishedAtMs = status, reason, a.timeMS
-	a.outcomeCounts[outcomeKey{status, reason}]++
-
-	location := eventLocation{cursor: a.cursor, offset: uint32(len(a.events))}
-	var encoded []byte
-	a.events, encoded = pb.AppendField(a.events, cycleBatchCyclesField, cycle)
-	if status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
-		a.notices = append(a.notices, a.events[location.offset:]...)
-	}
-	a.addRecentCycle(encoded)
-	a.storeFinishedCycle(record, cycle, encoded, location)
-	a.indexAttempt(record.Terms.Hashlock, location)
-	for _, hashlock := range record.SupersededHashlocks {
-		a.indexAttempt(hashlock, location)
-	}
-	return cycle
-}
-
-// addRecentCycle only appends to the backing array, so a slice taken earlier stays valid.
-func (m *Machine) addRecentCycle(encoded []byte) {
-	if len(m.recentCycles) == recentCycleCount {
-		m.recentCycles = m.recentCycles[1:]
-	}
-	m.recentCycles = append(m.recentCycles, encoded)
-}
-
-func (a *application) appendOutcomes() {
-	if len(a.events) > 0 {
-		a.eventCursor = a.cursor
-		a.history.Append(machine.StreamEvents, a.events)
-	}
-	if a.notices != nil {
-		a.history.Append(machine.StreamNotices, a.notices)
-	}
-}
-
-// eventLocation addresses one finished cycle in the event stream.
-type eventLocation struct {
-	cursor uint64
-	offset uint32
-}
-
-// eventReader reads cycles by location. It keeps the last record, which the next cycle is likely to share.
-type eventReader struct {
-	history machine.HistoryReader
-	cursor  uint64
-	record  []byte
-}
-
-// readCycle returns nil if the cycle has expired.
-func (r *eventReader) readCycle(location eventLocation) (*pb.Cycle, error) {
-	if r.cursor != location.cursor {
-		r.cursor, r.record = location.cursor, nil
-		err := r.history.ReadRecords(machine.StreamEvents, location.cursor-1, func(cursor uint64, record []byte) bool {
-			if cursor == location.cursor {
-				r.record = slices.Clone(record)
+func (c *outcomeCounts) listCounts() (counts []*pb.OutcomeCount) {
+	for status := range c {
+		for reason, count := range &c[status] {
+			if count > 0 {
+				counts = append(counts,
+					&pb.OutcomeCount{Status: pb.CycleStatus(status), Reason: pb.RefusalReason(reason), Count: count})
 			}
-			return false
-		})
-		if err != nil && !errors.Is(err, machine.ErrCursorExpired) {
-			return nil, err
 		}
 	}
-	if r.record == nil {
-		return nil, nil
-	}
-	field := r.record[min(int(location.offset), len(r.record)):]
-	_, _, tagSize := protowire.ConsumeTag(field)
-	encoded, size := protowire.ConsumeBytes(field[max(tagSize, 0):])
-	if tagSize < 0 || size < 0 {
-		return nil, fmt.Errorf("the record at cursor=%d has no cycle at offset=%d", location.cursor, location.offset)
-	}
-	return decodeCycle(encoded)
-}
-
-func decodeCycle(encoded []byte) (*pb.Cycle, error) {
-	cycle := &pb.Cycle{}
-	if err := cycle.UnmarshalVT(encoded); err != nil {
-		return nil, fmt.Errorf("decode Cycle: %w", err)
-	}
-	return cycle, nil
-}
-
-func (m *Machine) listOutcomeCounts() []*pb.OutcomeCount {
-	counts := make([]*pb.OutcomeCount, 0, len(m.outcomeCounts))
-	for key, count := range m.outcomeCounts {
-		counts = append(counts, &pb.OutcomeCount{Status: key.status, Reason: key.reason, Count: count})
-	}
-	slices.SortFunc(counts, func(left, right *pb.OutcomeCount) int {
-		return cmp.Or(cmp.Compare(left.Status, right.Status), cmp.Compare(left.Reason, right.Reason))
-	})
 	return counts
+}
+
+// reportOutcome adds the final state of record to the entry's records, and leaves it in m.outcome.
+func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
+	record.describeCycle(&m.outcome, status, reason, m.timeMS)
+	m.outcomeCounts[status][uint8(reason)]++
+	offset := wire.GetNextOutcomeOffset(m.events)
+	m.events = wire.AppendOutcome(m.events, &m.outcome)
+	if status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		m.notices = wire.AppendOutcome(m.notices, &m.outcome)
+	}
+	m.indexOutcome(&m.outcome, m.history, m.cursor, offset)
+}
+
+// indexOutcome makes the outcome at offset in the record at cursor findable, once the index is flushed.
+func (m *Machine) indexOutcome(outcome *wire.Outcome, history machine.History, cursor uint64, offset uint32) {
+	if isFinderID(outcome.ID) {
+		m.index.addKey(getSubmissionKey(outcome.ID))
+	} else {
+		recordUsedID(history, outcome, cursor, offset)
+	}
+	m.index.addKey(getHashlockKey(outcome.Hashlock[:]))
+	for hashlock := range slices.Chunk(outcome.SupersededHashlocks, swap.SecretSize) {
+		m.index.addKey(getHashlockKey(hashlock))
+	}
+	for index := range outcome.HopCount {
+		m.index.addKey(getParticipantKey(outcome.Legs[index].Payer))
+	}
+	m.index.addKey(getStatusKey(outcome.Status))
+}
+
+func (m *Machine) appendOutcomes() {
+	if len(m.events) == 0 {
+		return
+	}
+	m.eventCursor = m.cursor
+	m.index.flushKeys(m.cursor, m.history)
+	m.history.Append(machine.StreamEvents, slices.Clone(m.events))
+	if m.notices != nil {
+		m.history.Append(machine.StreamNotices, m.notices)
+	}
+	if m.events, m.notices = m.events[:0], nil; cap(m.events) > maxReusedBufferBytes {
+		m.events = nil
+	}
+}
+
+// ImportOutcomes indexes outcomes, and returns them as the event stream's record
+// at cursor. A migration calls it in ascending order of cursor.
+func (m *Machine) ImportOutcomes(history machine.History, cursor uint64, outcomes []wire.Outcome) (record []byte) {
+	for index := range outcomes {
+		m.indexOutcome(&outcomes[index], history, cursor, wire.GetNextOutcomeOffset(record))
+		record = wire.AppendOutcome(record, &outcomes[index])
+	}
+	m.index.flushKeys(cursor, history)
+	return record
 }

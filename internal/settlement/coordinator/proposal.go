@@ -1,8 +1,16 @@
 package coordinator
 
 import (
+	"math/bits"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// maxProposalBytes of allocations end a proposal, far below the replica's payload limit.
+const maxProposalBytes = 1 << 20
 
 type proposalKind uint8
 
@@ -18,20 +26,25 @@ const (
 // proposal is a decision that has not yet committed. The cycle does nothing
 // else meanwhile, and repeats the same decision if it is lost.
 type proposal struct {
-	kind        proposalKind
-	status      pb.CycleStatus
-	reason      pb.RefusalReason
-	blockingLeg *uint32
-	retryMS     int64
+	kind   proposalKind
+	status pb.CycleStatus
+	reason pb.RefusalReason
+	// The first of blockingLegs is logged.
+	blockingLegs legSet
+	retryMS      int64
 }
 
 func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 	decision.retryMS = d.nowMS + proposalTimeoutMS
 	c.proposal = decision
-	update, sequence, attempt := d.getUpdate(), c.record.Sequence, c.record.Terms.Attempt
+	update, sequence, attempt := d.getUpdate(), c.record.sequence, uint32(c.record.terms.Attempt)
 	switch {
 	case decision.kind == proposalReveal:
 		update.Reveals = append(update.Reveals, sequence*attemptsPerCycle+uint64(attempt))
+		update.RevealAllocations = c.appendAllocations(update.RevealAllocations)
+		if len(update.RevealAllocations) >= maxProposalBytes {
+			d.closeUpdate()
+		}
 	case decision.kind == proposalRetire:
 		update.Retired = append(update.Retired, sequence)
 	case decision.kind != proposalOutcome:
@@ -39,15 +52,39 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 			Sequence:         sequence,
 			Attempt:          attempt,
 			Reason:           decision.reason,
-			BlockingLegIndex: decision.blockingLeg,
+			BlockingLegIndex: wire.BuildLegIndex(decision.blockingLegs.findFirst()),
 			Supersede:        decision.kind == proposalSupersede,
 		})
-	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.Phase == pb.CyclePhase_CYCLE_PHASE_REVEALED:
+	case decision.status == pb.CycleStatus_CYCLE_STATUS_SETTLED && c.record.phase == phaseRevealed:
 		update.Settled = append(update.Settled, sequence)
 	default:
 		update.Outcomes = append(update.Outcomes,
 			&pb.OutcomeDecision{Sequence: sequence, Status: decision.status, Reason: decision.reason})
 	}
+}
+
+// appendAllocations adds the cycle's part of pb.DriverUpdate.RevealAllocations.
+func (c *cycle) appendAllocations(encoded []byte) []byte {
+	legCount := bits.Len8(uint8(c.record.pairLegs))
+	encoded = append(encoded, byte(legCount))
+	for _, allocations := range c.allocations[:legCount] {
+		encoded = protowire.AppendBytes(encoded, allocations)
+	}
+	return encoded
+}
+
+func (d *Driver) getUpdate() *pb.DriverUpdate {
+	d.hasUpdate = true
+	return &d.update
+}
+
+// closeUpdate encodes the collected decisions, and keeps their memory for the next ones.
+func (d *Driver) closeUpdate() {
+	update := &d.update
+	d.proposals = append(d.proposals, pb.Encode(&pb.CoordinatorRequest{DriverUpdate: update}))
+	*update, d.hasUpdate = pb.DriverUpdate{
+		Reveals: update.Reveals[:0], RevealAllocations: update.RevealAllocations[:0], Settled: update.Settled[:0],
+	}, false
 }
 
 func (d *Driver) proposeOutcome(c *cycle, status pb.CycleStatus, reason pb.RefusalReason) {
@@ -58,15 +95,14 @@ func (d *Driver) proposeOutcome(c *cycle, status pb.CycleStatus, reason pb.Refus
 // call for. It depends on no earlier call, so any input may trigger it.
 func (d *Driver) advanceCycle(c *cycle) {
 	c.recheckMS = d.nowMS + recheckIntervalMS
-	switch phase := c.record.Phase; {
-	case phase == pb.CyclePhase_CYCLE_PHASE_RETIRED:
+	switch phase := c.record.phase; {
 	case c.proposal.kind != proposalNone:
 		if d.nowMS >= c.proposal.retryMS {
 			d.proposeDecision(c, c.proposal)
 		}
-	case phase == pb.CyclePhase_CYCLE_PHASE_UNDECIDED:
+	case phase == phaseUndecided:
 		d.advanceUndecided(c)
-	case phase == pb.CyclePhase_CYCLE_PHASE_REVEALED:
+	case phase == phaseRevealed:
 		d.advanceRevealed(c)
 	default:
 		d.advanceAborted(c)

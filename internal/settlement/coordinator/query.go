@@ -1,13 +1,10 @@
 package coordinator
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,7 +42,7 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 	case *pb.CoordinatorQuery_InFlight:
 		return m.prepareInFlightQuery(kind.InFlight), nil
 	case *pb.CoordinatorQuery_Finished:
-		return prepareFinishedQuery(kind.Finished), nil
+		return m.prepareFinishedQuery(kind.Finished), nil
 	case *pb.CoordinatorQuery_All:
 		return m.prepareAllQuery(kind.All), nil
 	case *pb.CoordinatorQuery_Recent:
@@ -63,14 +60,14 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 		CancellingCount:        uint64(m.load.cancellingCount),
 		SubmittedCount:         m.submittedCount,
 		SupersededAttemptCount: m.supersededAttemptCount,
-		Outcomes:               m.listOutcomeCounts(),
+		Outcomes:               m.outcomeCounts.listCounts(),
 		Admission:              m.admission,
 		FinderLease:            m.finderLease,
 		EventCursor:            m.eventCursor,
 	}
-	var available []uint32
+	var available []uint8
 	for index := range m.policy.GetCurrencies() {
-		if ledger := uint32(index + 1); !getCondition(m.admission, ledger).GetUnavailable() {
+		if ledger := uint8(index + 1); m.conditions.unavailable&wire.NewLedgerSet(ledger) == 0 {
 			available = append(available, ledger)
 		}
 	}
@@ -82,82 +79,28 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 
 // inFlightView describes records after the state lock is released.
 type inFlightView struct {
-	admission *pb.AdmissionConditions
-	inspect   func(cycle *pb.Cycle)
+	unavailable wire.LedgerSet
+	inspect     func(cycle *pb.Cycle)
 }
 
 func (m *Machine) getInFlightView() inFlightView {
-	return inFlightView{admission: m.admission, inspect: m.inspect}
+	return inFlightView{unavailable: m.conditions.unavailable, inspect: m.inspect}
 }
 
-func (v inFlightView) getStatus(record *pb.CycleRecord) pb.CycleStatus {
-	if len(getAwaitedLedgers(record, v.admission)) > 0 {
+func (v inFlightView) getStatus(record *Record) pb.CycleStatus {
+	if record.getAwaitedLedgers(v.unavailable) != 0 {
 		return pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 	}
 	return pb.CycleStatus_CYCLE_STATUS_PENDING
 }
 
-func (v inFlightView) describeCycle(record *pb.CycleRecord) *pb.Cycle {
-	cycle := describeRecord(record)
-	cycle.Status, cycle.AwaitedLedgers = v.getStatus(record), getAwaitedLedgers(record, v.admission)
+func (v inFlightView) describeCycle(record *Record, renderer *wire.Renderer) *pb.Cycle {
+	var description wire.Outcome
+	record.describeCycle(&description, v.getStatus(record), reasonNone, 0)
+	cycle := renderer.BuildCycle(&description)
+	cycle.AwaitedLedgers = record.getAwaitedLedgers(v.unavailable).ListLedgers()
 	if v.inspect != nil {
 		v.inspect(cycle)
 	}
 	return cycle
-}
-
-func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Error) {
-	if len(query.SubmissionIds) > MaxSubmissions {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
-			"submission_ids has %d entries, expected at most %d", len(query.SubmissionIds), MaxSubmissions)
-	}
-	var findByCycleID func(events *eventReader) (*pb.Cycle, error)
-	if query.CycleId != "" {
-		hashlock, err := swap.ParseCycleID(query.CycleId)
-		if err != nil {
-			return nil, err
-		}
-		findByCycleID = m.prepareHashlockSearch(hashlock)
-	}
-	records := make([]*pb.CycleRecord, len(query.SubmissionIds))
-	for index, submissionID := range query.SubmissionIds {
-		records[index] = m.records[m.sequences[submissionID]]
-	}
-	view := m.getInFlightView()
-	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
-		events := &eventReader{history: history}
-		for index, submissionID := range query.SubmissionIds {
-			if records[index] != nil {
-				result.Cycles = append(result.Cycles, view.describeCycle(records[index]))
-				continue
-			}
-			cycle, err := findFinishedCycle(events, submissionID)
-			if err != nil {
-				return err
-			}
-			result.Cycles = append(result.Cycles, cmp.Or(cycle, &pb.Cycle{SubmissionId: submissionID}))
-		}
-		if findByCycleID == nil {
-			return nil
-		}
-		cycle, err := findByCycleID(events)
-		result.Cycles = append(result.Cycles, cmp.Or(cycle, &pb.Cycle{}))
-		return err
-	}, nil
-}
-
-// prepareHashlockSearch scans the records in flight. The query is rare, and an
-// index of them would cost every cycle two map updates on every replica.
-func (m *Machine) prepareHashlockSearch(hashlock []byte) func(events *eventReader) (*pb.Cycle, error) {
-	records, view, newestEntries := m.listRecords(), m.getInFlightView(), m.indexBuckets[getIndexBucket(hashlock)]
-	isRequested := func(other []byte) bool { return bytes.Equal(other, hashlock) }
-	return func(events *eventReader) (*pb.Cycle, error) {
-		for _, record := range records {
-			if !hasOutcome(record) &&
-				(isRequested(record.Terms.Hashlock) || slices.ContainsFunc(record.SupersededHashlocks, isRequested)) {
-				return view.describeCycle(record), nil
-			}
-		}
-		return findIndexedCycle(events, hashlock, newestEntries)
-	}
 }

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,17 +17,15 @@ const maxOptimisticAttempts = 3
 // it holds anything (S1): at most it waits first for the leg that failed the
 // preceding attempt.
 func (c *cycle) isOptimistic() bool {
-	record := c.record
-	return record.Reservation == pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC &&
-		(record.Terms.Attempt == 0 || record.ContendedLegIndex != nil)
+	return !c.record.isOrdered && (c.record.terms.Attempt == 0 || c.record.contendedLeg != wire.NoLeg)
 }
 
 // mayWait reports whether the reservation of a leg may queue on its ledger.
 func (c *cycle) mayWait(index int) bool {
 	if c.isOptimistic() {
-		return c.record.ContendedLegIndex != nil && index == int(*c.record.ContendedLegIndex)
+		return index == int(c.record.contendedLeg)
 	}
-	return !c.record.NoWait
+	return !c.record.noWait
 }
 
 // advanceUndecided reserves and locks the legs, and proposes the decision.
@@ -47,14 +45,14 @@ func (d *Driver) advanceUndecided(c *cycle) {
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):
 		// The cycle would otherwise wait while it holds legs out of order (S1).
-	case c.isOptimistic() && c.selectLegsAwaitingPayer() != 0:
+	case c.isOptimistic() && c.awaitsPayer != 0:
 		// A silent payer must not tie up the escrows that this attempt has locked.
 		d.proposeDecision(c, proposal{kind: proposalSupersede})
 	case c.selectLegs(pb.LegReserved, pb.LegLocked) == allLegs:
 		d.lockLegs(c)
 	case !c.isOptimistic():
 		d.reserveNextLeg(c)
-	case c.record.ContendedLegIndex == nil || d.acquireLeg(c, int(*c.record.ContendedLegIndex)):
+	case c.record.contendedLeg == wire.NoLeg || d.acquireLeg(c, int(c.record.contendedLeg)):
 		d.requestOnLegs(c, taskReserve, allLegs)
 	}
 }
@@ -62,20 +60,20 @@ func (d *Driver) advanceUndecided(c *cycle) {
 // findAbortCause returns the decision that ends the current attempt, if it must end.
 func (d *Driver) findAbortCause(c *cycle) proposal {
 	if index, reason := c.findFailedLeg(); reason != reasonNone {
-		decision := proposal{kind: proposalAbort, reason: reason, blockingLeg: new(uint32(index))}
-		if reason == reasonContention && !c.mayWait(index) && !c.record.NoWait {
+		decision := proposal{kind: proposalAbort, reason: reason, blockingLegs: selectLeg(index)}
+		if reason == reasonContention && !c.mayWait(index) && !c.record.noWait {
 			decision.kind = proposalSupersede
-			if c.record.Terms.Attempt+1 >= maxOptimisticAttempts {
-				decision.blockingLeg = nil
+			if int(c.record.terms.Attempt)+1 >= maxOptimisticAttempts {
+				decision.blockingLegs = 0
 			}
 		}
 		return decision
 	}
 	if unavailable := d.selectUnavailableLegs(c); unavailable != 0 {
 		return proposal{
-			kind:        proposalAbort,
-			reason:      pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
-			blockingLeg: new(uint32(unavailable.getFirst())),
+			kind:         proposalAbort,
+			reason:       pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
+			blockingLegs: unavailable,
 		}
 	}
 	if d.estimateLatestTimeMS(c) < d.getDecisionDeadlineMS(c) {
@@ -84,18 +82,18 @@ func (d *Driver) findAbortCause(c *cycle) proposal {
 	reason := pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	if c.selectLegs(pb.LegQueued, pb.LegQueued) != 0 {
 		reason = reasonContention
-	} else if c.lockDeadline.isStarted && c.selectLegsAwaitingPayer() != 0 {
+	} else if c.lockDeadline.isStarted && c.awaitsPayer != 0 {
 		reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 	}
-	return proposal{kind: proposalAbort, reason: reason, blockingLeg: c.findBlockingLeg()}
+	return proposal{kind: proposalAbort, reason: reason, blockingLegs: c.selectBlockingLegs()}
 }
 
 // findFailedLeg returns a leg that can no longer be locked and the reason, or
 // reasonNone. It prefers any reason to contention, which another attempt could overcome.
 func (c *cycle) findFailedLeg() (failedIndex int, reason pb.RefusalReason) {
-	for index, leg := range c.getLegs() {
-		if leg.state >= pb.LegRefunded && (reason == reasonNone || reason == reasonContention) {
-			failedIndex, reason = index, leg.reason
+	for failed := c.selectLegs(pb.LegRefunded, pb.LegRefused); failed != 0; failed &= failed - 1 {
+		if reason == reasonNone || reason == reasonContention {
+			failedIndex, reason = failed.getFirst(), pb.RefusalReason(c.reasons[failed.getFirst()])
 			if reason == reasonNone {
 				reason = pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 			}
@@ -106,33 +104,36 @@ func (c *cycle) findFailedLeg() (failedIndex int, reason pb.RefusalReason) {
 
 // getDecisionDeadlineMS returns the ledger time from which the decision is ABORT.
 func (d *Driver) getDecisionDeadlineMS(c *cycle) int64 {
-	return c.record.Terms.FirstTimeoutMs - d.config.getRevealMarginMS()
+	return c.record.terms.FirstTimeoutMS - d.config.getRevealMarginMS()
 }
 
 // cancelSupersededAttempt reports whether every ledger has released the preceding attempt.
 func (d *Driver) cancelSupersededAttempt(c *cycle) bool {
-	if c.record.Terms.Attempt == 0 {
+	if c.record.terms.Attempt == 0 {
 		return true
 	}
 	d.requestOnLedgers(c, taskCancelSuperseded, c.getAllLegs())
 	return c.answered[taskCancelSuperseded] == c.getAllLegs()
 }
 
-// reserveNextLeg requests the first leg, in participant order, that the cycle does not hold (S1).
+// reserveNextLeg requests the first leg, in bytewise order of payer, that the cycle
+// does not hold. Cycles that wait only in this order cannot deadlock (S1).
 func (d *Driver) reserveNextLeg(c *cycle) {
-	if c.reservationOrder == nil {
-		c.reservationOrder = swap.GetReservationOrder(c.record.Legs)
-	}
-	for _, index := range c.reservationOrder {
-		if !d.acquireLeg(c, index) {
-			return
+	c.record.decodeSubmission(&d.submission)
+	legs, first := &d.submission.Legs, -1
+	for missing := c.selectLegs(pb.LegUnknown, pb.LegQueued); missing != 0; missing &= missing - 1 {
+		if index := missing.getFirst(); first < 0 || legs[index].Payer < legs[first].Payer {
+			first = index
 		}
+	}
+	if first >= 0 {
+		d.acquireLeg(c, first)
 	}
 }
 
 // acquireLeg requests one leg, follows it through its ledger's queue, and reports whether the cycle holds it.
 func (d *Driver) acquireLeg(c *cycle, index int) bool {
-	switch c.legs[index].state {
+	switch c.getLegState(index) {
 	case pb.LegUnknown:
 		d.requestOnLegs(c, taskReserve, selectLeg(index))
 	case pb.LegQueued:
@@ -145,14 +146,14 @@ func (d *Driver) acquireLeg(c *cycle, index int) bool {
 
 // lockLegs waits for the payers that lock for themselves, and then locks the other legs.
 func (d *Driver) lockLegs(c *cycle) {
-	switch awaited := c.selectLegsAwaitingPayer(); {
+	switch awaited := c.awaitsPayer; {
 	case awaited == 0:
 		d.requestOnLegs(c, taskLock, c.selectLegs(pb.LegReserved, pb.LegReserved))
 	case c.lockDeadline.hasPassed(d.nowMS, d.config.LockTimeout.Milliseconds()):
 		d.proposeDecision(c, proposal{
-			kind:        proposalAbort,
-			reason:      pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
-			blockingLeg: new(uint32(awaited.getFirst())),
+			kind:         proposalAbort,
+			reason:       pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
+			blockingLegs: awaited,
 		})
 	default:
 		d.pollLegs(c, awaited)
@@ -165,7 +166,7 @@ func (d *Driver) getWaitDeadlineMS(c *cycle, index int) int64 {
 	if !c.mayWait(index) {
 		return 0
 	}
-	target := d.links[c.record.Legs[index].Ledger-1]
+	target := &d.links[c.record.terms.Ledgers[index]]
 	arrivalMS := target.health.clock.estimateTimeMS(d.nowMS) + target.commitDelayMS
 	return min(arrivalMS+d.config.ReservationTimeout.Milliseconds(), d.getDecisionDeadlineMS(c))
 }

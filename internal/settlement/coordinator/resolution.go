@@ -3,10 +3,9 @@ package coordinator
 import (
 	"maps"
 	"math/bits"
-	"slices"
-	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -41,15 +40,15 @@ func (d *Driver) advanceRevealed(c *cycle) {
 func (d *Driver) isRefundFinal(c *cycle, open legSet) bool {
 	refundedCount := bits.OnesCount8(uint8(c.selectLegs(pb.LegRefunded, pb.LegRefunded)))
 	return refundedCount > 0 && open&^d.selectUnavailableLegs(c) == 0 &&
-		swap.IsRefundFinal(c.record.Terms, refundedCount, d.estimateLatestTimeMS(c))
+		swap.IsRefundFinal(c.record.terms.BuildMessage(), refundedCount, d.estimateLatestTimeMS(c))
 }
 
 // selectRevealLegs returns the legs whose ledgers may receive the secret while
 // no claim is known to have committed (S3). With the refund guard, a claim on
 // any ledger before the first timeout reaches all the others.
 func (d *Driver) selectRevealLegs(c *cycle) legSet {
-	lastLeg := selectLeg(len(c.record.Legs) - 1)
-	if c.record.Terms.RefundGuard && d.selectUnavailableLegs(c)&lastLeg != 0 {
+	lastLeg := selectLeg(int(c.record.terms.HopCount) - 1)
+	if c.record.terms.RefundGuard && d.selectUnavailableLegs(c)&lastLeg != 0 {
 		return c.getAllLegs()
 	}
 	return lastLeg
@@ -61,7 +60,7 @@ func (d *Driver) advanceAborted(c *cycle) {
 	d.requestOnLedgers(c, taskCancel, allLegs)
 	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
 	switch {
-	case hasOutcome(c.record):
+	case c.record.hasOutcome():
 		// Past the release bound, a ledger that returns refunds by itself.
 		if isReleased || d.isPastReleaseBound(c) {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
@@ -80,7 +79,7 @@ func (d *Driver) advanceAborted(c *cycle) {
 func (d *Driver) mayMissAbandonment(c *cycle) bool {
 	unheard := c.selectLegs(pb.LegUnknown, pb.LegUnknown) &^ c.answered[taskCancel] &^ d.selectUnavailableLegs(c)
 	return unheard != 0 && c.refusalMarker != swap.ReasonAbandoned &&
-		!strings.HasPrefix(c.record.Terms.SubmissionId, swap.FinderPrefix)
+		!isFinderID(c.record.terms.SubmissionID)
 }
 
 // deriveOutcome handles an ABORT that reached every reachable ledger after the first
@@ -91,11 +90,11 @@ func (d *Driver) deriveOutcome(c *cycle) {
 		c.views = map[uint32]swap.LedgerView{}
 	}
 	maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
-		return d.links[ledger-1].health.isUnavailable
+		return d.links[ledger].health.isUnavailable
 	})
 	// A ledger that has yet to answer may hold a gateway's marker.
 	isComplete := c.selectUnansweredLegs(taskQuery)&^d.selectUnavailableLegs(c) == 0
-	if derived := swap.DeriveCycle(c.record.Terms.SubmissionId, c.views); isComplete && derived.GetStatus().IsFinal() {
+	if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); isComplete && derived.GetStatus().IsFinal() {
 		d.proposeOutcome(c, derived.Status, derived.Reason)
 		return
 	}
@@ -127,7 +126,7 @@ func (c *cycle) selectUnansweredLegs(firstKind taskKind) (selected legSet) {
 }
 
 func (d *Driver) isPastReleaseBound(c *cycle) bool {
-	return d.estimateLatestTimeMS(c) >= swap.GetFinalTimeoutMS(c.record.Terms)+swap.ReleaseBoundMS
+	return d.estimateLatestTimeMS(c) >= c.record.terms.GetLegTimeoutMS(0)+swap.ReleaseBoundMS
 }
 
 // flagIfOverdue makes a cycle that has missed the bound on its outcome IN_DOUBT.
@@ -136,16 +135,14 @@ func (d *Driver) flagIfOverdue(c *cycle, unresolved legSet) {
 	if !d.isPastReleaseBound(c) || !c.overdueDeadline.hasPassed(d.nowMS, 0) {
 		return
 	}
-	awaited := slices.Clone(c.awaitedLedgers)
-	for index, ledger := range c.record.Terms.Ledgers {
-		if len(c.awaitedLedgers) == 0 && unresolved&selectLeg(index) != 0 {
-			awaited = append(awaited, ledger)
-		}
+	awaited := c.awaitedLedgers
+	for ; c.awaitedLedgers == 0 && unresolved != 0; unresolved &= unresolved - 1 {
+		awaited |= wire.NewLedgerSet(c.record.terms.Ledgers[unresolved.getFirst()])
 	}
-	if awaited = sortLedgers(awaited); !slices.Equal(awaited, c.record.AwaitedLedgers) {
+	if awaited != c.record.awaitedLedgers {
 		update := d.getUpdate()
 		update.Overdue = append(update.Overdue,
-			&pb.OverdueDecision{Sequence: c.record.Sequence, AwaitedLedgers: awaited})
+			&pb.OverdueDecision{Sequence: c.record.sequence, AwaitedLedgers: awaited.ListLedgers()})
 		c.overdueDeadline.timeMS = d.nowMS + proposalTimeoutMS
 	}
 }
@@ -153,16 +150,16 @@ func (d *Driver) flagIfOverdue(c *cycle, unresolved legSet) {
 // estimateLatestTimeMS returns the time on the cycle's ledger whose clock is furthest ahead.
 func (d *Driver) estimateLatestTimeMS(c *cycle) int64 {
 	var latestMS int64
-	for _, ledger := range c.record.Terms.Ledgers {
-		latestMS = max(latestMS, d.links[ledger-1].health.clock.estimateTimeMS(d.nowMS))
+	for _, ledger := range c.record.terms.GetLedgers() {
+		latestMS = max(latestMS, d.links[ledger].health.clock.estimateTimeMS(d.nowMS))
 	}
 	return latestMS
 }
 
 func (d *Driver) selectUnavailableLegs(c *cycle) legSet {
 	var selected legSet
-	for index, ledger := range c.record.Terms.Ledgers {
-		if d.links[ledger-1].health.isUnavailable {
+	for index, ledger := range c.record.terms.GetLedgers() {
+		if d.links[ledger].health.isUnavailable {
 			selected |= selectLeg(index)
 		}
 	}

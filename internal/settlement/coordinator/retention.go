@@ -18,26 +18,26 @@ func (d *Driver) appendRetainCalls(calls []*Call) []*Call {
 		return calls
 	}
 	d.nextRetainMS = d.nowMS + retainIntervalMS
-	firstTimeoutsMS := make([]int64, len(d.links))
-	for index, target := range d.links {
+	var firstTimeoutsMS byLedger[int64]
+	for _, target := range d.configuredLinks {
 		// Half of the first timeout is a margin for changes of the offset and of the policy.
 		offsetMS := getCondition(committed.Admission, target.ledger).GetClockOffsetMs()
-		firstTimeoutsMS[index] = committed.TimeMS + offsetMS + committed.Policy.FirstTimeoutMs/2
+		firstTimeoutsMS[target.ledger] = committed.TimeMS + offsetMS + committed.Policy.FirstTimeoutMs/2
 	}
 	for _, tracked := range d.cycles {
-		if terms := tracked.record.Terms; !hasOutcome(tracked.record) {
-			for _, ledger := range terms.Ledgers {
-				firstTimeoutsMS[ledger-1] = min(firstTimeoutsMS[ledger-1], terms.FirstTimeoutMs)
+		if terms := &tracked.record.terms; !tracked.record.hasOutcome() {
+			for _, ledger := range terms.GetLedgers() {
+				firstTimeoutsMS[ledger] = min(firstTimeoutsMS[ledger], terms.FirstTimeoutMS)
 			}
 		}
 	}
-	for index, target := range d.links {
+	for _, target := range d.configuredLinks {
 		if target.health.isUnavailable || !target.health.clock.isMeasured {
 			continue
 		}
 		retain := &pb.LedgerCommand_Retain{Retain: &pb.RetainCommand{
-			Shard: uint32(committed.Shard), ShardCount: uint32(committed.ShardCount),
-			FirstTimeoutMs: firstTimeoutsMS[index],
+			Shard: uint32(committed.Shard), ShardCount: max(committed.Policy.ShardCount, 1),
+			FirstTimeoutMs: firstTimeoutsMS[target.ledger],
 			LeadMs:         committed.Policy.FirstTimeoutMs + 2*committed.Policy.MaxClockSkewMs,
 		}}
 		payload := pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: retain}}})

@@ -8,30 +8,45 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// snapshotFormatVersion also covers the history keys and values, which a
-// replica always stores and transfers together with a snapshot.
-const snapshotFormatVersion = 1
+const (
+	// SnapshotFormatVersion also covers the history keys and values, which a
+	// replica always stores and transfers together with a snapshot.
+	SnapshotFormatVersion = 2
+	// snapshotRecordsField lets a snapshot be written one record at a time.
+	snapshotRecordsField = 11
+	snapshotChunkBytes   = 256 << 10
+)
 
 // Snapshot implements machine.StateMachine.
 func (m *Machine) Snapshot() func(writer io.Writer) error {
-	snapshot := &pb.CoordinatorSnapshot{
-		FormatVersion:          snapshotFormatVersion,
+	records := m.records.captureView()
+	header := &pb.CoordinatorSnapshot{
+		FormatVersion:          SnapshotFormatVersion,
 		Cursor:                 m.cursor,
 		TimeMs:                 m.timeMS,
 		EventCursor:            m.eventCursor,
 		SubmittedCount:         m.submittedCount,
 		SupersededAttemptCount: m.supersededAttemptCount,
-		Outcomes:               m.listOutcomeCounts(),
+		Outcomes:               m.outcomeCounts.listCounts(),
 		Policy:                 m.policy,
 		Admission:              m.admission,
 		FinderLease:            m.finderLease,
-		Records:                m.listRecords(),
-		RecentCycles:           m.recentCycles,
-		IndexBuckets:           slices.Clone(m.indexBuckets),
+		IndexBuckets:           slices.Clone(m.index.buckets[:]),
+		IndexValueCount:        m.index.valueCount,
 	}
 	return func(writer io.Writer) error {
-		sortRecords(snapshot.Records)
-		_, err := writer.Write(pb.Encode(snapshot))
+		defer records.Release()
+		chunk, renderer := pb.Encode(header), &recordRenderer{}
+		for _, record := range slices.SortedFunc(records.iterateRecords(), compareSequences) {
+			if len(chunk) >= snapshotChunkBytes {
+				if _, err := writer.Write(chunk); err != nil {
+					return err
+				}
+				chunk = chunk[:0]
+			}
+			chunk, _ = pb.AppendField(chunk, snapshotRecordsField, renderer.renderRecord(record))
+		}
+		_, err := writer.Write(chunk)
 		return err
 	}
 }
@@ -46,28 +61,35 @@ func (m *Machine) Restore(reader io.Reader) error {
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode coordinator snapshot: %w", err)
 	}
-	if snapshot.FormatVersion != snapshotFormatVersion {
+	return m.LoadSnapshot(snapshot)
+}
+
+// LoadSnapshot replaces the in-memory state, and retains parts of snapshot.
+func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
+	if snapshot.FormatVersion != SnapshotFormatVersion {
 		return fmt.Errorf("coordinator snapshot has format_version=%d, expected %d",
-			snapshot.FormatVersion, snapshotFormatVersion)
+			snapshot.FormatVersion, SnapshotFormatVersion)
 	}
 	m.EndChanges()
-	m.state = newState()
-	m.cursor, m.timeMS, m.eventCursor = snapshot.Cursor, snapshot.TimeMs, snapshot.EventCursor
-	m.submittedCount, m.supersededAttemptCount = snapshot.SubmittedCount, snapshot.SupersededAttemptCount
-	m.policy, m.admission, m.finderLease = snapshot.Policy, snapshot.Admission, snapshot.FinderLease
-	m.recentCycles = snapshot.RecentCycles
-	copy(m.indexBuckets, snapshot.IndexBuckets)
-	for _, outcome := range snapshot.Outcomes {
-		m.outcomeCounts[outcomeKey{outcome.Status, outcome.Reason}] = outcome.Count
+	m.state = state{
+		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor, finderLease: snapshot.FinderLease,
+		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
 	}
-	for _, record := range snapshot.Records {
-		if record.Terms == nil {
-			return fmt.Errorf("coordinator snapshot has no terms for sequence=%d", record.Sequence)
+	m.setConditions(snapshot.Policy, snapshot.Admission)
+	copy(m.index.buckets[:], snapshot.IndexBuckets)
+	m.index.valueCount = snapshot.IndexValueCount
+	for _, outcome := range snapshot.Outcomes {
+		if !outcome.Status.IsFinal() {
+			return fmt.Errorf("coordinator snapshot counts outcomes with status=%s", outcome.Status)
 		}
-		m.storeRecord(nil, record)
-		if !hasOutcome(record) {
-			m.sequences[record.Terms.SubmissionId] = record.Sequence
+		m.outcomeCounts[outcome.Status][uint8(outcome.Reason)] = outcome.Count
+	}
+	for _, message := range snapshot.Records {
+		record, err := convertRecord(message)
+		if err != nil {
+			return err
 		}
+		m.countRecord(m.records.addRecord(&record), 1)
 	}
 	return nil
 }

@@ -3,111 +3,186 @@ package coordinator
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"strings"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// applySubmission refuses a new submission with knownReason, unless that is reasonNone.
-func (a *application) applySubmission(
-	submission *pb.CycleSubmission, caller machine.Role, knownReason pb.RefusalReason, result *pb.SubmissionResult,
-) {
-	if result.Error = a.validateSubmission(submission, caller); result.Error != nil {
-		return
-	}
-	if sequence, isInFlight := a.sequences[submission.SubmissionId]; isInFlight {
-		record := a.records[sequence]
-		result.Error = checkRepeatsRecord(submission, record)
-		result.Duplicate = result.Error == nil
-		return
-	}
-	a.key = appendSubmissionKey(a.key[:0], submission.SubmissionId)
-	if value := a.history.Get(a.key); value != nil {
-		result.Cycle, result.Error = answerFinishedSubmission(submission, value)
-		result.Duplicate = result.Error == nil
-		return
-	}
-	if a.repeatExpiredSubmission(submission, result) {
-		return
-	}
-	record := a.beginCycle(submission)
-	reason := knownReason
-	if reason == reasonNone {
-		reason = a.checkAdmission(record)
-	}
-	if reason != reasonNone {
-		result.Cycle = a.reportOutcome(record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
-		return
-	}
-	a.sequences[submission.SubmissionId] = record.Sequence
-	a.storeRecord(nil, record)
-}
+const (
+	// arenaBytes is the size of a block of submissions. A block is garbage once its last cycle has retired.
+	arenaBytes = 16 << 10
+	// arenaMarginBytes is the free space below which a block is replaced. A larger submission may get its own.
+	arenaMarginBytes = 512
+	// prefetchCount is the number of used IDs or records that are loaded together.
+	prefetchCount = 32
+)
 
-func (m *Machine) validateSubmission(submission *pb.CycleSubmission, caller machine.Role) *pb.Error {
-	if m.policy == nil {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard=%d has not logged its policy yet", m.shard)
+// inspectBatch rejects a malformed batch before any of it is applied, and sets idKeys for that of a gateway.
+func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
+	m.idKeys = m.idKeys[:0]
+	reader, submissionCount := wire.NewSubmissionReader(batch), 0
+	for ; reader.ReadSubmission(&m.submission); submissionCount++ {
+		if submissionCount == MaxSubmissions {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
+				"submission_batch has more than %d submissions", MaxSubmissions)
+		}
+		if caller != machine.RoleFinder {
+			m.idKeys = append(m.idKeys, getIDKey(m.submission.ID))
+		}
 	}
-	if err := swap.ValidateSubmission(submission, m.policy.Currencies); err != nil {
-		return err
-	}
-	submissionID := submission.SubmissionId
-	if caller != machine.RoleFinder && strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"submission_id=%q has the prefix %q, which is reserved for the finder", submissionID, swap.FinderPrefix)
-	}
-	if shard := swap.GetShard(submissionID, m.shardCount); shard != m.shard {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"submission_id=%q belongs to shard %d, not to shard %d", submissionID, shard, m.shard)
+	if err := reader.GetError(); err != nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode submission_batch: %v", err)
 	}
 	return nil
 }
 
-// beginCycle returns the record of the first attempt, which is not yet stored.
-func (a *application) beginCycle(submission *pb.CycleSubmission) *pb.CycleRecord {
-	a.submittedCount++
-	legs := swap.ArrangeLegs(submission.Legs, a.getCommitDelayMS, a.policy.SetOff)
-	ledgers := make([]uint32, len(legs))
-	for index, leg := range legs {
-		ledgers[index] = leg.Ledger
+// applyBatch follows inspectBatch.
+func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.SubmissionResult) {
+	reader := wire.NewSubmissionReader(batch)
+	for index := 0; reader.ReadSubmission(&m.submission); index++ {
+		var idKey *machine.IDKey
+		if caller != machine.RoleFinder {
+			if idKey = &m.idKeys[index]; index%prefetchCount == 0 {
+				m.history.PrefetchIDs(m.idKeys[index:min(index+prefetchCount, len(m.idKeys))])
+			}
+		} else if index == 0 && m.policy != nil && !m.registerFinderBatch(m.submission.ID) {
+			return nil
+		}
+		if result := m.applySubmission(&m.submission, idKey, reasonNone); result != nil {
+			result.Index = uint32(index)
+			results = append(results, result)
+		}
 	}
-	timing := a.measureTiming(ledgers)
-	terms := &pb.SwapTerms{
-		SubmissionId:   submission.SubmissionId,
-		Amount:         submission.Amount,
-		Ledgers:        ledgers,
-		FirstTimeoutMs: timing.latestClockMS + a.policy.FirstTimeoutMs,
-		StaggerMs:      a.clampStaggerMS(timing.requiredStaggerMS),
-		RefundGuard:    a.policy.RefundGuard,
+	return results
+}
+
+// applyRefusal logs a refusal that a gateway has reported without the shard, so that
+// it outlives the ledgers' markers. A cycle in flight finds those markers itself.
+func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) {
+	message := refusal.Submission
+	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops && refusal.Reason != reasonNone {
+		m.submission.SetMessage(message, nil)
+		m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason)
 	}
-	terms.LeaseUntilMs = terms.FirstTimeoutMs
-	if submission.DeadlineMs != 0 {
-		terms.LeaseUntilMs = min(terms.LeaseUntilMs, submission.DeadlineMs)
+}
+
+// applySubmission returns nil if it admits a new cycle. idKey is nil for a finder's
+// submission. A new submission is refused with knownReason, unless that is reasonNone.
+func (m *Machine) applySubmission(
+	submission *wire.Submission, idKey *machine.IDKey, knownReason pb.RefusalReason,
+) *pb.SubmissionResult {
+	if err := m.validateSubmission(submission, idKey == nil); err != nil {
+		return &pb.SubmissionResult{Error: err}
 	}
-	record := &pb.CycleRecord{
-		Sequence:      a.submittedCount,
-		Phase:         pb.CyclePhase_CYCLE_PHASE_UNDECIDED,
-		Terms:         terms,
-		Legs:          legs,
-		Reservation:   a.policy.Reservation,
-		NoWait:        submission.NoWait,
-		SubmittedAtMs: a.timeMS,
+	if record := m.records.findBySubmissionID(submission.ID); record != nil {
+		return m.answerRepetitionInFlight(submission, record)
 	}
-	a.drawSecret(record)
-	return record
+	if idKey != nil {
+		if used, isUsed := m.history.GetID(*idKey); isUsed {
+			return m.answerFinishedRepetition(submission, used)
+		}
+		if shard := swap.GetShard(submission.ID, max(int(m.policy.ShardCount), 1)); shard != m.shard {
+			return &pb.SubmissionResult{WrongShard: true, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"submission_id=%q belongs to shard %d, not to shard %d", submission.ID, shard, m.shard)}
+		}
+	}
+	var record Record
+	timing, reason := m.beginCycle(submission, &record), knownReason
+	if reason == reasonNone {
+		reason = m.checkAdmission(&record, timing)
+	}
+	if reason == reasonNone {
+		stored := m.records.addRecord(&record)
+		m.countRecord(stored, 1)
+		m.publishChange(stored)
+		return nil
+	}
+	m.reportOutcome(&record, pb.CycleStatus_CYCLE_STATUS_REFUSED, reason)
+	if !m.entry.NeedsResponses {
+		return nil
+	}
+	return &pb.SubmissionResult{Cycle: m.renderer.BuildCycle(&m.outcome)}
+}
+
+// validateSubmission checks what the shard itself depends on. The gateway has
+// checked the names and allocations, and each ledger checks them again.
+func (m *Machine) validateSubmission(submission *wire.Submission, isFromFinder bool) *pb.Error {
+	const codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	switch {
+	case m.policy == nil:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard=%d has not logged its policy yet", m.shard)
+	case isFinderID(submission.ID) != isFromFinder:
+		return pb.NewError(codeInvalid, "submission_id=%q: the prefix %q is for the finder's IDs, and for no other",
+			submission.ID, swap.FinderPrefix)
+	case submission.HopCount < swap.MinHops:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
+			"cycle has %d legs, expected at least %d", submission.HopCount, swap.MinHops)
+	}
+	if err := swap.ValidateID("submission_id", submission.ID); err != nil {
+		return err
+	}
+	legs, currencies := submission.GetLegs(), m.policy.Currencies
+	for index := range legs {
+		ledger := legs[index].Ledger
+		if err := swap.ValidateLedger(uint32(ledger), len(currencies)); err != nil {
+			return err
+		}
+		if currency, expected := currencies[ledger-1], currencies[legs[0].Ledger-1]; currency != expected {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH,
+				"legs[%d] has currency %s, expected %s as in legs[0]", index, currency, expected)
+		}
+	}
+	return swap.ValidateAmount("amount", submission.Amount)
+}
+
+// beginCycle rotates the legs of submission, and fills record with the first attempt.
+func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing {
+	terms, legs := &record.terms, submission.GetLegs()
+	terms.HopCount = submission.HopCount
+	for index := range legs {
+		terms.Ledgers[index] = legs[index].Ledger
+	}
+	firstIndex, setOffLegs := swap.PlanRotation(terms.GetLedgers(), m.conditions.commitDelaysMS[:])
+	unrotated := submission.Legs
+	copy(legs[copy(legs, unrotated[firstIndex:len(legs)]):], unrotated[:firstIndex])
+	for index := range legs {
+		terms.Ledgers[index] = legs[index].Ledger
+	}
+	if m.policy.SetOff {
+		record.setOffLegs = legSet(setOffLegs)
+	}
+
+	timing := m.measureTiming(terms.GetLedgers())
+	terms.Amount, terms.RefundGuard, terms.BusinessDate = submission.Amount, m.policy.RefundGuard, m.policy.BusinessDate
+	terms.FirstTimeoutMS = timing.latestClockMS + m.policy.FirstTimeoutMs
+	terms.StaggerMS, terms.LeaseUntilMS = m.clampStaggerMS(timing.requiredStaggerMS), terms.FirstTimeoutMS
+	if submission.DeadlineMS != 0 {
+		terms.LeaseUntilMS, submission.DeadlineMS = min(terms.LeaseUntilMS, submission.DeadlineMS), 0
+	}
+	m.submittedCount++
+	record.sequence, record.phase, record.submittedAtMS = m.submittedCount, phaseUndecided, m.timeMS
+	record.blockingLeg, record.contendedLeg = wire.NoLeg, wire.NoLeg
+	record.isOrdered = m.policy.Reservation != pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC
+	if cap(m.arena) < arenaMarginBytes {
+		m.arena = slices.Grow([]byte(nil), arenaBytes)
+	}
+	used := record.setSubmission(submission, m.arena)
+	m.arena = used[len(used):]
+	m.drawSecret(record)
+	return timing
 }
 
 // drawSecret sets the secret and the hashlock of record's current attempt.
 // The entry's entropy is confidential and each (sequence, attempt) is used
 // once, so a revealed secret says nothing about another.
-func (a *application) drawSecret(record *pb.CycleRecord) {
-	var seed [len(a.entry.Entropy) + 12]byte
-	position := seed[copy(seed[:], a.entry.Entropy[:]):]
-	binary.BigEndian.PutUint64(position, record.Sequence)
-	binary.BigEndian.PutUint32(position[8:], record.Terms.Attempt)
-	digests := new([2][swap.SecretSize]byte)
-	digests[0] = sha256.Sum256(seed[:])
-	digests[1] = sha256.Sum256(digests[0][:])
-	record.Secret, record.Terms.Hashlock = digests[0][:], digests[1][:]
+func (m *Machine) drawSecret(record *Record) {
+	var seed [len(m.entry.Entropy) + 12]byte
+	position := seed[copy(seed[:], m.entry.Entropy[:]):]
+	binary.BigEndian.PutUint64(position, record.sequence)
+	binary.BigEndian.PutUint32(position[8:], uint32(record.terms.Attempt))
+	record.secret = sha256.Sum256(seed[:])
+	record.terms.Hashlock = sha256.Sum256(record.secret[:])
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -27,10 +28,12 @@ const (
 // task is one command or query for one ledger. It is sent again until it is
 // answered or no longer needed; each is idempotent (S7).
 type task struct {
-	cycle   *cycle
-	attempt uint32
-	kind    taskKind
-	legs    legSet
+	cycle *cycle
+	// sequence tells the cycle from a later one in the same slot.
+	sequence uint64
+	attempt  uint8
+	kind     taskKind
+	legs     legSet
 }
 
 func (k taskKind) getCallKind() CallKind {
@@ -53,89 +56,97 @@ func (d *Driver) requestOnLegs(c *cycle, kind taskKind, legs legSet) {
 // requestOnLedgers queues a task for each ledger of legs that has had none of this kind.
 func (d *Driver) requestOnLedgers(c *cycle, kind taskKind, legs legSet) {
 	for remaining := legs &^ c.requested[kind]; remaining != 0; remaining &^= c.requested[kind] {
-		d.queueTask(c, kind, c.selectLegsOnLedger(c.record.Terms.Ledgers[remaining.getFirst()]))
+		d.queueTask(c, kind, c.selectLegsOnLedgers(wire.NewLedgerSet(c.record.terms.Ledgers[remaining.getFirst()])))
 	}
 }
 
 func (d *Driver) queueTask(c *cycle, kind taskKind, legs legSet) {
 	c.requested[kind] |= legs
 	c.taskCount++
-	terms := c.record.Terms
-	queue := &d.links[terms.Ledgers[legs.getFirst()]-1].queues[kind.getCallKind()]
-	queue.tasks = append(queue.tasks, task{cycle: c, attempt: terms.Attempt, kind: kind, legs: legs})
+	terms := &c.record.terms
+	queue := &d.links[terms.Ledgers[legs.getFirst()]].queues[kind.getCallKind()]
+	queue.addTask(task{cycle: c, sequence: c.record.sequence, attempt: terms.Attempt, kind: kind, legs: legs})
 }
 
 // isCurrent is false once the task's attempt is superseded or its cycle is retired.
 func (t task) isCurrent() bool {
-	record := t.cycle.record
-	return record.Terms.Attempt == t.attempt && record.Phase != pb.CyclePhase_CYCLE_PHASE_RETIRED
+	return t.cycle.record.sequence == t.sequence && t.cycle.record.terms.Attempt == t.attempt
+}
+
+// finish follows the answer to the task, or the decision to drop it.
+func (t task) finish() {
+	if t.cycle.record.sequence == t.sequence {
+		t.cycle.taskCount--
+	}
 }
 
 func (t task) isNeeded() bool {
 	if t.kind == taskReserve || t.kind == taskLock {
-		return t.isCurrent() && t.cycle.record.Phase == pb.CyclePhase_CYCLE_PHASE_UNDECIDED
+		return t.isCurrent() && t.cycle.record.phase == phaseUndecided
 	}
 	return t.isCurrent()
 }
 
-// commandScratch holds the messages of one command while it is encoded.
-type commandScratch struct {
-	command     pb.LedgerCommand
-	reserveKind pb.LedgerCommand_Reserve
-	reserve     pb.ReserveCommand
-	claimKind   pb.LedgerCommand_Claim
-	claim       pb.ClaimCommand
-}
-
-// buildCommand returns a message that is valid until the next call. The two
-// kinds of command that every cycle sends need no allocation.
-func (d *Driver) buildCommand(t task) *pb.LedgerCommand {
-	record, scratch := t.cycle.record, &d.scratch
-	terms, legIndex := record.Terms, t.legs.getFirst()
+// appendCommand adds the command of t to batch.
+func (d *Driver) appendCommand(batch []byte, t task) []byte {
+	record, legIndex := &t.cycle.record, t.legs.getFirst()
+	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {
 	case taskReserve:
-		scratch.reserve = pb.ReserveCommand{
-			Terms: terms, LegIndex: uint32(legIndex), Leg: record.Legs[legIndex],
-			Lock: t.cycle.isOptimistic(), WaitUntilMs: d.getWaitDeadlineMS(t.cycle, legIndex),
-		}
-		scratch.reserveKind.Reserve, scratch.command.Kind = &scratch.reserve, &scratch.reserveKind
-	case taskReveal, taskClaim:
-		scratch.claim = pb.ClaimCommand{Secret: record.Secret, SubmissionId: terms.SubmissionId, FollowUp: t.kind == taskClaim}
-		if t.kind == taskReveal {
-			scratch.claim.NotAfterMs = terms.FirstTimeoutMs
-		}
-		scratch.claimKind.Claim, scratch.command.Kind = &scratch.claim, &scratch.claimKind
+		record.decodeSubmission(&d.submission)
+		leg := &d.submission.Legs[legIndex]
+		command.Kind, command.Allocations = wire.CommandReserve, leg.Allocations
+		command.Payer, command.Payee = leg.Payer, d.submission.GetPayee(legIndex)
+		command.SetOff, command.Lock = record.setOffLegs&t.legs != 0, t.cycle.isOptimistic()
+		command.WaitUntilMS = d.getWaitDeadlineMS(t.cycle, legIndex)
+	case taskReveal:
+		command.Kind, command.Secret, command.NotAfterMS = wire.CommandClaim, record.secret, record.terms.FirstTimeoutMS
+	case taskClaim:
+		command.Kind, command.Secret, command.FollowUp = wire.CommandClaim, record.secret, true
 	case taskLock:
-		lock := &pb.LockCommand{Hashlock: terms.Hashlock, LegIndex: uint32(legIndex), SubmissionId: terms.SubmissionId}
-		scratch.command.Kind = &pb.LedgerCommand_Lock{Lock: lock}
+		command.Kind = wire.CommandLock
 	case taskCancel:
-		scratch.command.Kind = &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{Terms: terms, Reason: record.Reason}}
+		command.Kind, command.Reason = wire.CommandCancel, record.reason
 	default:
-		previous := copyTerms(terms, terms.Attempt-1, record.SupersededHashlocks[terms.Attempt-1])
-		cancel := &pb.CancelSwapCommand{Terms: previous, Reason: reasonContention, Superseded: true}
-		scratch.command.Kind = &pb.LedgerCommand_CancelSwap{CancelSwap: cancel}
+		command.Kind, command.Reason, command.Superseded = wire.CommandCancel, reasonContention, true
+		command.Terms.Attempt--
+		command.Terms.Hashlock = wire.Hash(record.supersededHashlocks[len(record.supersededHashlocks)-swap.SecretSize:])
 	}
-	return &scratch.command
+	return wire.AppendCommand(batch, &command)
 }
 
 // applyResult records the result of a command. Leg states, not error codes,
 // carry the facts (S6): a rejected command reports them too.
-func (t task) applyResult(result *pb.LedgerResult) {
+func (t task) applyResult(result wire.Result, legs []wire.LegStatus) {
 	c := t.cycle
 	c.refusalMarker = swap.MergeRefusals(c.refusalMarker, result.Refusal)
 	if t.kind == taskCancelSuperseded {
 		return
 	}
-	for _, status := range result.Legs {
-		c.observeLeg(status)
+	for index := range legs {
+		c.observeLeg(&legs[index])
 	}
 	// The ledger found the command itself invalid, so it cannot serve this cycle.
-	if (t.kind == taskReserve || t.kind == taskLock) && len(result.Legs) == 0 {
-		c.observeLeg(&pb.LegStatus{
-			LegIndex: uint32(t.legs.getFirst()),
+	if (t.kind == taskReserve || t.kind == taskLock) && len(legs) == 0 {
+		c.observeLeg(&wire.LegStatus{
+			LegIndex: uint8(t.legs.getFirst()),
 			State:    pb.LegRefused,
 			Reason:   pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE,
 		})
+	}
+}
+
+// advanceAfterAnswer skips advanceCycle for a lock or a follow-up claim that succeeded while
+// another is unanswered, which leaves nothing to do. That covers most answers.
+func (d *Driver) advanceAfterAnswer(t task) {
+	c := t.cycle
+	c.answered[t.kind] |= t.legs
+	awaited := c.requested[t.kind] &^ c.answered[t.kind]
+	switch {
+	case t.kind == taskReserve && t.legs&^c.observed[pb.LegLocked] == 0 && awaited&c.observed[pb.LegUnknown] != 0:
+	case t.kind == taskClaim && t.legs&^c.observed[pb.LegClaimed] == 0 && awaited&c.observed[pb.LegLocked] != 0:
+	default:
+		d.advanceCycle(c)
 	}
 }
 
@@ -146,9 +157,13 @@ func (t task) applyView(ledger uint32, view swap.LedgerView) {
 		c.views[ledger] = view
 	}
 	for _, record := range view.Record.GetSwaps() {
-		if bytes.Equal(record.Terms.GetHashlock(), c.record.Terms.Hashlock) {
+		if bytes.Equal(record.Terms.GetHashlock(), c.record.terms.Hashlock[:]) {
 			for _, leg := range record.Legs {
-				c.observeLeg(leg.Status)
+				status := wire.ConvertLegStatus(leg.Status)
+				if c.record.pairLegs&selectLeg(int(status.LegIndex)) != 0 {
+					status.Allocations = wire.AppendAllocationMessages(nil, leg.Leg.GetAllocations())
+				}
+				c.observeLeg(&status)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package outcome
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -11,7 +12,11 @@ import (
 // FindBySubmissionID returns nil for an unknown cycle. isConclusive is then true only
 // if the shard and every ledger said so: a ledger alone may hold a refusal.
 func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool) {
-	shards := []int{swap.GetShard(submissionID, len(r.shards))}
+	// The finder submits to any shard.
+	shards := r.shards
+	if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
+		shards = []int{swap.GetShard(submissionID, len(r.shards))}
+	}
 	cycle, hasShardAnswered := r.findInShards(ctx, shards, &pb.CyclesQuery{SubmissionIds: []string{submissionID}})
 	if cycle != nil {
 		return r.addLegStatuses(ctx, cycle), true

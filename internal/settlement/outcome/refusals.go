@@ -11,6 +11,9 @@ import (
 // beyond it rests on its markers alone.
 const maxUnloggedRefusals = 100_000
 
+// maxRefusalsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
+const maxRefusalsPerRequest = 100
+
 // rememberRefusal keeps a refusal that is about to be reported until the shard has logged it.
 // The shard would otherwise give a repetition its own reason at admission.
 func (t *Tracker) rememberRefusal(submission *pb.CycleSubmission, cycle *pb.Cycle) {
@@ -24,15 +27,19 @@ func (t *Tracker) rememberRefusal(submission *pb.CycleSubmission, cycle *pb.Cycl
 	}
 }
 
-// attachRefusals keeps the submissions of request from overtaking their unlogged refusals.
-func (t *Tracker) attachRefusals(request *pb.CoordinatorRequest) {
+// listRefusals returns the unlogged refusals of waiters, which their submissions must not overtake.
+func (t *Tracker) listRefusals(waiters []*Waiter) (refusals []*pb.DerivedRefusal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, submission := range request.Submissions {
-		if refusal := t.unloggedRefusals[submission.SubmissionId]; refusal != nil {
-			request.Refusals = append(request.Refusals, refusal)
+	if len(t.unloggedRefusals) == 0 {
+		return nil
+	}
+	for _, waiter := range waiters {
+		if refusal := t.unloggedRefusals[waiter.Submission.SubmissionId]; refusal != nil {
+			refusals = append(refusals, refusal)
 		}
 	}
+	return refusals
 }
 
 // logRefusals sends the unlogged refusals to the shard, and forgets those that it confirms.
@@ -43,7 +50,7 @@ func (t *Tracker) logRefusals() {
 		refusals = append(refusals, t.unloggedRefusals[id])
 	}
 	t.mutex.Unlock()
-	for chunk := range slices.Chunk(refusals, maxSubmissionsPerRequest) {
+	for chunk := range slices.Chunk(refusals, maxRefusalsPerRequest) {
 		request := &pb.CoordinatorRequest{Refusals: chunk}
 		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
 			if response.Error != nil {

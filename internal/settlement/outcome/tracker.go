@@ -1,12 +1,10 @@
 package outcome
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,14 +13,13 @@ const (
 	// The shard logs each refusal, at nearly the cost of a cycle, so under
 	// overload the gateway must refuse first. See journal/overload.md.
 	waiterLimitPercent = 75
-	// maxSubmissionsPerRequest keeps a request of the largest submissions, 72 KiB each, below the payload limit.
-	maxSubmissionsPerRequest = 100
+	// maxRequestBytes and maxRequestSubmissions end a request, far below the limits of a replica and a shard.
+	maxRequestBytes        = 256 << 10
+	maxRequestSubmissions  = 2_000
+	typicalSubmissionBytes = 192
 	// shardTimeout is how long a shard may be unreachable before its submissions
 	// are resolved without it. It is several times the duration of a failover.
 	shardTimeout = 5 * time.Second
-
-	fieldBatchCycles       = 1
-	fieldCycleSubmissionID = 1
 
 	codeUnavailable = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
 )
@@ -87,6 +84,8 @@ type Tracker struct {
 	lastProgressAt time.Time
 	// streamTimeMS is the time of the stream's last record, or 0 before its first.
 	streamTimeMS int64
+	outcome      wire.Outcome
+	renderer     wire.Renderer
 }
 
 // NewTracker returns the Tracker of config.Shard.
@@ -133,17 +132,17 @@ func (t *Tracker) registerWaiters(waiters []*Waiter) int {
 }
 
 func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
-	for chunk := range slices.Chunk(waiters, maxSubmissionsPerRequest) {
-		request := &pb.CoordinatorRequest{Submissions: make([]*pb.CycleSubmission, len(chunk))}
-		for index, waiter := range chunk {
-			request.Submissions[index] = waiter.Submission
+	var submission wire.Submission
+	var scratch []byte
+	for len(waiters) > 0 {
+		batch, count := make([]byte, 0, min(len(waiters)*typicalSubmissionBytes, maxRequestBytes)), 0
+		for ; count < min(len(waiters), maxRequestSubmissions) && len(batch) < maxRequestBytes; count++ {
+			scratch = submission.SetMessage(waiters[count].Submission, scratch[:0])
+			batch = wire.AppendSubmission(batch, &submission)
 		}
-		if t.attachRefusals(request); len(request.Refusals) > 0 && len(chunk) > maxSubmissionsPerRequest/2 {
-			// The refusals double the size of the request.
-			t.submitToShard(chunk[:len(chunk)/2], isFirstAttempt)
-			t.submitToShard(chunk[len(chunk)/2:], isFirstAttempt)
-			continue
-		}
+		chunk := waiters[:count]
+		waiters = waiters[count:]
+		request := &pb.CoordinatorRequest{SubmissionBatch: batch, Refusals: t.listRefusals(chunk)}
 		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
 			t.handleReply(chunk, response.Results, response.Error, isFirstAttempt)
 		})
@@ -151,23 +150,24 @@ func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
 }
 
 func (t *Tracker) handleReply(waiters []*Waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool) {
-	if err == nil && len(results) != len(waiters) {
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL,
-			"shard=%d returned %d results, expected %d", t.config.Shard, len(results), len(waiters))
-	}
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, waiter := range waiters {
+		// A new submission that is admitted has no result.
+		var result *pb.SubmissionResult
+		if len(results) > 0 && int(results[0].Index) == index {
+			result, results = results[0], results[1:]
+		}
 		switch {
 		case err != nil && (err.Code == codeUnavailable || !isFirstAttempt):
 			waiter.needsCheck = true
 		case err != nil:
 			t.answerLocked(waiter, nil, err, now)
-		case results[index].Error.GetCode() == codeUnavailable:
+		case result.GetError().GetCode() == codeUnavailable:
 			waiter.needsCheck = true
-		case results[index].Error != nil || results[index].Cycle != nil:
-			t.answerLocked(waiter, results[index].Cycle, results[index].Error, now)
+		case result.GetError() != nil || result.GetCycle() != nil:
+			t.answerLocked(waiter, result.Cycle, result.Error, now)
 		default:
 			waiter.isAccepted = true
 		}
@@ -190,17 +190,15 @@ func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
 	if t.recordProgressLocked(timeMS, now); t.waiterCount == 0 {
 		return nil
 	}
-	return pb.VisitFields(record, func(field protowire.Number, encoded []byte) error {
-		if field != fieldBatchCycles {
-			return nil
+	reader := wire.NewOutcomeReader(record)
+	for reader.ReadOutcome(&t.outcome) {
+		for waiter := t.waiters[t.outcome.ID]; waiter != nil; {
+			next := waiter.next
+			t.answerCycleLocked(waiter, t.renderCycleLocked(waiter), now)
+			waiter = next
 		}
-		return pb.VisitFields(encoded, func(field protowire.Number, id []byte) error {
-			if field != fieldCycleSubmissionID {
-				return nil
-			}
-			return t.answerWaitersLocked(id, encoded, now)
-		})
-	})
+	}
+	return reader.GetError()
 }
 
 func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
@@ -218,17 +216,14 @@ func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
 	t.streamTimeMS = timeMS
 }
 
-func (t *Tracker) answerWaitersLocked(submissionID, encodedCycle []byte, now time.Time) error {
-	for waiter := t.waiters[string(submissionID)]; waiter != nil; waiter = t.waiters[string(submissionID)] {
-		cycle := &pb.Cycle{}
-		if waiter.isAccepted {
-			cycle.ProtoReflect().SetUnknown(encodedCycle)
-		} else if err := cycle.UnmarshalVT(encodedCycle); err != nil {
-			return err
-		}
-		t.answerCycleLocked(waiter, cycle, now)
+// renderCycleLocked returns t.outcome. Its fields are readable only if answerCycleLocked needs them.
+func (t *Tracker) renderCycleLocked(waiter *Waiter) *pb.Cycle {
+	if !waiter.isAccepted {
+		return t.renderer.BuildCycle(&t.outcome)
 	}
-	return nil
+	cycle := &pb.Cycle{}
+	cycle.ProtoReflect().SetUnknown(pb.Encode(t.renderer.RenderCycle(&t.outcome)))
+	return cycle
 }
 
 // answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.

@@ -1,13 +1,13 @@
 // Package swap defines the rules of a cyclic hash-time-locked swap that
 // ledgers, coordinators and gateways must agree on: limits, the timeout
-// schedule, the reservation order and the outcome. It performs no I/O.
+// schedule, the order of the legs and the outcome. It performs no I/O.
 package swap
 
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"math"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -52,47 +52,40 @@ func GetFinalTimeoutMS(terms *pb.SwapTerms) int64 {
 	return GetLegTimeoutMS(terms, 0)
 }
 
-// GetReservationOrder returns the leg indexes in ascending bytewise order of
-// payer. Cycles that wait only in this order cannot deadlock (S1).
-func GetReservationOrder(legs []*pb.Leg) []int {
-	order := make([]int, len(legs))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(left, right int) int {
-		return strings.Compare(legs[left].Payer, legs[right].Payer)
-	})
-	return order
-}
-
 // GetShard returns the coordinator shard, from 1 to shardCount, that owns submissionID.
 func GetShard(submissionID string, shardCount int) int {
 	return int(xxhash.Sum64String(submissionID)%uint64(shardCount)) + 1
 }
 
-// ArrangeLegs rotates legs in place, sets each leg's SetOff field and returns
-// legs. The reveal commits on the last leg's ledger before any other claim is
-// sent, so that leg is put on the ledger with the lowest getDelayMS.
+// PlanRotation returns the index in ledgers of the leg that becomes leg 0, and sets bit i of
+// setOffLegs if leg i can then be set off. The reveal commits on the last leg's ledger before any other
+// claim is sent, so that leg is put on the ledger with the lowest delay. delaysMS is indexed by ledger.
 //
 // A set-off leg must not time out after the leg that funds it, so the rotation
 // never splits consecutive legs of one ledger, unless the cycle has only one.
-func ArrangeLegs(legs []*pb.Leg, getDelayMS func(ledger uint32) int64, setOff bool) []*pb.Leg {
-	legCount := len(legs)
-	lastIndex := -1
-	for index := legCount - 1; index >= 0; index-- {
-		ledger := legs[index].Ledger
-		if ledger == legs[(index+1)%legCount].Ledger {
-			continue
-		}
-		if lastIndex < 0 || getDelayMS(ledger) < getDelayMS(legs[lastIndex].Ledger) {
-			lastIndex = index
+func PlanRotation(ledgers []uint8, delaysMS []int64) (firstIndex int, setOffLegs uint8) {
+	legCount, lastIndex := len(ledgers), -1
+	var followers uint
+	for index, next := legCount-1, 0; index >= 0; index, next = index-1, index {
+		if ledgers[index] == ledgers[next] {
+			followers |= 1 << next
+		} else if lastIndex < 0 || delaysMS[ledgers[index]] < delaysMS[ledgers[lastIndex]] {
+			lastIndex, firstIndex = index, next
 		}
 	}
-	slices.Reverse(legs[:lastIndex+1])
-	slices.Reverse(legs[lastIndex+1:])
-	slices.Reverse(legs)
+	return firstIndex, uint8((followers | followers<<legCount) >> firstIndex & (1<<legCount - 1))
+}
+
+// ArrangeLegs rotates legs in place as PlanRotation says, sets each leg's SetOff field and returns legs.
+func ArrangeLegs(legs []*pb.Leg, getDelayMS func(ledger uint32) int64, setOff bool) []*pb.Leg {
+	ledgers, delaysMS := make([]uint8, len(legs)), make([]int64, math.MaxUint8+1)
 	for index, leg := range legs {
-		leg.SetOff = setOff && leg.Ledger == legs[(index+legCount-1)%legCount].Ledger
+		ledgers[index], delaysMS[uint8(leg.Ledger)] = uint8(leg.Ledger), getDelayMS(leg.Ledger)
+	}
+	firstIndex, setOffLegs := PlanRotation(ledgers, delaysMS)
+	copy(legs, slices.Concat(legs[firstIndex:], legs[:firstIndex]))
+	for index, leg := range legs {
+		leg.SetOff = setOff && setOffLegs&(1<<index) != 0
 	}
 	return legs
 }

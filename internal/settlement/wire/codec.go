@@ -1,6 +1,6 @@
 // Package wire defines the flat encodings of the messages that every cycle
-// needs: submissions, swap commands, their results, notices, the driver's
-// decisions and outcomes. It performs no I/O.
+// needs: submissions, swap commands, their results, notices
+// and outcomes. It performs no I/O.
 //
 // A batch is a header and a sequence of items. Encoding appends to the caller's
 // buffer, and decoding fills the caller's item, so neither allocates. The strings
@@ -23,8 +23,7 @@ const (
 	formatResults     = 3
 	formatNotices     = 4
 	formatSubmissions = 5
-	formatDecisions   = 6
-	formatOutcomes    = 7
+	formatOutcomes    = 6
 )
 
 // MaxLedgers is the greatest ledger number that a batch can name.

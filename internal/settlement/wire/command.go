@@ -25,6 +25,11 @@ type Terms struct {
 // GetLedgers returns the ledger of each leg.
 func (t *Terms) GetLedgers() []uint8 { return t.Ledgers[:t.HopCount] }
 
+// GetLegTimeoutMS is swap.GetLegTimeoutMS.
+func (t *Terms) GetLegTimeoutMS(legIndex int) int64 {
+	return t.FirstTimeoutMS + int64(int(t.HopCount)-1-legIndex)*t.StaggerMS
+}
+
 // BuildMessage returns a copy of the terms.
 func (t *Terms) BuildMessage() *pb.SwapTerms {
 	message := &pb.SwapTerms{

@@ -120,3 +120,9 @@ func (r *SubmissionReader) ReadSubmission(submission *Submission) bool {
 	r.readSubmission(submission)
 	return r.err == nil
 }
+
+// GetSubmissionID returns the ID in what AppendFields has encoded.
+func GetSubmissionID(encoded []byte) string {
+	d := decoder{data: encoded}
+	return d.readString()
+}

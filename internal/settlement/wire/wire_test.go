@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -126,5 +127,27 @@ func TestSubmissionsRoundTrip(t *testing.T) {
 	message := submissions[0].BuildMessage()
 	if decoded, err := decode(EncodeSubmissions(message)); err != nil || !proto.Equal(decoded[0].BuildMessage(), message) {
 		t.Errorf("decoded %v with error=%v, expected %v", decoded, err, message)
+	}
+}
+
+func TestOutcomesRoundTripAndRender(t *testing.T) {
+	cycle := &pb.Cycle{
+		SubmissionId: "cycle", CycleId: strings.Repeat("ab", 32), SupersededCycleIds: []string{strings.Repeat("01", 32)},
+		Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Amount: 7,
+		FirstTimeoutMs: 5, StaggerMs: 6, SubmittedAtMs: 1.8e12, FinishedAtMs: 1.9e12, BlockingLegIndex: new(uint32(0)),
+		HopCount: 2, Legs: []*pb.Leg{
+			{Ledger: 3, Payer: "a", Payee: "b", Allocations: testAllocations.BuildMessages()},
+			{Ledger: 3, Payer: "b", Payee: "a", SetOff: true},
+		},
+	}
+	plain := &pb.Cycle{SubmissionId: "plain", CycleId: cycle.CycleId, HopCount: 2, Legs: cycle.Legs}
+	expected, outcomes := &pb.CycleBatch{Cycles: []*pb.Cycle{cycle, plain}}, []Outcome{ConvertCycle(cycle), ConvertCycle(plain)}
+	checkRoundTrip(t, outcomes, AppendOutcome, func(record []byte) ([]Outcome, error) {
+		reader := NewOutcomeReader(record)
+		return collectItems(reader.ReadOutcome, reader.GetError)
+	})
+	actual, err := DecodeCycles(AppendOutcome(AppendOutcome(nil, &outcomes[0]), &outcomes[1]))
+	if err != nil || !proto.Equal(&pb.CycleBatch{Cycles: actual}, expected) {
+		t.Errorf("decoded %v with error=%v, expected %v", actual, err, expected)
 	}
 }

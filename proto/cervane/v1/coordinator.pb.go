@@ -134,8 +134,9 @@ func (CyclePhase) EnumDescriptor() ([]byte, []int) {
 
 type CoordinatorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a gateway or a finder. Each belongs to the shard swap.GetShard(submission_id).
-	Submissions []*CycleSubmission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	// A batch of wire.AppendSubmission. A gateway's submissions belong to the shard swap.GetShard(submission_id). A
+	// finder's go to any shard, which ignores the batch if an earlier one began with the same ID.
+	SubmissionBatch []byte `protobuf:"bytes,1,opt,name=submission_batch,json=submissionBatch,proto3" json:"submission_batch,omitempty"`
 	// From a finder, to shard 1.
 	FinderLease *FinderLeaseRequest `protobuf:"bytes,2,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
 	// From the shard's own leader.
@@ -176,9 +177,9 @@ func (*CoordinatorRequest) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *CoordinatorRequest) GetSubmissions() []*CycleSubmission {
+func (x *CoordinatorRequest) GetSubmissionBatch() []byte {
 	if x != nil {
-		return x.Submissions
+		return x.SubmissionBatch
 	}
 	return nil
 }
@@ -260,7 +261,7 @@ func (x *DerivedRefusal) GetReason() RefusalReason {
 
 type CoordinatorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One result for each submission.
+	// In ascending order of index. A new submission that is admitted has none.
 	Results []*SubmissionResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The lease after the request. The caller holds it if holder is its own name.
 	FinderLease *FinderLease `protobuf:"bytes,2,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
@@ -338,7 +339,7 @@ func (x *CoordinatorResponse) GetError() *Error {
 	return nil
 }
 
-// SubmissionResult is empty, except for duplicate, if the submission is accepted and in flight.
+// SubmissionResult has neither error nor cycle if the submission is in flight.
 type SubmissionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The submission is invalid, or its ID was used with other fields. Nothing changed.
@@ -347,7 +348,11 @@ type SubmissionResult struct {
 	// is also written to both streams.
 	Cycle *Cycle `protobuf:"bytes,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// True if the shard already knew the ID.
-	Duplicate     bool `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The submission's position in its batch.
+	Index uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// With error: the shard does not know the ID, which belongs to another shard under its logged shard count.
+	WrongShard    bool `protobuf:"varint,5,opt,name=wrong_shard,json=wrongShard,proto3" json:"wrong_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +404,20 @@ func (x *SubmissionResult) GetCycle() *Cycle {
 func (x *SubmissionResult) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
+	}
+	return false
+}
+
+func (x *SubmissionResult) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SubmissionResult) GetWrongShard() bool {
+	if x != nil {
+		return x.WrongShard
 	}
 	return false
 }
@@ -519,8 +538,7 @@ func (x *FinderLease) GetEpoch() uint64 {
 	return 0
 }
 
-// CycleBatch is a record of a shard's streams: the cycles that one log entry finished. The event stream has every
-// cycle, and the notice stream those that are not SETTLED.
+// CycleBatch is a record of a shard's streams in format 1.
 type CycleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cycles        []*Cycle               `protobuf:"bytes,1,rep,name=cycles,proto3" json:"cycles,omitempty"`
@@ -582,9 +600,12 @@ type DriverUpdate struct {
 	Retired []uint64           `protobuf:"varint,6,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Overdue []*OverdueDecision `protobuf:"bytes,7,rep,name=overdue,proto3" json:"overdue,omitempty"`
 	// Replaces the policy if set.
-	Policy        *CoordinatorPolicy `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policy *CoordinatorPolicy `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	// For each of reveals: a number of legs as one byte, then for each leg the length-prefixed wire.Allocations that its
+	// ledger chose. The number is 0 if every leg names its obligations.
+	RevealAllocations []byte `protobuf:"bytes,9,opt,name=reveal_allocations,json=revealAllocations,proto3" json:"reveal_allocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DriverUpdate) Reset() {
@@ -669,6 +690,13 @@ func (x *DriverUpdate) GetOverdue() []*OverdueDecision {
 func (x *DriverUpdate) GetPolicy() *CoordinatorPolicy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *DriverUpdate) GetRevealAllocations() []byte {
+	if x != nil {
+		return x.RevealAllocations
 	}
 	return nil
 }
@@ -878,8 +906,11 @@ type CoordinatorPolicy struct {
 	SetOff         bool                `protobuf:"varint,8,opt,name=set_off,json=setOff,proto3" json:"set_off,omitempty"`
 	MaxInFlight    uint64              `protobuf:"varint,9,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
 	Reservation    ReservationStrategy `protobuf:"varint,10,opt,name=reservation,proto3,enum=cervane.v1.ReservationStrategy" json:"reservation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ShardCount     uint32              `protobuf:"varint,11,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The business date of new cycles, in days from 1970-01-01, or 0.
+	BusinessDate  uint32 `protobuf:"varint,12,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorPolicy) Reset() {
@@ -980,6 +1011,20 @@ func (x *CoordinatorPolicy) GetReservation() ReservationStrategy {
 		return x.Reservation
 	}
 	return ReservationStrategy_RESERVATION_STRATEGY_UNSPECIFIED
+}
+
+func (x *CoordinatorPolicy) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *CoordinatorPolicy) GetBusinessDate() uint32 {
+	if x != nil {
+		return x.BusinessDate
+	}
+	return 0
 }
 
 // AdmissionConditions is what the leader has measured. It is replicated so that every replica admits the same
@@ -1544,7 +1589,8 @@ type CycleListPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For InFlightCyclesQuery: the sequence of the last listed cycle.
 	LastSequence uint64 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	// Outcomes continue skipped_count cycles into the first record after after_cursor.
+	// Outcomes continue skipped_count cycles into the first record after after_cursor. For RecentCyclesQuery, they
+	// continue skipped_count cycles from the end of the record at start_cursor.
 	AfterCursor  uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	SkippedCount uint32 `protobuf:"varint,3,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	// For AllCyclesQuery: the state that the first page read, and the last listed cycle in flight.
@@ -1643,12 +1689,14 @@ func (x *CycleListPosition) GetHasListedInFlight() bool {
 	return false
 }
 
-// RecentCyclesQuery lists the latest outcomes, newest first, from among the last 1,000.
+// RecentCyclesQuery lists the retained outcomes, newest first. A page may be short, or empty, and still have a
+// next_page_token.
 type RecentCyclesQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	Status        CycleStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     []byte                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1750,13 @@ func (x *RecentCyclesQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *RecentCyclesQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
 }
 
 type CoordinatorQueryResult struct {
@@ -1979,7 +2034,7 @@ func (x *OutcomeCount) GetCount() uint64 {
 	return 0
 }
 
-// CycleRecord is the replicated state of a cycle in flight. It is confidential.
+// CycleRecord is the state of a cycle in flight, as a snapshot holds it. It is confidential.
 type CycleRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Position in the shard's submission order, from 1.
@@ -2000,6 +2055,7 @@ type CycleRecord struct {
 	AwaitedLedgers []uint32 `protobuf:"varint,12,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
 	// Set if the current attempt waits for this leg alone, and then reserves the others at once.
 	ContendedLegIndex *uint32 `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex,proto3,oneof" json:"contended_leg_index,omitempty"`
+	BusinessDate      uint32  `protobuf:"varint,14,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2125,108 +2181,9 @@ func (x *CycleRecord) GetContendedLegIndex() uint32 {
 	return 0
 }
 
-// FinishedCycle is the history value of a submission ID. It does not repeat the legs, which are most of a Cycle:
-// a query reads them from the event stream, and a repeated submission brings them along.
-type FinishedCycle struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The outcome without submission_id, cycle_id and legs.
-	Summary  *Cycle `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Hashlock []byte `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	NoWait   bool   `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
-	// How the submitted legs were arranged: the payer of leg 0, and bit i for the set_off of leg i.
-	FirstPayer string `protobuf:"bytes,4,opt,name=first_payer,json=firstPayer,proto3" json:"first_payer,omitempty"`
-	SetOffLegs uint32 `protobuf:"varint,5,opt,name=set_off_legs,json=setOffLegs,proto3" json:"set_off_legs,omitempty"`
-	// A prefix of the SHA-256 of the whole encoded Cycle.
-	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The record of the event stream that has the Cycle, and the byte offset of its field there.
-	Cursor        uint64 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Offset        uint32 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FinishedCycle) Reset() {
-	*x = FinishedCycle{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinishedCycle) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinishedCycle) ProtoMessage() {}
-
-func (x *FinishedCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+func (x *CycleRecord) GetBusinessDate() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinishedCycle.ProtoReflect.Descriptor instead.
-func (*FinishedCycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *FinishedCycle) GetSummary() *Cycle {
-	if x != nil {
-		return x.Summary
-	}
-	return nil
-}
-
-func (x *FinishedCycle) GetHashlock() []byte {
-	if x != nil {
-		return x.Hashlock
-	}
-	return nil
-}
-
-func (x *FinishedCycle) GetNoWait() bool {
-	if x != nil {
-		return x.NoWait
-	}
-	return false
-}
-
-func (x *FinishedCycle) GetFirstPayer() string {
-	if x != nil {
-		return x.FirstPayer
-	}
-	return ""
-}
-
-func (x *FinishedCycle) GetSetOffLegs() uint32 {
-	if x != nil {
-		return x.SetOffLegs
-	}
-	return 0
-}
-
-func (x *FinishedCycle) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *FinishedCycle) GetCursor() uint64 {
-	if x != nil {
-		return x.Cursor
-	}
-	return 0
-}
-
-func (x *FinishedCycle) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
+		return x.BusinessDate
 	}
 	return 0
 }
@@ -2243,19 +2200,17 @@ type CoordinatorSnapshot struct {
 	Policy                 *CoordinatorPolicy     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
 	Admission              *AdmissionConditions   `protobuf:"bytes,9,opt,name=admission,proto3" json:"admission,omitempty"`
 	FinderLease            *FinderLease           `protobuf:"bytes,10,opt,name=finder_lease,json=finderLease,proto3" json:"finder_lease,omitempty"`
-	// In sequence order.
-	Records []*CycleRecord `protobuf:"bytes,11,rep,name=records,proto3" json:"records,omitempty"`
-	// Encoded Cycle messages, oldest first.
-	RecentCycles [][]byte `protobuf:"bytes,12,rep,name=recent_cycles,json=recentCycles,proto3" json:"recent_cycles,omitempty"`
-	// The entries of the cycle ID index that are not yet in the history, by bucket.
-	IndexBuckets  [][]byte `protobuf:"bytes,13,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records                []*CycleRecord         `protobuf:"bytes,11,rep,name=records,proto3" json:"records,omitempty"`
+	// The entries of the outcome index that are not yet in the history, by bucket, and the number of values that are.
+	IndexBuckets    [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
+	IndexValueCount uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2222,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2235,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2360,13 +2315,6 @@ func (x *CoordinatorSnapshot) GetRecords() []*CycleRecord {
 	return nil
 }
 
-func (x *CoordinatorSnapshot) GetRecentCycles() [][]byte {
-	if x != nil {
-		return x.RecentCycles
-	}
-	return nil
-}
-
 func (x *CoordinatorSnapshot) GetIndexBuckets() [][]byte {
 	if x != nil {
 		return x.IndexBuckets
@@ -2374,14 +2322,21 @@ func (x *CoordinatorSnapshot) GetIndexBuckets() [][]byte {
 	return nil
 }
 
+func (x *CoordinatorSnapshot) GetIndexValueCount() uint64 {
+	if x != nil {
+		return x.IndexValueCount
+	}
+	return 0
+}
+
 var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\x8d\x02\n" +
-	"\x12CoordinatorRequest\x12=\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\x12A\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xf9\x01\n" +
+	"\x12CoordinatorRequest\x12)\n" +
+	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
 	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
 	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\"\x80\x01\n" +
@@ -2395,11 +2350,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12'\n" +
-	"\x05error\x18\x05 \x01(\v2\x11.cervane.v1.ErrorR\x05error\"\x82\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x11.cervane.v1.ErrorR\x05error\"\xb9\x01\n" +
 	"\x10SubmissionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12'\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\x12\x1c\n" +
-	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"M\n" +
+	"\tduplicate\x18\x03 \x01(\bR\tduplicate\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1f\n" +
+	"\vwrong_shard\x18\x05 \x01(\bR\n" +
+	"wrongShard\"M\n" +
 	"\x12FinderLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x03R\n" +
@@ -2410,7 +2368,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"7\n" +
 	"\n" +
 	"CycleBatch\x12)\n" +
-	"\x06cycles\x18\x01 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xf5\x02\n" +
+	"\x06cycles\x18\x01 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xa4\x03\n" +
 	"\fDriverUpdate\x12=\n" +
 	"\tadmission\x18\x01 \x01(\v2\x1f.cervane.v1.AdmissionConditionsR\tadmission\x12\x18\n" +
 	"\areveals\x18\x02 \x03(\x04R\areveals\x121\n" +
@@ -2419,7 +2377,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\boutcomes\x18\x05 \x03(\v2\x1b.cervane.v1.OutcomeDecisionR\boutcomes\x12\x18\n" +
 	"\aretired\x18\x06 \x03(\x04R\aretired\x125\n" +
 	"\aoverdue\x18\a \x03(\v2\x1b.cervane.v1.OverdueDecisionR\aoverdue\x125\n" +
-	"\x06policy\x18\b \x01(\v2\x1d.cervane.v1.CoordinatorPolicyR\x06policy\"\xe0\x01\n" +
+	"\x06policy\x18\b \x01(\v2\x1d.cervane.v1.CoordinatorPolicyR\x06policy\x12-\n" +
+	"\x12reveal_allocations\x18\t \x01(\fR\x11revealAllocations\"\xe0\x01\n" +
 	"\rAbortDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x121\n" +
@@ -2433,7 +2392,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xa1\x03\n" +
+	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xe7\x03\n" +
 	"\x11CoordinatorPolicy\x12\x1e\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\tR\n" +
@@ -2447,7 +2406,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\aset_off\x18\b \x01(\bR\x06setOff\x12\"\n" +
 	"\rmax_in_flight\x18\t \x01(\x04R\vmaxInFlight\x12A\n" +
 	"\vreservation\x18\n" +
-	" \x01(\x0e2\x1f.cervane.v1.ReservationStrategyR\vreservation\"L\n" +
+	" \x01(\x0e2\x1f.cervane.v1.ReservationStrategyR\vreservation\x12\x1f\n" +
+	"\vshard_count\x18\v \x01(\rR\n" +
+	"shardCount\x12#\n" +
+	"\rbusiness_date\x18\f \x01(\rR\fbusinessDate\"L\n" +
 	"\x13AdmissionConditions\x125\n" +
 	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerConditionR\aledgers\"\x81\x01\n" +
 	"\x0fLedgerCondition\x12 \n" +
@@ -2493,11 +2455,13 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\x05 \x01(\x03R\vstartTimeMs\x12/\n" +
 	"\x14last_submitted_at_ms\x18\x06 \x01(\x03R\x11lastSubmittedAtMs\x12,\n" +
 	"\x12last_submission_id\x18\a \x01(\tR\x10lastSubmissionId\x12/\n" +
-	"\x14has_listed_in_flight\x18\b \x01(\bR\x11hasListedInFlight\"|\n" +
+	"\x14has_listed_in_flight\x18\b \x01(\bR\x11hasListedInFlight\"\x9b\x01\n" +
 	"\x11RecentCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xfc\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xfc\x01\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2522,7 +2486,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\fOutcomeCount\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xeb\x04\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\x90\x05\n" +
 	"\vCycleRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.cervane.v1.CyclePhaseR\x05phase\x12+\n" +
@@ -2537,20 +2501,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\v \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
 	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x123\n" +
-	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01B\x15\n" +
+	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01\x12#\n" +
+	"\rbusiness_date\x18\x0e \x01(\rR\fbusinessDateB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_index\"\xfc\x01\n" +
-	"\rFinishedCycle\x12+\n" +
-	"\asummary\x18\x01 \x01(\v2\x11.cervane.v1.CycleR\asummary\x12\x1a\n" +
-	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12\x17\n" +
-	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12\x1f\n" +
-	"\vfirst_payer\x18\x04 \x01(\tR\n" +
-	"firstPayer\x12 \n" +
-	"\fset_off_legs\x18\x05 \x01(\rR\n" +
-	"setOffLegs\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06cursor\x18\a \x01(\x04R\x06cursor\x12\x16\n" +
-	"\x06offset\x18\b \x01(\rR\x06offset\"\xd8\x04\n" +
+	"\x14_contended_leg_index\"\xeb\x04\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -2564,8 +2518,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\ffinder_lease\x18\n" +
 	" \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x121\n" +
 	"\arecords\x18\v \x03(\v2\x17.cervane.v1.CycleRecordR\arecords\x12#\n" +
-	"\rrecent_cycles\x18\f \x03(\fR\frecentCycles\x12#\n" +
-	"\rindex_buckets\x18\r \x03(\fR\findexBuckets*\x82\x01\n" +
+	"\rindex_buckets\x18\x0e \x03(\fR\findexBuckets\x12*\n" +
+	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCountJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +
 	" RESERVATION_STRATEGY_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cRESERVATION_STRATEGY_ORDERED\x10\x01\x12#\n" +
@@ -2595,7 +2549,7 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
@@ -2625,73 +2579,70 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*CoordinatorStatus)(nil),      // 25: cervane.v1.CoordinatorStatus
 	(*OutcomeCount)(nil),           // 26: cervane.v1.OutcomeCount
 	(*CycleRecord)(nil),            // 27: cervane.v1.CycleRecord
-	(*FinishedCycle)(nil),          // 28: cervane.v1.FinishedCycle
-	(*CoordinatorSnapshot)(nil),    // 29: cervane.v1.CoordinatorSnapshot
-	(*CycleSubmission)(nil),        // 30: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 31: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 32: cervane.v1.Error
-	(*Cycle)(nil),                  // 33: cervane.v1.Cycle
-	(CycleStatus)(0),               // 34: cervane.v1.CycleStatus
-	(*SwapTerms)(nil),              // 35: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 36: cervane.v1.Leg
+	(*CoordinatorSnapshot)(nil),    // 28: cervane.v1.CoordinatorSnapshot
+	(*CycleSubmission)(nil),        // 29: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 30: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 31: cervane.v1.Error
+	(*Cycle)(nil),                  // 32: cervane.v1.Cycle
+	(CycleStatus)(0),               // 33: cervane.v1.CycleStatus
+	(*SwapTerms)(nil),              // 34: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 35: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
-	30, // 0: cervane.v1.CoordinatorRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	6,  // 1: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
-	9,  // 2: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
-	3,  // 3: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
-	30, // 4: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	31, // 5: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
-	5,  // 6: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
-	7,  // 7: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	32, // 8: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	32, // 9: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	33, // 10: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	33, // 11: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
-	14, // 12: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 13: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
-	11, // 14: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
-	12, // 15: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
-	13, // 16: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	31, // 17: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	34, // 18: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	31, // 19: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
-	0,  // 20: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
-	15, // 21: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
-	17, // 22: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	18, // 23: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	19, // 24: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	20, // 25: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	23, // 26: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	21, // 27: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	34, // 28: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	34, // 29: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	34, // 30: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	34, // 31: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	32, // 32: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	25, // 33: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	33, // 34: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	26, // 35: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	14, // 36: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 37: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	34, // 38: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	31, // 39: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 40: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	35, // 41: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	36, // 42: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 43: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	31, // 44: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	33, // 45: cervane.v1.FinishedCycle.summary:type_name -> cervane.v1.Cycle
-	26, // 46: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	13, // 47: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	14, // 48: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 49: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	27, // 50: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	6,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
+	9,  // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
+	3,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
+	29, // 3: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	30, // 4: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	5,  // 5: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
+	7,  // 6: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
+	31, // 7: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	31, // 8: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	32, // 9: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	32, // 10: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	14, // 11: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
+	10, // 12: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
+	11, // 13: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
+	12, // 14: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
+	13, // 15: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
+	30, // 16: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	33, // 17: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	30, // 18: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	0,  // 19: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
+	15, // 20: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
+	17, // 21: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
+	18, // 22: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	19, // 23: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	20, // 24: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	23, // 25: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	21, // 26: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	33, // 27: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 28: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 29: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 30: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	31, // 31: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	25, // 32: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	32, // 33: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	26, // 34: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	14, // 35: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 36: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	33, // 37: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	30, // 38: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 39: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	34, // 40: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	35, // 41: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 42: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	30, // 43: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	26, // 44: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	13, // 45: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	14, // 46: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 47: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	27, // 48: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2716,7 +2667,7 @@ func file_cervane_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"iter"
+
+	"github.com/cervane/cervane/internal/base/compact"
+)
+
+// recordTable holds the records. A slab is used instead of a ring, because one
+// cycle that awaits a dead ledger would keep a ring from ever advancing.
+type recordTable struct {
+	slab       compact.SharedSlab[Record]
+	bySequence compact.HashIndex
+	// bySubmissionID has the records without an outcome.
+	bySubmissionID compact.HashIndex
+}
+
+// hashSequence spreads consecutive sequences evenly, by Fibonacci hashing.
+func hashSequence(sequence uint64) uint64 { return sequence * 0x9e3779b97f4a7c15 >> 32 }
+
+// addRecord stores a copy of record, and returns it for modification.
+func (t *recordTable) addRecord(record *Record) *Record {
+	slot := t.slab.Add(*record)
+	t.bySequence.Insert(hashSequence(record.sequence), slot)
+	if !record.hasOutcome() {
+		t.bySubmissionID.Insert(compact.HashString(record.terms.SubmissionID), slot)
+	}
+	stored := t.slab.Modify(slot)
+	stored.slot = slot
+	return stored
+}
+
+// releaseSubmissionID follows the outcome of record.
+func (t *recordTable) releaseSubmissionID(record *Record) {
+	t.bySubmissionID.Remove(compact.HashString(record.terms.SubmissionID), record.slot)
+}
+
+func (t *recordTable) removeRecord(record *Record) {
+	t.bySequence.Remove(hashSequence(record.sequence), record.slot)
+	t.slab.Remove(record.slot)
+}
+
+// findBySequence returns a record for modification, or nil.
+func (t *recordTable) findBySequence(sequence uint64) *Record {
+	for slot := range t.bySequence.Find(hashSequence(sequence)) {
+		if t.slab.Get(slot).sequence == sequence {
+			return t.slab.Modify(slot)
+		}
+	}
+	return nil
+}
+
+// findBySubmissionID returns a record without an outcome for reading, or nil.
+func (t *recordTable) findBySubmissionID(submissionID string) *Record {
+	for slot := range t.bySubmissionID.Find(compact.HashString(submissionID)) {
+		if record := t.slab.Get(slot); record.terms.SubmissionID == submissionID {
+			return record
+		}
+	}
+	return nil
+}
+
+// recordView is the state of a recordTable at one moment. Its user releases it.
+type recordView struct{ *compact.View[Record] }
+
+func (t *recordTable) captureView() recordView { return recordView{t.slab.Capture()} }
+
+// iterateRecords yields the records in no particular order.
+func (v recordView) iterateRecords() iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for slot := range v.GetLength() {
+			if record := v.Get(slot); record.sequence != 0 && !yield(record) {
+				return
+			}
+		}
+	}
+}

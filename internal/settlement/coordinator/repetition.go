@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// idSubmission is the kind of a submission's used ID. Its value is stored.
+	idSubmission = 's'
+	// finderBatchKeyPrefix starts the history key that marks a finder's batch as applied.
+	finderBatchKeyPrefix = "b"
+	// A verdict is the refusal reason in its low reasonBits, then the status, and verdictNoWait.
+	reasonBits    = 8
+	verdictNoWait = 1 << 15
+	// maxRepeatReadBytes bounds the records that one entry reads for repeated submissions, to about 10 ms.
+	maxRepeatReadBytes = 8 << 20
+	// minRecordReadBytes is the size of a stream's block, which a read of any of its records decodes.
+	minRecordReadBytes = 64 << 10
+)
+
+func isFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, swap.FinderPrefix) }
+
+func getIDKey(submissionID string) machine.IDKey {
+	return machine.NewIDKey(idSubmission, "", submissionID)
+}
+
+// registerFinderBatch returns false for a resent batch. A finder repeats an ID only with its
+// whole batch, so one history key for the batch replaces a used ID for each cycle.
+func (m *Machine) registerFinderBatch(firstID string) bool {
+	key := []byte(finderBatchKeyPrefix + firstID)
+	isNew := m.history.Get(key) == nil
+	if isNew {
+		m.history.Put(key, []byte{1})
+	}
+	return isNew
+}
+
+// computeDigest is equal for every rotation of the legs. It need not resist
+// collisions: a match by one would repeat an outcome, and start nothing.
+func computeDigest(submission *wire.Submission) uint64 {
+	legs, firstIndex := submission.GetLegs(), 0
+	for index := range legs {
+		if legs[index].Payer < legs[firstIndex].Payer {
+			firstIndex = index
+		}
+	}
+	var buffer [512]byte
+	fields := binary.AppendVarint(buffer[:0], submission.Amount)
+	for offset := range legs {
+		leg := &legs[(firstIndex+offset)%len(legs)]
+		fields = append(append(append(fields, leg.Ledger), leg.Payer...), 0)
+		fields = append(binary.AppendUvarint(fields, uint64(len(leg.Allocations))), leg.Allocations...)
+	}
+	return xxhash.Sum64(fields)
+}
+
+// recordUsedID makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
+func recordUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
+	verdict := uint16(outcome.Status)<<reasonBits | uint16(outcome.Reason)
+	if outcome.NoWait {
+		verdict |= verdictNoWait
+	}
+	history.PutID(getIDKey(outcome.ID),
+		machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset, Verdict: verdict})
+}
+
+// checkRepetition reports a conflict unless submission repeats the first use of its ID.
+// amount is that of the first use, or of submission if that is no longer known.
+func checkRepetition(submission *wire.Submission, amount int64, noWait bool, digest uint64) *pb.Error {
+	const format = "submission_id=%q was used with %s=%v, and now has %v"
+	const code = pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+	switch {
+	case submission.Amount != amount:
+		return pb.NewError(code, format, submission.ID, "amount", amount, submission.Amount)
+	case submission.NoWait != noWait:
+		return pb.NewError(code, format, submission.ID, "no_wait", noWait, submission.NoWait)
+	case computeDigest(submission) != digest:
+		return pb.NewError(code, "submission_id=%q was used with other legs or another amount", submission.ID)
+	}
+	return nil
+}
+
+func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *Record) *pb.SubmissionResult {
+	first := &m.outcome.Submission
+	record.decodeSubmission(first)
+	conflict := checkRepetition(submission, first.Amount, first.NoWait, computeDigest(first))
+	return &pb.SubmissionResult{Error: conflict, Duplicate: conflict == nil}
+}
+
+// repeatReader keeps the last record that an entry has read, which the next repetition is likely to share.
+type repeatReader struct {
+	cursor    uint64
+	reader    wire.OutcomeReader
+	readBytes int
+}
+
+// answerFinishedRepetition changes no state, so only a replica that responds reads the outcome.
+func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used machine.IDRecord) *pb.SubmissionResult {
+	if !m.entry.NeedsResponses {
+		return nil
+	}
+	amount, first, repeats := submission.Amount, &m.outcome, &m.repeats
+	switch {
+	case used.Cursor == m.cursor:
+		repeats.cursor, repeats.reader = 0, wire.NewOutcomeReader(m.events)
+	case used.Cursor == repeats.cursor:
+	case repeats.readBytes >= maxRepeatReadBytes:
+		// The gateway then asks with a query, which does not delay the log.
+		return &pb.SubmissionResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"submission_id=%q has an outcome that shard=%d has not read", submission.ID, m.shard)}
+	default:
+		record := m.history.GetRecord(machine.StreamEvents, used.Cursor)
+		repeats.cursor, repeats.reader = used.Cursor, wire.NewOutcomeReader(record)
+		if record != nil {
+			repeats.readBytes += max(len(record), minRecordReadBytes)
+		}
+	}
+	repeats.reader.SetOffset(used.Detail)
+	isRetained := repeats.reader.ReadOutcome(first)
+	if isRetained {
+		amount = first.Amount
+	}
+	switch conflict := checkRepetition(submission, amount, used.Verdict&verdictNoWait != 0, used.Digest); {
+	case conflict != nil:
+		return &pb.SubmissionResult{Error: conflict}
+	case isRetained:
+		return &pb.SubmissionResult{Duplicate: true, Cycle: m.renderer.BuildCycle(first)}
+	}
+	message := submission.BuildMessage()
+	return &pb.SubmissionResult{Duplicate: true, Cycle: &pb.Cycle{
+		SubmissionId: message.SubmissionId, Amount: message.Amount, Legs: message.Legs, HopCount: uint32(len(message.Legs)),
+		Status: pb.CycleStatus(used.Verdict &^ verdictNoWait >> reasonBits), Reason: pb.RefusalReason(uint8(used.Verdict)),
+	}}
+}
