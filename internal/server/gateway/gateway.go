@@ -69,7 +69,7 @@ func New(config Config) (*Gateway, error) {
 		metrics:    newMetrics(config.Registerer),
 	}
 	for index, client := range config.Ledgers {
-		ledger := &ledgerGroup{group: newGroup("ledger", index, client)}
+		ledger := newLedgerGroup(index, client)
 		g.ledgers, g.feeds = append(g.ledgers, ledger), append(g.feeds, newEventFeed(ledger))
 	}
 	for index, client := range config.Shards {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -105,6 +106,13 @@ func (s *shardGroup) probeStatus(ctx context.Context) *pb.CoordinatorStatus {
 type ledgerGroup struct {
 	group
 	inFlightCount atomic.Int64
+	names         *journal.NameCache
+}
+
+func newLedgerGroup(index int, client *replica.Client) *ledgerGroup {
+	ledger := &ledgerGroup{group: newGroup("ledger", index, client)}
+	ledger.names = journal.NewNameCache(ledger.number, client.QueryLinearizable)
+	return ledger
 }
 
 func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {

@@ -77,3 +77,15 @@ func RestoreWriter(ledger uint32, encoded []byte) (*Writer, error) {
 	}
 	return w, d.getError()
 }
+
+// ImportAccounts gives names the next account numbers, without records. It serves a migration.
+func (w *Writer) ImportAccounts(names []string) {
+	for _, name := range names {
+		w.names.AddName(name)
+	}
+}
+
+// ImportPosition describes the last batch, which has a public event, and may have expired. It serves a migration.
+func (w *Writer) ImportPosition(cursor uint64, timeMS int64) {
+	w.lastCursor, w.eventCursor, w.lastTimeMS = cursor, cursor, timeMS
+}
