@@ -53,6 +53,10 @@ type Client struct {
 	cervanev1connect.ClearingServiceClient
 	transport    *failoverTransport
 	retryTimeout time.Duration
+	// These are the arguments of ClearingServiceClient's constructor.
+	httpClient connect.HTTPClient
+	baseURL    string
+	options    connect.ClientOption
 }
 
 // New returns a client. It connects on first use.
@@ -74,14 +78,18 @@ func New(config Config) (*Client, error) {
 }
 
 func newClient(transport *failoverTransport, token string, retryTimeout time.Duration) *Client {
-	service := cervanev1connect.NewClearingServiceClient(
-		&authorizingClient{transport: transport, authorization: "Bearer " + token},
-		"https://"+transport.addresses[0],
+	httpClient := &authorizingClient{transport: transport, authorization: "Bearer " + token}
+	baseURL := "https://" + transport.addresses[0]
+	options := connect.WithClientOptions(
 		connect.WithGRPC(),
 		connect.WithCodec(wire.BinaryCodec{}),
 		connect.WithInterceptors(newRetryInterceptor(retryTimeout)),
 	)
-	return &Client{ClearingServiceClient: service, transport: transport, retryTimeout: retryTimeout}
+	return &Client{
+		ClearingServiceClient: cervanev1connect.NewClearingServiceClient(httpClient, baseURL, options),
+		transport:             transport, retryTimeout: retryTimeout,
+		httpClient: httpClient, baseURL: baseURL, options: options,
+	}
 }
 
 // WithToken returns a client that shares c's connections and sends another token.

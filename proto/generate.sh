@@ -16,6 +16,11 @@ install_tool github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
 install_tool google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 install_tool connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 
+# Both templates write NAME_vtproto.pb.go.
+buf generate --template buf.gen.reuse.yaml --path cervane/v1/types.proto --path cervane/v1/events.proto
+for name in types events; do
+  mv "cervane/v1/${name}_vtproto.pb.go" "cervane/v1/${name}_reuse.pb.go"
+done
 buf generate
 # The public API is served with Connect, and the services between nodes with gRPC.
 buf generate --template buf.gen.grpc.yaml --exclude-path cervane/v1/api.proto

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,16 +16,34 @@ type account struct {
 
 // accountChange is what one event does to one account, and what it reports.
 type accountChange struct {
-	participant                 string
+	participant string
+	// key is the fingerprint of participant.
+	key                         fingerprint
 	balance, reserved, escrowed int64
 	reportedBalance             int64
 	// reportedReserved is nil if the event does not carry it.
 	reportedReserved *int64
 }
 
+func (l *ledgerAudit) openAccount(key fingerprint, participant string) *account {
+	state, isNew := l.accounts.findOrAddValue(key)
+	if isNew {
+		l.names = protowire.AppendString(l.names, participant)
+	}
+	return state
+}
+
+func (l *ledgerAudit) indexNames() map[fingerprint]string {
+	names := map[fingerprint]string{}
+	for rest := l.names; len(rest) > 0; {
+		name, size := protowire.ConsumeString(rest)
+		names[hashText(name)], rest = name, rest[size:]
+	}
+	return names
+}
+
 func (l *ledgerAudit) applyAccountChange(change accountChange) {
-	key := hashText(change.participant)
-	state := l.accounts[key]
+	state := l.openAccount(change.key, change.participant)
 	state.balance += change.balance
 	state.reserved += change.reserved
 	state.escrowed += change.escrowed
@@ -45,23 +65,32 @@ func (l *ledgerAudit) applyAccountChange(change accountChange) {
 		l.addViolation(checkReserved, "participant=%q has reserved=%d and balance=%d",
 			change.participant, state.reserved, state.balance)
 	}
-	l.accounts[key] = state
+}
+
+func getTransferWrite(event *pb.TransferEvent) write {
+	return write{
+		kind: writeTransfer, actor: event.Payer, id: event.RequestId, counterparty: event.Payee, amount: event.Amount,
+	}
 }
 
 func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent) {
-	applied := write{kind: writeTransfer, actor: event.Payer, id: event.RequestId, counterparty: event.Payee, amount: event.Amount}
+	applied := getTransferWrite(event)
 	if event.Amount <= 0 {
 		l.addViolation(checkBalances, "the %s is not positive", applied)
 	}
-	l.applyAccountChange(accountChange{participant: event.Payer, balance: -event.Amount, reportedBalance: event.PayerBalance})
-	l.applyAccountChange(accountChange{participant: event.Payee, balance: event.Amount, reportedBalance: event.PayeeBalance})
+	l.applyAccountChange(accountChange{
+		participant: event.Payer, key: hashText(event.Payer), balance: -event.Amount, reportedBalance: event.PayerBalance,
+	})
+	l.applyAccountChange(accountChange{
+		participant: event.Payee, key: hashText(event.Payee), balance: event.Amount, reportedBalance: event.PayeeBalance,
+	})
 	if l.writes.observeEvent(applied) {
 		l.addViolation(checkAcknowledgedWrite, "the %s was applied twice", applied)
 	}
 }
 
 func (l *ledgerAudit) compareAccount(reported *pb.Account, failed check) {
-	expected := l.accounts[hashText(reported.Participant)]
+	expected, _ := l.accounts.getValue(hashText(reported.Participant))
 	if l.isTruncated() {
 		expected.adoptUnknownFunds(reported.Balance, &reported.Reserved)
 		expected.escrowed = reported.Escrowed
@@ -77,17 +106,17 @@ func (l *ledgerAudit) compareAccount(reported *pb.Account, failed check) {
 // Those that changed later cannot be compared, because the moment of their
 // reading is unknown.
 func (l *ledgerAudit) compareFinalAccounts(accounts []*pb.Account, readCursor uint64) {
-	listed := make(map[fingerprint]bool, len(accounts))
+	var listed table[struct{}]
 	for _, reported := range accounts {
 		key := hashText(reported.Participant)
-		listed[key] = true
-		if l.accounts[key].changedCursor <= readCursor {
+		listed.putValue(key, struct{}{})
+		if state, _ := l.accounts.getValue(key); state.changedCursor <= readCursor {
 			l.compareAccount(reported, checkFinalState)
 		}
 	}
 	missingCount := 0
-	for key, state := range l.accounts {
-		if !listed[key] && state.changedCursor <= readCursor && (state.balance != 0 || state.escrowed != 0) {
+	for key, state := range l.accounts.iterateEntries() {
+		if listed.findValue(key) == nil && state.changedCursor <= readCursor && (state.balance != 0 || state.escrowed != 0) {
 			missingCount++
 		}
 	}

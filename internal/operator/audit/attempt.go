@@ -1,44 +1,91 @@
 package audit
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// attemptTerms is what the join across ledgers keeps of SwapTerms.
+type attemptTerms struct {
+	hashlock [sha256.Size]byte
+	// digest covers every field of the terms.
+	digest               fingerprint
+	ledgers              [maxHopCount]uint8
+	hopCount             int
+	amount, leaseUntilMS int64
+}
+
+// legUpdate is a leg's transition, as the join across ledgers needs it.
+type legUpdate struct {
+	terms attemptTerms
+	// submissionID points into the event's batch.
+	submissionID                   string
+	submissionKey, payer, payee    fingerprint
+	firstTimeoutMS, finalTimeoutMS int64
+	index                          int
+	state                          pb.LegState
+}
+
+func (u *legUpdate) describeLeg() string {
+	return formatLeg(u.terms.hashlock[:], uint32(u.index))
+}
+
 // attempt joins the legs of one swap across its ledgers.
 type attempt struct {
-	terms *pb.SwapTerms
-	// legs, states and the cursors of those states are by leg index. A leg that was not seen is nil.
-	legs         [maxHopCount]*pb.Leg
-	states       [maxHopCount]pb.LegState
-	cursors      [maxHopCount]uint64
-	openCount    int
-	claimedCount int
+	attemptTerms
+	openCount, claimedCount uint8
+	// states, payers, payees and the cursors of the claims are by leg index. A leg that was not seen is UNSPECIFIED.
+	states         [maxHopCount]uint8
+	payers, payees [maxHopCount]fingerprint
+	claimCursors   [maxHopCount]uint64
 }
 
 // getHashlockPrefix identifies an attempt once its record is gone. It is never 0.
-func getHashlockPrefix(hashlock []byte) uint64 {
-	return binary.BigEndian.Uint64(hashlock) | 1
+func (t *attemptTerms) getHashlockPrefix() uint64 {
+	return binary.BigEndian.Uint64(t.hashlock[:]) | 1
+}
+
+func hashPayment(payer, payee fingerprint, ledger uint32, amount int64) fingerprint {
+	return payer.addNumber(uint64(payee)).addNumber(uint64(ledger)).addNumber(uint64(amount)).addNumber(0)
 }
 
 // hashLegs returns a digest of a cycle's payments that ignores their rotation.
-func hashLegs(amount int64, legs []*pb.Leg) fingerprint {
-	var sum fingerprint
+func hashLegs(amount int64, legs []*pb.Leg) (sum fingerprint) {
 	for _, leg := range legs {
-		payment := hashText(leg.Payer).addText(leg.Payee).addNumber(uint64(leg.Ledger))
-		sum += payment.addNumber(uint64(amount)).addNumber(0)
+		sum += hashPayment(hashText(leg.Payer), hashText(leg.Payee), leg.Ledger, amount)
 	}
 	return sum
 }
 
-func (a *attempt) getHopCount() int {
-	return len(a.terms.Ledgers)
+// hashLegs is the function of that name for the legs that the ledgers reported.
+func (a *attempt) hashLegs() (sum fingerprint) {
+	for index := range a.hopCount {
+		sum += hashPayment(a.payers[index], a.payees[index], uint32(a.ledgers[index]), a.amount)
+	}
+	return sum
+}
+
+func (a *attempt) getState(index int) pb.LegState {
+	return pb.LegState(a.states[index])
+}
+
+func (a *attempt) hasLeg(index int) bool {
+	return a.getState(index) != pb.LegState_LEG_STATE_UNSPECIFIED
+}
+
+func (a *attempt) listStates() (states []pb.LegState) {
+	for index := range a.hopCount {
+		states = append(states, a.getState(index))
+	}
+	return states
 }
 
 func (a *attempt) isFullyClaimed() bool {
-	return a.claimedCount == a.getHopCount()
+	return int(a.claimedCount) == a.hopCount
 }
 
 // isConcluded reports whether the attempt holds nothing and is all or nothing so far.
@@ -46,64 +93,62 @@ func (a *attempt) isConcluded() bool {
 	return a.isFullyClaimed() || a.openCount == 0 && a.claimedCount == 0
 }
 
-// findRingDefect returns why leg cannot be at index of the ring seen so far, or "".
-func (a *attempt) findRingDefect(index int, leg *pb.Leg) string {
-	hopCount := a.getHopCount()
-	if preceding := a.legs[(index+hopCount-1)%hopCount]; preceding != nil && preceding.Payee != leg.Payer {
-		return fmt.Sprintf("payer=%q is not the preceding leg's payee=%q", leg.Payer, preceding.Payee)
-	}
-	if following := a.legs[(index+1)%hopCount]; following != nil && following.Payer != leg.Payee {
-		return fmt.Sprintf("payee=%q is not the following leg's payer=%q", leg.Payee, following.Payer)
-	}
-	for _, other := range a.legs[:hopCount] {
-		if other != nil && other.Payer == leg.Payer {
-			return fmt.Sprintf("payer=%q pays two legs", leg.Payer)
-		}
+// findRingDefect returns why update cannot be a leg of the ring seen so far, or "".
+func (a *attempt) findRingDefect(update *legUpdate) string {
+	preceding, following := (update.index+a.hopCount-1)%a.hopCount, (update.index+1)%a.hopCount
+	switch {
+	case update.terms.digest != a.digest:
+		return "it has other terms than an earlier leg"
+	case a.hasLeg(preceding) && a.payees[preceding] != update.payer:
+		return fmt.Sprintf("its payer is not the payee of leg_index=%d", preceding)
+	case a.hasLeg(following) && a.payers[following] != update.payee:
+		return fmt.Sprintf("its payee is not the payer of leg_index=%d", following)
+	case slices.Contains(a.payers[:a.hopCount], update.payer):
+		return fmt.Sprintf("its payer also pays leg_index=%d", slices.Index(a.payers[:], update.payer))
 	}
 	return ""
 }
 
-func (a *attempt) observeLeg(event *pb.LegEvent, cursor uint64, findings *findings) {
-	index, next := int(event.Status.LegIndex), event.Status.State
-	if a.legs[index] == nil {
-		if !areTermsEqual(a.terms, event.Terms) {
-			findings.addFinding(checkRing, "%s has other terms than an earlier leg", describeLeg(event))
-		} else if defect := a.findRingDefect(index, event.Leg); defect != "" {
-			findings.addFinding(checkRing, "%s: %s", describeLeg(event), defect)
+func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *findings) {
+	index, previous := update.index, a.getState(update.index)
+	switch {
+	case !a.hasLeg(index):
+		if defect := a.findRingDefect(update); defect != "" {
+			findings.addFinding(checkRing, "%s: %s", update.describeLeg(), defect)
 		}
-		a.legs[index] = event.Leg
-	} else if !isOpenState(a.states[index]) {
-		findings.addFinding(checkLegTransition, "%s goes to %s after it was %s", describeLeg(event), next, a.states[index])
-	}
-	if isOpenState(a.states[index]) {
+		a.payers[index], a.payees[index] = update.payer, update.payee
+	case isOpenState(previous):
 		a.openCount--
+	default:
+		findings.addFinding(checkLegTransition, "%s goes to %s after it was %s", update.describeLeg(), update.state, previous)
 	}
-	if isOpenState(next) {
+	if isOpenState(update.state) {
 		a.openCount++
-	} else if next == pb.LegState_LEG_STATE_CLAIMED {
+	} else if update.state == pb.LegState_LEG_STATE_CLAIMED {
 		a.claimedCount++
+		a.claimCursors[index] = cursor
 	}
-	a.states[index], a.cursors[index] = next, cursor
+	a.states[index] = uint8(update.state)
 }
 
 // isLegLost reports whether the leg at index can no longer be claimed.
 func (a *attempt) isLegLost(index int, end *historyEnd) bool {
-	switch a.states[index] {
+	switch a.getState(index) {
 	case pb.LegState_LEG_STATE_CLAIMED, pb.LegState_LEG_STATE_LOCKED:
 		return false
 	case pb.LegState_LEG_STATE_REFUNDED, pb.LegState_LEG_STATE_RELEASED:
 		return true
 	default:
 		// The lock may lie beyond the end of what was read from its ledger.
-		ledger := end.ledgers[a.terms.Ledgers[index]-1]
-		return ledger.timeMS >= a.terms.LeaseUntilMs || ledger.complete && a.isClaimedBeforeEnd(end)
+		ledger := end.ledgers[a.ledgers[index]-1]
+		return ledger.timeMS >= a.leaseUntilMS || ledger.complete && a.isClaimedBeforeEnd(end)
 	}
 }
 
 // isClaimedBeforeEnd reports whether a claim precedes its ledger's final state.
 func (a *attempt) isClaimedBeforeEnd(end *historyEnd) bool {
-	for index, ledger := range a.terms.Ledgers {
-		if a.states[index] == pb.LegState_LEG_STATE_CLAIMED && a.cursors[index] <= end.ledgers[ledger-1].statusCursor {
+	for index, ledger := range a.ledgers[:a.hopCount] {
+		if a.getState(index) == pb.LegState_LEG_STATE_CLAIMED && a.claimCursors[index] <= end.ledgers[ledger-1].statusCursor {
 			return true
 		}
 	}
@@ -116,14 +161,13 @@ func (a *attempt) findLosers(end *historyEnd) (losers []string, isSplit bool) {
 	if a.claimedCount == 0 {
 		return nil, false
 	}
-	for index := range a.getHopCount() {
+	for index := range a.hopCount {
 		if !a.isLegLost(index, end) {
 			continue
 		}
 		isSplit = true
-		following := (index + 1) % a.getHopCount()
-		if a.legs[following] != nil && !a.isLegLost(following, end) {
-			losers = append(losers, a.legs[following].Payer)
+		if following := (index + 1) % a.hopCount; a.hasLeg(following) && !a.isLegLost(following, end) {
+			losers = append(losers, end.ledgers[a.ledgers[following]-1].getNames()[a.payers[following]])
 		}
 	}
 	return losers, isSplit

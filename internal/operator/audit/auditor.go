@@ -13,6 +13,7 @@ package audit
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -26,6 +27,9 @@ const (
 	minHopCount = 2
 	maxHopCount = 8
 
+	// MaxLedgerCount is the number of ledgers to which a cluster can grow.
+	MaxLedgerCount = 64
+
 	// releaseBoundMS is the time after a cycle's final timeout by which its
 	// escrows are released and its outcome is known.
 	releaseBoundMS = 30_000
@@ -37,7 +41,7 @@ const (
 // Config describes the audited cluster. Callbacks are optional. They run on the
 // goroutines that feed the auditor, concurrently, and must not call it.
 type Config struct {
-	// LedgerCount is the number of ledgers, which are numbered from 1.
+	// LedgerCount is the number of ledgers, which are numbered from 1. See also ObserveLedgerCount.
 	LedgerCount int
 	// FirstTimeoutMS and StaggerMS bound the outcome of a submission whose
 	// terms never became visible. 0 selects the protocol's default.
@@ -56,7 +60,7 @@ type Config struct {
 	OnLegRow func(row LegRow)
 	// OnCounts receives the counts that one event batch added.
 	OnCounts func(ledger uint32, timeMS int64, added Counts)
-	// OnOutcome receives the first final outcome of each submission.
+	// OnOutcome receives the first final outcome of each submission. It must not keep cycle.
 	OnOutcome func(cycle *pb.Cycle, receivedAtMS int64)
 }
 
@@ -64,8 +68,10 @@ type Config struct {
 type Auditor struct {
 	config   Config
 	findings *findings
-	ledgers  []*ledgerAudit
 	cycles   *cycleAudit
+	// ledgers is valid up to ledgerCount.
+	ledgers     [MaxLedgerCount]*ledgerAudit
+	ledgerCount atomic.Int32
 
 	mutex      sync.Mutex
 	outages    []Outage
@@ -78,37 +84,67 @@ func New(config Config) *Auditor {
 	config.StaggerMS = cmp.Or(config.StaggerMS, defaultStaggerMS)
 	auditor := &Auditor{config: config, findings: &findings{}, deviations: map[string]bool{}}
 	auditor.cycles = newCycleAudit(&auditor.config, auditor.findings)
-	for ledger := range uint32(config.LedgerCount) {
-		auditor.ledgers = append(auditor.ledgers, newLedgerAudit(ledger+1, &auditor.config, auditor.findings, auditor.cycles))
-	}
+	auditor.ObserveLedgerCount(config.LedgerCount)
 	return auditor
 }
 
-// withLedger runs update under the lock of ledger, or records a violation if
-// there is no such ledger.
-func (a *Auditor) withLedger(ledger uint32, update func(*ledgerAudit)) {
-	if ledger < 1 || int(ledger) > len(a.ledgers) {
-		a.findings.addFinding(checkStream, "ledger=%d is outside 1..%d", ledger, len(a.ledgers))
-		return
+// ObserveLedgerCount records that the cluster has grown to at least ledgerCount ledgers.
+func (a *Auditor) ObserveLedgerCount(ledgerCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := len(a.listLedgers()); index < min(ledgerCount, MaxLedgerCount); index++ {
+		a.ledgers[index] = newLedgerAudit(uint32(index+1), &a.config, a.findings, a.cycles)
+		a.ledgerCount.Add(1)
 	}
-	state := a.ledgers[ledger-1]
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	update(state)
 }
 
-// ObserveBatch checks the next batch of a ledger's event stream. A batch without
-// events is a heartbeat. The auditor keeps references into batch, which must not
-// be modified afterwards.
+func (a *Auditor) listLedgers() []*ledgerAudit {
+	return a.ledgers[:a.ledgerCount.Load()]
+}
+
+// findLedger records a violation, and returns nil, if there is no such ledger.
+func (a *Auditor) findLedger(ledger uint32) *ledgerAudit {
+	ledgers := a.listLedgers()
+	if ledger < 1 || int(ledger) > len(ledgers) {
+		a.findings.addFinding(checkStream, "ledger=%d is outside 1..%d", ledger, len(ledgers))
+		return nil
+	}
+	return ledgers[ledger-1]
+}
+
+// withLedger runs update under the lock of ledger, if there is such a ledger.
+func (a *Auditor) withLedger(ledger uint32, update func(*ledgerAudit)) {
+	if state := a.findLedger(ledger); state != nil {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		update(state)
+	}
+}
+
+// ObserveBatch checks the next batch of a ledger's event stream. A batch without events is a heartbeat.
 func (a *Auditor) ObserveBatch(batch *pb.LedgerEventBatch) {
-	a.withLedger(batch.Ledger, func(l *ledgerAudit) { l.observeBatch(batch) })
+	a.ObserveEncodedBatch(batch, encodeEvents(batch))
+}
+
+// ObserveEncodedBatch is ObserveBatch with the events still encoded, which saves
+// their allocation. It ignores header.Events. The rows that OnLegRow receives point into events.
+func (a *Auditor) ObserveEncodedBatch(header *pb.LedgerEventBatch, events [][]byte) {
+	a.withLedger(header.Ledger, func(l *ledgerAudit) { l.observeBatch(header, events) })
 }
 
 // ObserveRereadBatch compares a batch from a second reading of a ledger's
-// stream with the first reading. The second reading starts where the first did
-// and must reach its last cursor.
-func (a *Auditor) ObserveRereadBatch(batch *pb.LedgerEventBatch) {
-	a.withLedger(batch.Ledger, func(l *ledgerAudit) { l.history.observeReread(batch) })
+// stream, given as to ObserveEncodedBatch, with the first reading. The second
+// reading starts where the first did and must reach its last cursor.
+func (a *Auditor) ObserveRereadBatch(header *pb.LedgerEventBatch, events [][]byte) {
+	a.withLedger(header.Ledger, func(l *ledgerAudit) { l.history.observeReread(header, events) })
+}
+
+func encodeEvents(batch *pb.LedgerEventBatch) [][]byte {
+	events := make([][]byte, len(batch.Events))
+	for index, event := range batch.Events {
+		events[index] = pb.Encode(event)
+	}
+	return events
 }
 
 // ObserveFinalState compares a ledger's own totals and accounts with the
@@ -143,7 +179,9 @@ func (a *Auditor) ObserveTransfer(ledger uint32, requestID, payer, payee string,
 }
 
 func (a *Auditor) observeAcknowledgement(ledger uint32, acknowledged write) {
-	a.withLedger(ledger, func(l *ledgerAudit) { l.writes.observeAcknowledgement(acknowledged) })
+	if state := a.findLedger(ledger); state != nil {
+		state.writes.observeAcknowledgement(acknowledged)
+	}
 }
 
 // ObserveSubmission records that a client submitted a valid cycle, which must
@@ -195,7 +233,7 @@ func (a *Auditor) GetCursor(ledger uint32) (cursor uint64) {
 // GetCounts returns the totals over all ledgers so far.
 func (a *Auditor) GetCounts() Counts {
 	var total Counts
-	for _, state := range a.ledgers {
+	for _, state := range a.listLedgers() {
 		a.withLedger(state.ledger, func(l *ledgerAudit) { total.Add(l.counts) })
 	}
 	return total
@@ -212,9 +250,13 @@ func (a *Auditor) GetViolationCount() int {
 func (a *Auditor) Finish(nowMS int64) *Report {
 	end := &historyEnd{nowMS: nowMS, outages: newOutageSchedule(a.outages), deviations: a.deviations}
 	report := &Report{SinceMS: a.config.SinceMS}
-	for _, state := range a.ledgers {
+	end.ledgerCount = len(a.listLedgers())
+	for index, state := range a.listLedgers() {
 		state.finishAudit(end)
-		end.ledgers = append(end.ledgers, ledgerEnd{timeMS: state.timeMS, complete: state.complete, statusCursor: state.statusCursor})
+		end.ledgers[index] = ledgerEnd{
+			timeMS: state.timeMS, complete: state.complete, statusCursor: state.statusCursor,
+			getNames: sync.OnceValue(state.indexNames),
+		}
 		report.Counts.Add(state.counts)
 		if !state.complete {
 			report.UnreadLedgers = append(report.UnreadLedgers, state.ledger)
@@ -230,7 +272,9 @@ type historyEnd struct {
 	nowMS      int64
 	outages    outageSchedule
 	deviations map[string]bool
-	ledgers    []ledgerEnd
+	// ledgers is zero from ledgerCount on.
+	ledgers     [MaxLedgerCount]ledgerEnd
+	ledgerCount int
 }
 
 type ledgerEnd struct {
@@ -240,4 +284,6 @@ type ledgerEnd struct {
 	// statusCursor is the event cursor of the final state. Whatever caused an
 	// event up to it was read from the other ledgers too.
 	statusCursor uint64
+	// getNames returns the participants that have an account.
+	getNames func() map[fingerprint]string
 }

@@ -177,11 +177,12 @@ func TestAuditorForgetsConcludedState(t *testing.T) {
 	auditor := New(history.config)
 	history.feedConcurrently(auditor)
 	retainedCount := 0
-	for _, ledger := range auditor.ledgers {
-		retainedCount += len(ledger.obligations) + len(ledger.openLegs) + len(ledger.writes.unacknowledged) + len(ledger.writes.unapplied)
+	for _, ledger := range auditor.listLedgers() {
+		retainedCount += ledger.obligations.count + ledger.openLegs.count +
+			ledger.writes.unacknowledged.count + ledger.writes.unapplied.count
 	}
 	for index := range auditor.cycles.shards {
-		retainedCount += len(auditor.cycles.shards[index].open)
+		retainedCount += auditor.cycles.shards[index].open.count
 	}
 	if violationCount := auditor.GetViolationCount(); retainedCount != 0 || violationCount != 0 {
 		t.Errorf("retained_count=%d violation_count=%d, expected 0 and 0", retainedCount, violationCount)
@@ -189,12 +190,12 @@ func TestAuditorForgetsConcludedState(t *testing.T) {
 }
 
 func TestRecentMapIsBounded(t *testing.T) {
-	recent := newRecentMap[int](10)
+	recent := recentMap[int]{capacity: 10}
 	for key := range 1000 {
-		recent.put(fingerprint(key), key)
+		recent.putValue(fingerprint(key), key)
 	}
-	_, hasOld := recent.get(979)
-	if value, hasRecent := recent.get(990); hasOld || !hasRecent || value != 990 {
+	_, hasOld := recent.getValue(979)
+	if value, hasRecent := recent.getValue(990); hasOld || !hasRecent || value != 990 {
 		t.Errorf("has_old=%t has_recent=%t value=%d, expected false, true and 990", hasOld, hasRecent, value)
 	}
 }
@@ -213,15 +214,4 @@ func TestAuditImportsNoImplementationPackage(t *testing.T) {
 			}
 		}
 	}
-}
-
-func BenchmarkAuditor(b *testing.B) {
-	history := createSettledHistory(50_000)
-	var eventCount int64
-	for b.Loop() {
-		auditor := New(history.config)
-		history.feedConcurrently(auditor)
-		eventCount += auditor.GetCounts().Events
-	}
-	b.ReportMetric(float64(eventCount)/b.Elapsed().Seconds(), "events/s")
 }

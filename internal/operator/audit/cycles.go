@@ -1,11 +1,11 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
+	"strings"
 	"sync"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -13,10 +13,11 @@ import (
 
 const (
 	// cycleShardCount keeps 14 streams from contending for one lock.
-	cycleShardCount = 64
+	cycleShardCount = 32
 	// recentVerdictCapacity, for each shard, makes the auditor remember at least
-	// the last 896,000 concluded submissions.
-	recentVerdictCapacity = 14_000
+	// the last 1,280,000 concluded submissions.
+	recentVerdictCapacity = 40_000
+	maxFreeRecords        = 1024
 )
 
 // verdict is the part of a submission that is remembered after it concludes.
@@ -32,24 +33,27 @@ type verdict struct {
 // submission is kept until its outcome is known and agrees with the ledgers.
 type submission struct {
 	verdict
-	id          string
-	firstSeenMS int64
-	attempts    []*attempt
-	// ledgers, firstTimeoutMS and finalTimeoutMS come from the terms if any
-	// were seen, and are estimated from the submission otherwise.
-	ledgers                        []uint32
-	firstTimeoutMS, finalTimeoutMS int64
-	// reportedCycleID and the digests of legs (0 if unknown) are compared with the
-	// claimed attempt.
-	reportedCycleID             string
+	// attempts starts in firstAttempt, which saves an allocation and a cache miss.
+	attempts []attempt
+	// reportedCycleID and the digests of legs (0 if unknown) are compared with the claimed attempt.
 	reportedLegs, submittedLegs fingerprint
+	firstAttempt                [1]attempt
+	reportedCycleID             string
+	id                          string
+	firstSeenMS                 int64
+	// firstTimeoutMS and finalTimeoutMS come from the terms if any were seen. They
+	// and estimatedLedgers come from the submission or the outcome otherwise.
+	firstTimeoutMS, finalTimeoutMS int64
+	estimatedLedgers               []uint32
 }
 
 type cycleShard struct {
 	mutex         sync.Mutex
-	open          map[fingerprint]*submission
+	open          table[*submission]
 	concluded     recentMap[verdict]
 	outcomeCounts map[pb.CycleStatus]int64
+	// freeRecords holds concluded records for reuse.
+	freeRecords []*submission
 }
 
 // cycleAudit joins the ledgers' legs with what clients were told.
@@ -63,32 +67,73 @@ func newCycleAudit(config *Config, findings *findings) *cycleAudit {
 	audit := &cycleAudit{config: config, findings: findings}
 	for index := range audit.shards {
 		shard := &audit.shards[index]
-		shard.open = map[fingerprint]*submission{}
-		shard.concluded = newRecentMap[verdict](recentVerdictCapacity)
+		shard.concluded.capacity = recentVerdictCapacity
 		shard.outcomeCounts = map[pb.CycleStatus]int64{}
 	}
 	return audit
 }
 
-// updateSubmission runs update on the record of id, which it creates if needed
-// and reduces to its verdict once nothing more is expected.
+// updateSubmission runs update on the record of id, under the lock of its shard.
 func (c *cycleAudit) updateSubmission(id string, timeMS int64, update func(*submission, *cycleShard)) {
 	key := hashText(id)
 	shard := &c.shards[key%cycleShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	record := shard.open[key]
-	if record == nil {
-		record = &submission{id: id, firstSeenMS: timeMS}
-		record.verdict, _ = shard.concluded.get(key)
-		shard.open[key] = record
-	}
+	record := shard.openSubmission(key, id, timeMS)
 	update(record, shard)
-	if record.isConcluded() {
-		c.compareClaimedAttempt(record)
-		delete(shard.open, key)
-		shard.concluded.put(key, record.verdict)
+	c.concludeSubmission(shard, key, record)
+}
+
+// openSubmission returns the record of id, whose fingerprint is key, and creates it if needed.
+func (s *cycleShard) openSubmission(key fingerprint, id string, timeMS int64) *submission {
+	stored, isNew := s.open.findOrAddValue(key)
+	if !isNew {
+		return *stored
 	}
+	if last := len(s.freeRecords) - 1; last >= 0 {
+		*stored, s.freeRecords = s.freeRecords[last], s.freeRecords[:last]
+	} else {
+		*stored = &submission{}
+	}
+	record := *stored
+	*record = submission{id: strings.Clone(id), firstSeenMS: timeMS, attempts: record.firstAttempt[:0]}
+	record.verdict, _ = s.concluded.getValue(key)
+	return record
+}
+
+// concludeSubmission reduces record to its verdict if nothing more is expected.
+func (c *cycleAudit) concludeSubmission(shard *cycleShard, key fingerprint, record *submission) {
+	if !record.isConcluded() {
+		return
+	}
+	c.compareClaimedAttempt(record)
+	shard.open.removeKey(key)
+	shard.concluded.putValue(key, record.verdict)
+	if len(shard.freeRecords) < maxFreeRecords {
+		shard.freeRecords = append(shard.freeRecords, record)
+	}
+}
+
+// findAttempt returns the first attempt that isMatch accepts, or nil.
+func (s *submission) findAttempt(isMatch func(*attempt) bool) *attempt {
+	for index := range s.attempts {
+		if isMatch(&s.attempts[index]) {
+			return &s.attempts[index]
+		}
+	}
+	return nil
+}
+
+// listLedgers returns the ledger of each leg, or nil if they are unknown.
+func (s *submission) listLedgers() (ledgers []uint32) {
+	if len(s.attempts) == 0 {
+		return s.estimatedLedgers
+	}
+	last := &s.attempts[len(s.attempts)-1]
+	for _, ledger := range last.ledgers[:last.hopCount] {
+		ledgers = append(ledgers, uint32(ledger))
+	}
+	return ledgers
 }
 
 func (s *submission) isConcluded() bool {
@@ -96,7 +141,7 @@ func (s *submission) isConcluded() bool {
 		s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_SETTLED && !s.fullyClaimed {
 		return false
 	}
-	return !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.isConcluded() })
+	return s.findAttempt(func(a *attempt) bool { return !a.isConcluded() }) == nil
 }
 
 func (s *submission) isReportedUnsettled() bool {
@@ -105,67 +150,22 @@ func (s *submission) isReportedUnsettled() bool {
 
 // compareClaimedAttempt checks that what settled is what was submitted and reported.
 func (c *cycleAudit) compareClaimedAttempt(record *submission) {
-	index := slices.IndexFunc(record.attempts, (*attempt).isFullyClaimed)
-	if index < 0 || record.reportedStatus != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+	claimed := record.findAttempt((*attempt).isFullyClaimed)
+	if claimed == nil || record.reportedStatus != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		return
 	}
-	claimed := record.attempts[index]
 	var cycleID [2 * sha256.Size]byte
-	hex.Encode(cycleID[:], claimed.terms.Hashlock)
+	hex.Encode(cycleID[:], claimed.hashlock[:])
 	if record.reportedCycleID != "" && record.reportedCycleID != string(cycleID[:]) {
 		c.findings.addFinding(checkSettledOutcome, "submission_id=%q is SETTLED as cycle_id=%s, but cycle_id=%x is claimed",
-			record.id, record.reportedCycleID, claimed.terms.Hashlock)
+			record.id, record.reportedCycleID, claimed.hashlock)
 	}
-	legs := claimed.legs[:claimed.getHopCount()]
-	if slices.Contains(legs, nil) {
-		return // A leg was claimed twice, which is already reported.
-	}
-	claimedLegs := hashLegs(claimed.terms.Amount, legs)
+	claimedLegs := claimed.hashLegs()
 	if cmp.Or(record.reportedLegs, claimedLegs) != claimedLegs || cmp.Or(record.submittedLegs, claimedLegs) != claimedLegs {
-		c.findings.addFinding(checkSettledOutcome, "submission_id=%q is SETTLED with another amount or other legs than the claimed cycle_id=%x",
-			record.id, claimed.terms.Hashlock)
+		c.findings.addFinding(checkSettledOutcome,
+			"submission_id=%q is SETTLED with another amount or other legs than the claimed cycle_id=%x",
+			record.id, claimed.hashlock)
 	}
-}
-
-func (c *cycleAudit) observeLeg(event *pb.LegEvent, cursor uint64, timeMS int64) {
-	terms := event.Terms
-	if c.config.beginsBeforeAudit(terms.FirstTimeoutMs) {
-		return
-	}
-	c.updateSubmission(terms.SubmissionId, timeMS, func(record *submission, _ *cycleShard) {
-		prefix := getHashlockPrefix(terms.Hashlock)
-		if record.fullyClaimed && record.claimedHashlock == prefix {
-			c.findings.addFinding(checkLegTransition, "%s goes to %s after the whole cycle was claimed", describeLeg(event), event.Status.State)
-			return
-		}
-		current := record.findOrAddAttempt(terms)
-		if int(event.Status.LegIndex) >= current.getHopCount() {
-			c.findings.addFinding(checkRing, "%s is beyond the hop_count=%d of an earlier leg", describeLeg(event), current.getHopCount())
-			return
-		}
-		current.observeLeg(event, cursor, c.findings)
-		if event.Status.State != pb.LegState_LEG_STATE_CLAIMED {
-			return
-		}
-		if record.claimedHashlock == 0 {
-			record.claimedHashlock = prefix
-			c.checkUnsettledOutcome(record)
-		} else if record.claimedHashlock != prefix && current.claimedCount == 1 {
-			c.findings.addFinding(checkSingleAttempt, "submission_id=%q has claims in a second attempt, cycle_id=%x", record.id, terms.Hashlock)
-		}
-		record.fullyClaimed = record.fullyClaimed || current.isFullyClaimed()
-	})
-}
-
-func (s *submission) findOrAddAttempt(terms *pb.SwapTerms) *attempt {
-	for _, known := range s.attempts {
-		if bytes.Equal(known.terms.Hashlock, terms.Hashlock) {
-			return known
-		}
-	}
-	s.ledgers, s.firstTimeoutMS, s.finalTimeoutMS = terms.Ledgers, terms.FirstTimeoutMs, getFinalTimeoutMS(terms)
-	s.attempts = append(s.attempts, &attempt{terms: terms})
-	return s.attempts[len(s.attempts)-1]
 }
 
 func (c *cycleAudit) checkUnsettledOutcome(record *submission) {
@@ -180,13 +180,13 @@ func (s *submission) setSchedule(legs []*pb.Leg, hopCount int, firstTimeoutMS, s
 		return
 	}
 	if len(legs) > 0 {
-		s.ledgers = make([]uint32, len(legs))
+		s.estimatedLedgers = make([]uint32, len(legs))
 		for index, leg := range legs {
-			s.ledgers[index] = leg.GetLedger()
+			s.estimatedLedgers[index] = leg.GetLedger()
 		}
 	}
 	s.firstTimeoutMS = firstTimeoutMS
-	s.finalTimeoutMS = firstTimeoutMS + int64(max(hopCount, len(s.ledgers), minHopCount)-1)*staggerMS
+	s.finalTimeoutMS = firstTimeoutMS + int64(max(hopCount, len(s.estimatedLedgers), minHopCount)-1)*staggerMS
 }
 
 func (c *cycleAudit) observeSubmission(submitted *pb.CycleSubmission, submittedAtMS int64) {
@@ -204,7 +204,8 @@ func (c *cycleAudit) listUnresolved(seenBeforeMS int64) []string {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
-		for _, record := range shard.open {
+		for _, stored := range shard.open.iterateEntries() {
+			record := *stored
 			if record.reportedStatus == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED && record.firstSeenMS < seenBeforeMS {
 				ids = append(ids, record.id)
 			}

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// fingerprint stands for a tuple of IDs. Maps keyed by fingerprints hold no
+// fingerprint stands for a tuple of IDs. Tables keyed by fingerprints hold no
 // pointers, so the garbage collector never scans the millions of open
 // obligations. Among n live keys, a collision has probability n^2 / 2^65.
 type fingerprint uint64
@@ -24,28 +24,13 @@ func hashText(text string) fingerprint {
 	return fingerprint(xxhash.Sum64String(text))
 }
 
-// recentMap remembers between capacity and 2 x capacity of the latest entries.
-type recentMap[Value any] struct {
-	capacity          int
-	current, previous map[fingerprint]Value
+func hashBytes(data []byte) fingerprint {
+	return fingerprint(xxhash.Sum64(data))
 }
 
-func newRecentMap[Value any](capacity int) recentMap[Value] {
-	return recentMap[Value]{capacity: capacity, current: map[fingerprint]Value{}}
-}
-
-func (m *recentMap[Value]) get(key fingerprint) (Value, bool) {
-	if value, found := m.current[key]; found {
-		return value, true
+func (f fingerprint) addFlag(isSet bool) fingerprint {
+	if isSet {
+		return f.addNumber(1)
 	}
-	value, found := m.previous[key]
-	return value, found
-}
-
-func (m *recentMap[Value]) put(key fingerprint, value Value) {
-	if len(m.current) >= m.capacity {
-		// A cleared and reused map keeps splitting its tables, so its memory grows.
-		m.current, m.previous = make(map[fingerprint]Value, m.capacity), m.current
-	}
-	m.current[key] = value
+	return f.addNumber(0)
 }

@@ -327,7 +327,7 @@ func (h *testHistory) runAudit(recordsFirst bool) *Report {
 		h.feedFinalState(auditor, ledger)
 	}
 	for _, batch := range h.rereadBatches {
-		auditor.ObserveRereadBatch(batch)
+		auditor.ObserveRereadBatch(batch, encodeEvents(batch))
 	}
 	return auditor.Finish(h.nowMS)
 }

@@ -1,10 +1,6 @@
 package audit
 
 import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
-
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,7 +20,6 @@ type historyDigest struct {
 	first, second historyReading
 	// isReread is true once a second reading has begun, even with a heartbeat.
 	isReread bool
-	buffer   []byte
 }
 
 type historyReading struct {
@@ -39,27 +34,25 @@ func (r *historyReading) getCursor() uint64 {
 	return r.segments[len(r.segments)-1].lastCursor
 }
 
-func (h *historyDigest) addBatch(reading *historyReading, batch *pb.LedgerEventBatch) {
-	if reading.batchCount%segmentBatchCount == 0 {
-		reading.segments = append(reading.segments, historySegment{firstCursor: batch.Cursor})
+func (r *historyReading) addBatch(header *pb.LedgerEventBatch, events [][]byte) {
+	if r.batchCount%segmentBatchCount == 0 {
+		r.segments = append(r.segments, historySegment{firstCursor: header.Cursor})
 	}
-	reading.batchCount++
-	size := batch.SizeVT()
-	h.buffer = slices.Grow(h.buffer[:0], size)[:size]
-	_, _ = batch.MarshalToSizedBufferVT(h.buffer) // See pb.Encode: it has no failing path.
-	segment := &reading.segments[len(reading.segments)-1]
-	segment.lastCursor = batch.Cursor
-	segment.digest = segment.digest.addNumber(xxhash.Sum64(h.buffer))
+	r.batchCount++
+	segment := &r.segments[len(r.segments)-1]
+	segment.lastCursor = header.Cursor
+	digest := segment.digest.addNumber(header.Cursor).addNumber(header.PreviousCursor).
+		addNumber(uint64(header.TimeMs)).addNumber(uint64(header.EscrowTotal))
+	for _, event := range events {
+		digest = digest.addNumber(uint64(hashBytes(event)))
+	}
+	segment.digest = digest
 }
 
-func (h *historyDigest) observeFirst(batch *pb.LedgerEventBatch) {
-	h.addBatch(&h.first, batch)
-}
-
-func (h *historyDigest) observeReread(batch *pb.LedgerEventBatch) {
+func (h *historyDigest) observeReread(header *pb.LedgerEventBatch, events [][]byte) {
 	h.isReread = true
-	if len(batch.Events) > 0 && batch.Cursor <= h.first.getCursor() {
-		h.addBatch(&h.second, batch)
+	if len(events) > 0 && header.Cursor <= h.first.getCursor() {
+		h.second.addBatch(header, events)
 	}
 }
 

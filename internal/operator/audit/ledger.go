@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -25,11 +26,14 @@ type ledgerAudit struct {
 	complete     bool
 	statusCursor uint64
 
-	accounts    map[fingerprint]account
+	accounts table[account]
+	// names holds the owner of each account, after its length.
+	names       []byte
 	escrowTotal int64
-	obligations map[fingerprint]obligation
-	// openLegs holds the latest event of each reserved or locked leg.
-	openLegs map[legKey]*pb.LegEvent
+	obligations table[obligation]
+	openLegs    openLegTable
+	// highestNamedLedger is the highest ledger in the terms of any leg.
+	highestNamedLedger uint32
 	// setOffBalances is +1 for each leg whose funding was withheld from its
 	// payer in the current batch, and -1 for each set-off leg claimed in it.
 	setOffBalances map[legKey]int
@@ -38,28 +42,26 @@ type ledgerAudit struct {
 	history     historyDigest
 	counts      Counts
 	batchCounts Counts
+
+	// These are reused by each batch.
+	chunk     []decodedEvent
+	chunkKeys chunkKeys
+	queue     legQueue
 }
 
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
-	return &ledgerAudit{
-		ledger:         ledger,
-		config:         config,
-		findings:       findings,
-		cycles:         cycles,
-		accounts:       map[fingerprint]account{hashText(issuer): {balance: supply}},
-		obligations:    map[fingerprint]obligation{},
-		openLegs:       map[legKey]*pb.LegEvent{},
-		setOffBalances: map[legKey]int{},
-		writes:         newWriteMatcher(!config.Detached),
-	}
+	l := &ledgerAudit{ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{}}
+	l.writes.expectsAcknowledgements, l.writes.applied.capacity = !config.Detached, recentWriteCapacity
+	l.openAccount(hashText(issuer), issuer).balance = supply
+	return l
 }
 
 func (l *ledgerAudit) addViolation(failed check, format string, arguments ...any) {
 	l.findings.addFinding(failed, "ledger=%d cursor=%d: %s", l.ledger, l.cursor, fmt.Sprintf(format, arguments...))
 }
 
-func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch) {
-	if len(batch.Events) == 0 {
+func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) {
+	if len(events) == 0 {
 		l.timeMS = max(l.timeMS, batch.TimeMs)
 		return
 	}
@@ -75,22 +77,13 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch) {
 		l.addViolation(checkStream, "the next batch has time_ms=%d, expected at least %d", batch.TimeMs, l.timeMS)
 	}
 	l.cursor, l.timeMS = batch.Cursor, batch.TimeMs
-	l.history.observeFirst(batch)
+	l.history.first.addBatch(batch, events)
 
-	l.batchCounts = Counts{Events: int64(len(batch.Events))}
-	for _, event := range batch.Events {
-		switch kind := event.Kind.(type) {
-		case *pb.LedgerEvent_Obligation:
-			l.observeObligation(kind.Obligation)
-		case *pb.LedgerEvent_Transfer:
-			l.observeTransfer(kind.Transfer)
-		case *pb.LedgerEvent_Leg:
-			// A transition commits with its batch, whatever time its event states.
-			l.observeLeg(kind.Leg, batch.TimeMs)
-		case *pb.LedgerEvent_Account:
-			l.compareAccount(kind.Account, checkBalances)
-		}
+	l.batchCounts = Counts{Events: int64(len(events))}
+	for chunk := range slices.Chunk(events, chunkSize) {
+		l.observeEvents(l.decodeChunk(chunk))
 	}
+	l.joinQueuedLegs()
 	l.checkSetOffPairs()
 	if batch.EscrowTotal != l.escrowTotal && !followsSkippedHistory {
 		l.addViolation(checkBalances, "escrow_total=%d, expected %d", batch.EscrowTotal, l.escrowTotal)
@@ -99,6 +92,22 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch) {
 	l.counts.Add(l.batchCounts)
 	if l.config.OnCounts != nil {
 		l.config.OnCounts(l.ledger, batch.TimeMs, l.batchCounts)
+	}
+}
+
+func (l *ledgerAudit) observeEvents(events []decodedEvent) {
+	for index := range events {
+		switch event := &events[index]; event.field {
+		case fieldObligation:
+			l.observeObligation(&event.obligationEvent)
+		case fieldTransfer:
+			l.observeTransfer(&event.transfer)
+		case fieldLeg:
+			// A transition commits with its batch, whatever time its event states.
+			l.observeLeg(&event.leg, l.timeMS)
+		case fieldAccount:
+			l.compareAccount(&event.account, checkBalances)
+		}
 	}
 }
 
@@ -124,12 +133,12 @@ func (l *ledgerAudit) observeFinalState(status *pb.LedgerStatus, accounts []*pb.
 
 func (l *ledgerAudit) compareTotals(status *pb.LedgerStatus) {
 	var balanceTotal, reservedTotal, lockedLegCount int64
-	for _, state := range l.accounts {
+	for _, state := range l.accounts.iterateEntries() {
 		balanceTotal += state.balance
 		reservedTotal += state.reserved
 	}
-	for _, event := range l.openLegs {
-		if event.Status.State == pb.LegState_LEG_STATE_LOCKED {
+	for _, open := range l.openLegs.iterateEntries() {
+		if open.state == pb.LegState_LEG_STATE_LOCKED {
 			lockedLegCount++
 		}
 	}
@@ -140,7 +149,7 @@ func (l *ledgerAudit) compareTotals(status *pb.LedgerStatus) {
 		{"balance_total", status.BalanceTotal, balanceTotal},
 		{"reserved_total", status.ReservedTotal, reservedTotal},
 		{"escrow_total", status.EscrowTotal, l.escrowTotal},
-		{"open_obligation_count", int64(status.OpenObligationCount), int64(len(l.obligations))},
+		{"open_obligation_count", int64(status.OpenObligationCount), int64(l.obligations.count)},
 		{"locked_leg_count", int64(status.LockedLegCount), lockedLegCount},
 	} {
 		if total.reported != total.expected {
@@ -151,6 +160,9 @@ func (l *ledgerAudit) compareTotals(status *pb.LedgerStatus) {
 
 func (l *ledgerAudit) finishAudit(end *historyEnd) {
 	l.finishOpenLegs()
+	if int(l.highestNamedLedger) > end.ledgerCount {
+		l.addViolation(checkRing, "a cycle names ledger=%d, outside 1..%d", l.highestNamedLedger, end.ledgerCount)
+	}
 	if !l.complete {
 		if !end.outages.isUnreadable(l.ledger, end.nowMS) {
 			l.addViolation(checkStream, "the final state could not be read, and no injected outage explains it")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -21,8 +22,12 @@ func compareLegKeys(a, b legKey) int {
 	return cmp.Or(bytes.Compare(a.hashlock[:], b.hashlock[:]), cmp.Compare(a.index, b.index))
 }
 
-func describeLeg(event *pb.LegEvent) string {
-	return fmt.Sprintf("cycle_id=%x leg_index=%d", event.GetTerms().GetHashlock(), event.GetStatus().GetLegIndex())
+func describeLeg(event *legEvent) string {
+	return formatLeg(event.Terms.Hashlock, event.Status.LegIndex)
+}
+
+func formatLeg(hashlock []byte, index uint32) string {
+	return fmt.Sprintf("cycle_id=%s leg_index=%d", hex.EncodeToString(hashlock), index)
 }
 
 func getLegTimeoutMS(terms *pb.SwapTerms, legIndex uint32) int64 {
@@ -34,17 +39,18 @@ func getFinalTimeoutMS(terms *pb.SwapTerms) int64 {
 }
 
 // findLegDefect returns why event cannot be a leg of a cycle on ledger, or "".
-func (l *ledgerAudit) findLegDefect(event *pb.LegEvent) string {
-	terms, leg := event.GetTerms(), event.GetLeg()
-	hopCount := len(terms.GetLedgers())
+func (l *ledgerAudit) findLegDefect(event *legEvent) string {
+	terms, leg := event.Terms, event.Leg
+	hopCount := len(terms.Ledgers)
 	switch {
-	case leg == nil || event.Status == nil || len(terms.GetHashlock()) != sha256.Size:
-		return "it lacks its leg, status or hashlock"
+	case len(terms.Hashlock) != sha256.Size:
+		return "it lacks its hashlock"
 	case hopCount < minHopCount || hopCount > maxHopCount:
 		return fmt.Sprintf("hop_count=%d is outside %d..%d", hopCount, minHopCount, maxHopCount)
-	case slices.Min(terms.Ledgers) < 1 || int(slices.Max(terms.Ledgers)) > l.config.LedgerCount:
+	case slices.Min(terms.Ledgers) < 1 || slices.Max(terms.Ledgers) > MaxLedgerCount:
 		return fmt.Sprintf("ledgers=%v names an unknown ledger", terms.Ledgers)
-	case int(event.Status.LegIndex) >= hopCount || terms.Ledgers[event.Status.LegIndex] != l.ledger:
+	case int(event.Status.LegIndex) >= hopCount || terms.Ledgers[event.Status.LegIndex] != l.ledger ||
+		leg.Ledger != l.ledger:
 		return fmt.Sprintf("ledgers=%v does not put it on this ledger", terms.Ledgers)
 	case len(event.Obligations) != len(leg.Allocations):
 		return fmt.Sprintf("it reports %d obligations for %d allocations", len(event.Obligations), len(leg.Allocations))
@@ -81,15 +87,15 @@ func isOpenState(state pb.LegState) bool {
 	return state == pb.LegState_LEG_STATE_RESERVED || state == pb.LegState_LEG_STATE_LOCKED
 }
 
-func (l *ledgerAudit) observeLeg(event *pb.LegEvent, timeMS int64) {
+func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 	if defect := l.findLegDefect(event); defect != "" {
 		l.addViolation(checkRing, "%s is malformed: %s", describeLeg(event), defect)
 		return
 	}
-	key := legKey{hashlock: [sha256.Size]byte(event.Terms.Hashlock), index: event.Status.LegIndex}
-	open := l.openLegs[key]
-	previous, next := open.GetStatus().GetState(), event.Status.State
-	if open == nil && l.isTruncated() && l.config.beginsBeforeAudit(event.Terms.FirstTimeoutMs) {
+	l.highestNamedLedger = max(l.highestNamedLedger, slices.Max(event.Terms.Ledgers))
+	open, isOpen := l.openLegs.getValue(event.key)
+	previous, next := open.state, event.Status.State
+	if !isOpen && l.isTruncated() && l.config.beginsBeforeAudit(event.Terms.FirstTimeoutMs) {
 		previous = event.PreviousState
 	}
 	if previous != event.PreviousState || !isLegalTransition(previous, next) {
@@ -97,21 +103,23 @@ func (l *ledgerAudit) observeLeg(event *pb.LegEvent, timeMS int64) {
 			describeLeg(event), next, event.PreviousState, previous)
 		return
 	}
-	if open != nil && (!areTermsEqual(open.Terms, event.Terms) || !areLegsEqual(open.Leg, event.Leg)) {
+	termsDigest := event.hashTerms()
+	digest := termsDigest.addNumber(uint64(event.hashLeg()))
+	if isOpen && digest != open.digest {
 		l.addViolation(checkLegTransition, "%s changed its terms or its leg on the way to %s", describeLeg(event), next)
 	}
 	if isOpenState(next) {
-		l.openLegs[key] = event
+		l.openLegs.storeLeg(event, digest)
 	} else {
-		delete(l.openLegs, key)
+		l.openLegs.removeLeg(event.key, open)
 	}
 	if previous == next {
 		return // The OVERDUE flag moves nothing; the auditor applies the bound itself.
 	}
 	l.checkLegTime(event, timeMS)
-	l.applyLegFunds(event, key)
+	l.applyLegFunds(event)
 	l.applyAllocations(event, previous)
-	l.cycles.observeLeg(event, l.cursor, timeMS)
+	l.queueLegUpdate(event, termsDigest)
 
 	switch next {
 	case pb.LegState_LEG_STATE_LOCKED:
@@ -119,7 +127,7 @@ func (l *ledgerAudit) observeLeg(event *pb.LegEvent, timeMS int64) {
 	case pb.LegState_LEG_STATE_CLAIMED:
 		l.batchCounts.ClaimedLegs++
 		l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
-		if sha256.Sum256(event.Secret) != key.hashlock {
+		if sha256.Sum256(event.Secret) != [sha256.Size]byte(event.Terms.Hashlock) {
 			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock", describeLeg(event))
 		}
 		l.reportEscrow(event, timeMS)
@@ -132,7 +140,7 @@ func (l *ledgerAudit) observeLeg(event *pb.LegEvent, timeMS int64) {
 }
 
 // checkLegTime checks the deadlines on which the staggered schedule rests.
-func (l *ledgerAudit) checkLegTime(event *pb.LegEvent, timeMS int64) {
+func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 	state, timeoutMS := event.Status.State, getLegTimeoutMS(event.Terms, event.Status.LegIndex)
 	switch {
 	case isOpenState(state) && timeMS >= event.Terms.LeaseUntilMs:
@@ -148,12 +156,15 @@ func (l *ledgerAudit) checkLegTime(event *pb.LegEvent, timeMS int64) {
 }
 
 // applyLegFunds applies the table of LegEvent in events.proto.
-func (l *ledgerAudit) applyLegFunds(event *pb.LegEvent, key legKey) {
+func (l *ledgerAudit) applyLegFunds(event *legEvent) {
 	cash := event.Terms.Amount
 	if event.Leg.SetOff {
 		cash = 0
 	}
-	payer := accountChange{participant: event.Leg.Payer, reportedBalance: event.PayerBalance, reportedReserved: &event.PayerReserved}
+	payer := accountChange{
+		participant: event.Leg.Payer, key: event.payer,
+		reportedBalance: event.PayerBalance, reportedReserved: &event.PayerReserved,
+	}
 	switch event.Status.State {
 	case pb.LegState_LEG_STATE_RESERVED:
 		payer.reserved = cash
@@ -168,28 +179,38 @@ func (l *ledgerAudit) applyLegFunds(event *pb.LegEvent, key legKey) {
 		payer.balance, payer.escrowed = cash, -cash
 	case pb.LegState_LEG_STATE_CLAIMED:
 		payer.escrowed = -cash
-		l.applyReceipt(event, key)
+		l.applyReceipt(event)
 	}
 	l.escrowTotal += payer.escrowed
 	l.applyAccountChange(payer)
 }
 
-func (l *ledgerAudit) applyReceipt(event *pb.LegEvent, key legKey) {
+func (l *ledgerAudit) applyReceipt(event *legEvent) {
 	if event.Leg.SetOff {
-		l.setOffBalances[key]--
+		l.addSetOffBalance(event.Terms, event.Status.LegIndex, -1)
 	}
 	if event.Credited == 0 {
-		l.setOffBalances[legKey{hashlock: key.hashlock, index: (key.index + 1) % uint32(len(event.Terms.Ledgers))}]++
+		l.addSetOffBalance(event.Terms, event.Status.LegIndex+1, 1)
 	} else if event.Credited != event.Terms.Amount {
 		l.addViolation(checkBalances, "%s has credited=%d, expected %d or 0", describeLeg(event), event.Credited, event.Terms.Amount)
 	}
-	l.applyAccountChange(accountChange{participant: event.Leg.Payee, balance: event.Credited, reportedBalance: event.PayeeBalance})
+	l.applyAccountChange(accountChange{
+		participant: event.Leg.Payee, key: event.payee, balance: event.Credited, reportedBalance: event.PayeeBalance,
+	})
+}
+
+func (l *ledgerAudit) addSetOffBalance(terms *pb.SwapTerms, legIndex uint32, change int) {
+	key := legKey{hashlock: [sha256.Size]byte(terms.Hashlock), index: legIndex % uint32(len(terms.Ledgers))}
+	if balance := l.setOffBalances[key] + change; balance == 0 {
+		delete(l.setOffBalances, key)
+	} else {
+		l.setOffBalances[key] = balance
+	}
 }
 
 // checkSetOffPairs completes the proof of conservation for one batch: a set-off
 // leg pays out without an escrow, so the receipt before it must be withheld.
 func (l *ledgerAudit) checkSetOffPairs() {
-	maps.DeleteFunc(l.setOffBalances, func(_ legKey, balance int) bool { return balance == 0 })
 	if len(l.setOffBalances) == 0 {
 		return
 	}
@@ -203,11 +224,11 @@ func (l *ledgerAudit) checkSetOffPairs() {
 	clear(l.setOffBalances)
 }
 
-func (l *ledgerAudit) checkReservationBound(event *pb.LegEvent, heldUntilMS int64) {
+func (l *ledgerAudit) checkReservationBound(event *legEvent, heldUntilMS int64) {
 	terms := event.Terms
 	if boundMS := terms.LeaseUntilMs + releaseBoundMS; heldUntilMS > boundMS {
 		l.findings.addLateReservation(MissedBound{
-			SubmissionID: terms.SubmissionId, CycleID: hex.EncodeToString(terms.Hashlock),
+			SubmissionID: strings.Clone(terms.SubmissionId), CycleID: hex.EncodeToString(terms.Hashlock),
 			LegIndex: event.Status.LegIndex, Ledger: l.ledger, CycleLedgers: []uint32{l.ledger},
 			FirstTimeoutMS: terms.LeaseUntilMs, BoundMS: boundMS, ObservedAtMS: heldUntilMS,
 		})
@@ -216,13 +237,13 @@ func (l *ledgerAudit) checkReservationBound(event *pb.LegEvent, heldUntilMS int6
 
 // reportEscrow applies the release bound to an escrow that was held until
 // heldUntilMS, and emits its rows.
-func (l *ledgerAudit) reportEscrow(event *pb.LegEvent, heldUntilMS int64) {
+func (l *ledgerAudit) reportEscrow(event *legEvent, heldUntilMS int64) {
 	terms, status := event.Terms, event.Status
 	isReleased := status.State != pb.LegState_LEG_STATE_LOCKED
 	if boundMS := getFinalTimeoutMS(terms) + releaseBoundMS; heldUntilMS > boundMS {
 		l.findings.addOverdue(MissedBound{
-			SubmissionID: terms.SubmissionId, CycleID: hex.EncodeToString(terms.Hashlock),
-			LegIndex: status.LegIndex, Ledger: l.ledger, CycleLedgers: terms.Ledgers,
+			SubmissionID: strings.Clone(terms.SubmissionId), CycleID: hex.EncodeToString(terms.Hashlock),
+			LegIndex: status.LegIndex, Ledger: l.ledger, CycleLedgers: slices.Clone(terms.Ledgers),
 			FirstTimeoutMS: terms.FirstTimeoutMs, BoundMS: boundMS, ObservedAtMS: heldUntilMS, Resolved: isReleased,
 		})
 	}
@@ -244,8 +265,8 @@ func (l *ledgerAudit) reportEscrow(event *pb.LegEvent, heldUntilMS int64) {
 }
 
 func (l *ledgerAudit) finishOpenLegs() {
-	for _, key := range slices.SortedFunc(maps.Keys(l.openLegs), compareLegKeys) {
-		if event := l.openLegs[key]; event.Status.State == pb.LegState_LEG_STATE_LOCKED {
+	for _, event := range l.openLegs.decodeLegs() {
+		if event.Status.State == pb.LegState_LEG_STATE_LOCKED {
 			l.reportEscrow(event, l.timeMS)
 		} else {
 			l.checkReservationBound(event, l.timeMS)

@@ -17,35 +17,43 @@ func (o obligation) isClosed() bool {
 }
 
 func getObligationKey(debtor, id string) fingerprint {
-	return hashText(id).addText(debtor)
+	return hashText(debtor).addText(id)
+}
+
+func getObligationWrite(event *pb.ObligationEvent) write {
+	reported := event.Obligation
+	applied := write{kind: writeCancellation, actor: reported.Debtor, id: reported.Id}
+	switch event.Action {
+	case pb.ObligationAction_OBLIGATION_ACTION_POSTED:
+		applied.kind, applied.counterparty, applied.amount = writePost, reported.Creditor, reported.Amount
+	case pb.ObligationAction_OBLIGATION_ACTION_AMENDED:
+		applied.kind, applied.amount = writeAmendment, reported.Amount
+	}
+	return applied
 }
 
 func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	reported := event.GetObligation()
 	key := getObligationKey(reported.GetDebtor(), reported.GetId())
-	state, isOpen := l.obligations[key]
+	state, isOpen := l.obligations.getValue(key)
 	progress := &pb.ObligationProgress{Amount: reported.GetAmount(), Pending: reported.GetPending(), Settled: reported.GetSettled()}
 	if !isOpen && l.isTruncated() && event.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		state, isOpen = adoptObligation(reported.GetCreditor(), progress), true
 	}
 	previousAmount := state.amount
-	applied := write{actor: reported.GetDebtor(), id: reported.GetId(), amount: reported.GetAmount()}
-	switch event.Action {
-	case pb.ObligationAction_OBLIGATION_ACTION_POSTED:
-		applied.kind, applied.counterparty = writePost, reported.GetCreditor()
-		if isRepeat := l.writes.observeEvent(applied); isRepeat || isOpen {
+	applied := getObligationWrite(event)
+	isRepeat := l.writes.observeEvent(applied)
+	switch applied.kind {
+	case writePost:
+		if isRepeat || isOpen {
 			l.addViolation(checkDebt, "the %s repeats an earlier obligation", applied)
 		}
 		state, isOpen = obligation{creditor: hashText(applied.counterparty), amount: applied.amount}, true
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
-	case pb.ObligationAction_OBLIGATION_ACTION_AMENDED:
-		applied.kind = writeAmendment
-		l.writes.observeEvent(applied)
+	case writeAmendment:
 		state.amount = applied.amount
 	default:
-		applied.kind, applied.amount = writeCancellation, 0
-		l.writes.observeEvent(applied)
 		state.amount, state.cancelled = state.pending+state.settled, true
 	}
 	if !isOpen {
@@ -60,11 +68,11 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 }
 
 // applyAllocations moves the obligations of a leg whose state was previous.
-func (l *ledgerAudit) applyAllocations(event *pb.LegEvent, previous pb.LegState) {
+func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 	leg := event.Leg
 	for index, allocation := range leg.Allocations {
-		key := getObligationKey(leg.Payer, allocation.ObligationId)
-		state, isOpen := l.obligations[key]
+		key := event.obligationKeys[index]
+		state, isOpen := l.obligations.getValue(key)
 		reported, next := event.Obligations[index], event.Status.State
 		switch {
 		case !isOpen && l.isTruncated():
@@ -76,7 +84,7 @@ func (l *ledgerAudit) applyAllocations(event *pb.LegEvent, previous pb.LegState)
 			if state.cancelled {
 				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event), allocation.ObligationId)
 			}
-			if state.creditor != hashText(leg.Payee) {
+			if state.creditor != event.payee {
 				l.addViolation(checkDebt, "%s pays id=%q to payee=%q, which is not its creditor", describeLeg(event), allocation.ObligationId, leg.Payee)
 			}
 			state.pending += allocation.Amount
@@ -109,8 +117,8 @@ func (l *ledgerAudit) storeObligation(key fingerprint, state obligation, debtor,
 		state.amount, state.pending, state.settled = reported.Amount, reported.Pending, reported.Settled
 	}
 	if state.isClosed() {
-		delete(l.obligations, key)
+		l.obligations.removeKey(key)
 	} else {
-		l.obligations[key] = state
+		l.obligations.putValue(key, state)
 	}
 }

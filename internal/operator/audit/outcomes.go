@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -39,7 +38,7 @@ func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64) {
 		shard.outcomeCounts[cycle.Status]++
 		record.reportedStatus = cycle.Status
 		if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
-			record.reportedCycleID, record.reportedLegs = cycle.CycleId, hashLegs(cycle.Amount, cycle.Legs)
+			record.reportedCycleID, record.reportedLegs = strings.Clone(cycle.CycleId), hashLegs(cycle.Amount, cycle.Legs)
 		}
 		c.checkUnsettledOutcome(record)
 		if cycle.FirstTimeoutMs != 0 {
@@ -61,7 +60,7 @@ func (c *cycleAudit) checkOutcomeBound(record *submission, observedAtMS int64, r
 		return true
 	}
 	c.findings.addLateOutcome(MissedBound{
-		SubmissionID: record.id, CycleLedgers: record.ledgers, FirstTimeoutMS: record.firstTimeoutMS,
+		SubmissionID: record.id, CycleLedgers: record.listLedgers(), FirstTimeoutMS: record.firstTimeoutMS,
 		BoundMS: boundMS, ObservedAtMS: observedAtMS, Resolved: resolved,
 	})
 	return false
@@ -73,7 +72,9 @@ func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
 	var records []*submission
 	for index := range c.shards {
 		shard := &c.shards[index]
-		records = slices.AppendSeq(records, maps.Values(shard.open))
+		for _, record := range shard.open.iterateEntries() {
+			records = append(records, *record)
+		}
 		for status, count := range shard.outcomeCounts {
 			report.Outcomes[strings.TrimPrefix(status.String(), "CYCLE_STATUS_")] += count
 		}
@@ -93,7 +94,7 @@ func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
 					record.id, record.reportedCycleID)
 			}
 		case pb.CycleStatus_CYCLE_STATUS_PARTIAL:
-			if !isSplit && end.areLedgersComplete(record.ledgers) {
+			if !isSplit && end.areLedgersComplete(record.listLedgers()) {
 				c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is PARTIAL, but its legs are not mixed", record.id)
 			}
 		}
@@ -102,14 +103,15 @@ func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
 
 // checkAllOrNothing reports whether an attempt of record is split.
 func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, report *Report) (hasSplit bool) {
-	for _, current := range record.attempts {
+	for index := range record.attempts {
+		current := &record.attempts[index]
 		losers, isSplit := current.findLosers(end)
 		if !isSplit {
 			continue
 		}
 		hasSplit = true
 		description := fmt.Sprintf("cycle_id=%x has leg states %v; %q paid amount=%d without being paid",
-			current.terms.Hashlock, current.states[:current.getHopCount()], losers, current.terms.Amount)
+			current.hashlock, current.listStates(), losers, current.amount)
 		if len(losers) == 0 || slices.ContainsFunc(losers, func(loser string) bool { return !end.deviations[loser] }) {
 			c.findings.addFinding(checkAllOrNothing, "%s", description)
 		} else {
@@ -122,14 +124,14 @@ func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, repo
 // lacksClaimOnReadLedger reports whether a ledger that was read to its end
 // contradicts the record's being SETTLED.
 func (s *submission) lacksClaimOnReadLedger(end *historyEnd) bool {
-	index := slices.IndexFunc(s.attempts, func(a *attempt) bool { return a.claimedCount > 0 })
-	if index < 0 {
-		return len(s.ledgers) == 0 && end.areLedgersComplete(nil) ||
-			slices.ContainsFunc(s.ledgers, func(ledger uint32) bool { return end.areLedgersComplete([]uint32{ledger}) })
+	claimed := s.findAttempt(func(a *attempt) bool { return a.claimedCount > 0 })
+	if claimed == nil {
+		ledgers := s.listLedgers()
+		return len(ledgers) == 0 && end.areLedgersComplete(nil) ||
+			slices.ContainsFunc(ledgers, func(ledger uint32) bool { return end.areLedgersComplete([]uint32{ledger}) })
 	}
-	claimed := s.attempts[index]
-	for legIndex, ledger := range claimed.terms.Ledgers {
-		if claimed.states[legIndex] != pb.LegState_LEG_STATE_CLAIMED && end.ledgers[ledger-1].complete {
+	for legIndex, ledger := range claimed.ledgers[:claimed.hopCount] {
+		if claimed.getState(legIndex) != pb.LegState_LEG_STATE_CLAIMED && end.ledgers[ledger-1].complete {
 			return true
 		}
 	}
@@ -139,7 +141,7 @@ func (s *submission) lacksClaimOnReadLedger(end *historyEnd) bool {
 // areLedgersComplete reports whether each of ledgers, or every ledger if it is
 // empty, was read to its end.
 func (e *historyEnd) areLedgersComplete(ledgers []uint32) bool {
-	for index, ledger := range e.ledgers {
+	for index, ledger := range e.ledgers[:e.ledgerCount] {
 		if !ledger.complete && (len(ledgers) == 0 || slices.Contains(ledgers, uint32(index+1))) {
 			return false
 		}

@@ -1,9 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
 )
 
 type writeKind uint8
@@ -51,8 +52,11 @@ const recentWriteCapacity = 100_000
 type writeMatcher struct {
 	// expectsAcknowledgements is false if events need not be kept for matching.
 	expectsAcknowledgements bool
-	unacknowledged          map[fingerprint]int32
-	unapplied               map[fingerprint]unappliedWrite
+
+	// mutex is not the ledger's, so that an acknowledgement does not wait for a whole batch.
+	mutex          sync.Mutex
+	unacknowledged table[int32]
+	unapplied      table[unappliedWrite]
 	// applied holds recent writes other than amendments, which may repeat.
 	applied recentMap[struct{}]
 }
@@ -62,60 +66,61 @@ type unappliedWrite struct {
 	count int32
 }
 
-func newWriteMatcher(expectsAcknowledgements bool) writeMatcher {
-	return writeMatcher{
-		expectsAcknowledgements: expectsAcknowledgements,
-		unacknowledged:          map[fingerprint]int32{},
-		unapplied:               map[fingerprint]unappliedWrite{},
-		applied:                 newRecentMap[struct{}](recentWriteCapacity),
-	}
+func (m *writeMatcher) prefetchKeys(keys []fingerprint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.applied.prefetchKeys(keys)
+	m.unapplied.prefetchKeys(keys)
+	m.unacknowledged.prefetchKeys(keys)
 }
 
 func (m *writeMatcher) observeAcknowledgement(acknowledged write) {
 	key := acknowledged.getFingerprint()
-	if count := m.unacknowledged[key]; count > 1 {
-		m.unacknowledged[key] = count - 1
-		return
-	} else if count == 1 {
-		delete(m.unacknowledged, key)
-		return
-	}
-	if _, isRepeat := m.applied.get(key); isRepeat {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count := m.unacknowledged.findValue(key); count != nil {
+		if *count--; *count == 0 {
+			m.unacknowledged.removeKey(key)
+		}
 		return
 	}
-	count := int32(1)
-	if acknowledged.kind == writeAmendment {
-		count += m.unapplied[key].count
+	if _, isRepeat := m.applied.getValue(key); isRepeat {
+		return
 	}
-	m.unapplied[key] = unappliedWrite{write: acknowledged, count: count}
+	waiting, isNew := m.unapplied.findOrAddValue(key)
+	if isNew || acknowledged.kind == writeAmendment {
+		waiting.write = acknowledged
+		waiting.count++
+	}
 }
 
 // observeEvent reports whether the same write was applied before.
 func (m *writeMatcher) observeEvent(applied write) (isRepeat bool) {
 	key := applied.getFingerprint()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if applied.kind != writeAmendment {
-		if _, isRepeat = m.applied.get(key); isRepeat {
+		if _, isRepeat = m.applied.getValue(key); isRepeat {
 			return true
 		}
-		m.applied.put(key, struct{}{})
+		m.applied.putValue(key, struct{}{})
 	}
-	switch waiting := m.unapplied[key]; {
-	case waiting.count > 1:
-		waiting.count--
-		m.unapplied[key] = waiting
-	case waiting.count == 1:
-		delete(m.unapplied, key)
-	case m.expectsAcknowledgements:
-		m.unacknowledged[key]++
+	if waiting := m.unapplied.findValue(key); waiting != nil {
+		if waiting.count--; waiting.count == 0 {
+			m.unapplied.removeKey(key)
+		}
+	} else if m.expectsAcknowledgements {
+		count, _ := m.unacknowledged.findOrAddValue(key)
+		*count++
 	}
 	return false
 }
 
 // listUnapplied returns the acknowledged writes without an event, in a stable order.
-func (m *writeMatcher) listUnapplied() []write {
-	var writes []write
-	for _, key := range slices.Sorted(maps.Keys(m.unapplied)) {
-		writes = append(writes, m.unapplied[key].write)
+func (m *writeMatcher) listUnapplied() (writes []write) {
+	for _, waiting := range m.unapplied.iterateEntries() {
+		writes = append(writes, waiting.write)
 	}
+	slices.SortFunc(writes, func(a, b write) int { return cmp.Compare(a.getFingerprint(), b.getFingerprint()) })
 	return writes
 }

@@ -63,18 +63,25 @@ func appendSized(buffer []byte, message SizedMarshaler, size int) (extended, enc
 // message, without decoding the field, and stops at the first error.
 func VisitFields(encoded []byte, visit func(field protowire.Number, value []byte) error) error {
 	for len(encoded) > 0 {
-		field, wireType, fieldSize := protowire.ConsumeField(encoded)
-		if fieldSize < 0 {
-			return protowire.ParseError(fieldSize)
+		field, wireType, tagSize := protowire.ConsumeTag(encoded)
+		if tagSize < 0 {
+			return protowire.ParseError(tagSize)
 		}
-		if wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			value, _ := protowire.ConsumeBytes(encoded[tagSize:])
+		var value []byte
+		var valueSize int
+		if encoded = encoded[tagSize:]; wireType == protowire.BytesType {
+			value, valueSize = protowire.ConsumeBytes(encoded)
+		} else {
+			valueSize = protowire.ConsumeFieldValue(field, wireType, encoded)
+		}
+		if valueSize < 0 {
+			return protowire.ParseError(valueSize)
+		}
+		if encoded = encoded[valueSize:]; wireType == protowire.BytesType {
 			if err := visit(field, value); err != nil {
 				return err
 			}
 		}
-		encoded = encoded[fieldSize:]
 	}
 	return nil
 }

@@ -150,9 +150,10 @@ func (f *Follower) rereadLedger(ctx context.Context, ledger uint32) error {
 	})
 	defer silence.Stop()
 	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: f.ledgers[ledger-1].startCursor}
-	err := f.getStreamClient(ledger).FollowLedger(ctx, request, func(batch *pb.LedgerEventBatch) error {
+	api := f.getStreamClient(ledger)
+	err := api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
 		silence.Reset(f.options.UnreachableTimeout)
-		f.auditor.ObserveRereadBatch(batch)
+		f.auditor.ObserveRereadBatch(batch, events)
 		if batch.Cursor >= lastCursor {
 			return errFinished
 		}

@@ -99,11 +99,13 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32) error {
 	f.auditor.ObserveSkippedHistory(ledger, startCursor)
 	position.startCursor = startCursor
 	position.cursor.Store(startCursor)
-	err = f.getStreamClient(ledger).FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}, func(batch *pb.LedgerEventBatch) error {
+	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}
+	api := f.getStreamClient(ledger)
+	err = api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
 		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
 			return err
 		}
-		f.auditor.ObserveBatch(batch)
+		f.auditor.ObserveEncodedBatch(batch, events)
 		position.cursor.Store(batch.Cursor)
 		return nil
 	})
@@ -139,12 +141,17 @@ func (f *Follower) followShard(ctx context.Context, shard uint32) error {
 func (f *Follower) readOutcomes(ctx context.Context, shard uint32, afterCursor uint64) error {
 	position := f.shards[shard-1]
 	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: afterCursor}
-	return f.getStreamClient(shard).FollowCycles(ctx, request, func(batch *pb.StreamCyclesResponse) error {
+	api, cycle := f.getStreamClient(shard), &pb.Cycle{}
+	return api.FollowEncodedCycles(ctx, request, func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
+		nowMS := time.Now().UnixMilli()
 		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
 			return err
 		}
-		nowMS := time.Now().UnixMilli()
-		for _, cycle := range batch.Cycles {
+		for _, encoded := range cycles {
+			cycle.ResetVT()
+			if err := cycle.UnmarshalVTUnsafe(encoded); err != nil {
+				return err
+			}
 			f.observeOutcome(cycle, nowMS)
 		}
 		position.cursor.Store(batch.Cursor)

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// chunkSize is the number of events that are decoded, and whose state is prefetched, before they are checked.
+const chunkSize = 32
+
+// The fields of LedgerEvent's oneof that the audit checks.
+const (
+	fieldObligation protowire.Number = 2
+	fieldTransfer   protowire.Number = 3
+	fieldLeg        protowire.Number = 4
+	fieldAccount    protowire.Number = 5
+)
+
+// decodedEvent is a reusable LedgerEvent. Its strings point into the encoded batch, so a check copies what it keeps.
+type decodedEvent struct {
+	// field selects the valid one of the messages below, or is 0.
+	field           protowire.Number
+	leg             legEvent
+	obligationEvent pb.ObligationEvent
+	obligation      pb.Obligation
+	transfer        pb.TransferEvent
+	account         pb.Account
+}
+
+// legEvent is a reusable LegEvent with the fingerprints that its checks need.
+type legEvent struct {
+	pb.LegEvent
+	terms   pb.SwapTerms
+	leg     pb.Leg
+	status  pb.LegStatus
+	encoded []byte
+
+	// key stands for the hashlock and the leg index.
+	key, payer, payee, hashlock fingerprint
+	// obligationKeys has one entry for each allocation.
+	obligationKeys []fingerprint
+}
+
+// chunkKeys collects the keys that the checks of one chunk will look up.
+type chunkKeys struct {
+	accounts, obligations, legs, writes []fingerprint
+}
+
+func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
+	var body []byte
+	e.field = 0
+	err := pb.VisitFields(encoded, func(field protowire.Number, value []byte) error {
+		e.field, body = field, value
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	switch e.field {
+	case fieldLeg:
+		err = e.leg.decodeEvent(body)
+		keys.legs = append(keys.legs, e.leg.key)
+		keys.obligations = append(keys.obligations, e.leg.obligationKeys...)
+		if keys.accounts = append(keys.accounts, e.leg.payer); e.leg.status.State == pb.LegState_LEG_STATE_CLAIMED {
+			keys.accounts = append(keys.accounts, e.leg.payee)
+		}
+	case fieldObligation:
+		e.obligation, e.obligationEvent = pb.Obligation{}, pb.ObligationEvent{Obligation: &e.obligation}
+		err = e.obligationEvent.UnmarshalVTUnsafe(body)
+		keys.obligations = append(keys.obligations, getObligationKey(e.obligation.Debtor, e.obligation.Id))
+		keys.writes = append(keys.writes, getObligationWrite(&e.obligationEvent).getFingerprint())
+	case fieldTransfer:
+		e.transfer = pb.TransferEvent{}
+		err = e.transfer.UnmarshalVTUnsafe(body)
+		keys.accounts = append(keys.accounts, hashText(e.transfer.Payer), hashText(e.transfer.Payee))
+		keys.writes = append(keys.writes, getTransferWrite(&e.transfer).getFingerprint())
+	case fieldAccount:
+		e.account = pb.Account{}
+		err = e.account.UnmarshalVTUnsafe(body)
+	}
+	return err
+}
+
+func (e *legEvent) decodeEvent(encoded []byte) error {
+	// ResetVT keeps the elements of lists. It would return the nested messages to a pool.
+	e.Terms, e.Leg = nil, nil
+	e.ResetVT()
+	e.terms.ResetVT()
+	e.leg.ResetVT()
+	e.status = pb.LegStatus{}
+	e.Terms, e.Leg, e.Status, e.encoded = &e.terms, &e.leg, &e.status, encoded
+	err := e.UnmarshalVTUnsafe(encoded)
+
+	e.payer, e.payee, e.hashlock = hashText(e.leg.Payer), hashText(e.leg.Payee), hashBytes(e.terms.Hashlock)
+	e.key = e.hashlock.addNumber(uint64(e.status.LegIndex))
+	e.obligationKeys = e.obligationKeys[:0]
+	for _, allocation := range e.leg.Allocations {
+		e.obligationKeys = append(e.obligationKeys, e.payer.addText(allocation.ObligationId))
+	}
+	return err
+}
+
+// hashTerms returns a digest of every field of the event's terms.
+func (e *legEvent) hashTerms() fingerprint {
+	terms := e.Terms
+	digest := e.hashlock.addText(terms.SubmissionId).addNumber(uint64(terms.Attempt)).addNumber(uint64(terms.Amount)).
+		addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
+		addNumber(uint64(terms.LeaseUntilMs)).addFlag(terms.RefundGuard)
+	for _, ledger := range terms.Ledgers {
+		digest = digest.addNumber(uint64(ledger))
+	}
+	return digest
+}
+
+// hashLeg returns a digest of every field of the event's leg.
+func (e *legEvent) hashLeg() fingerprint {
+	digest := e.payer.addNumber(uint64(e.payee)).addNumber(uint64(e.Leg.Ledger)).addFlag(e.Leg.SetOff)
+	for index, allocation := range e.Leg.Allocations {
+		digest = digest.addNumber(uint64(e.obligationKeys[index])).addNumber(uint64(allocation.Amount))
+	}
+	return digest
+}
+
+// decodeChunk decodes at most chunkSize events, and prefetches the state that they name.
+func (l *ledgerAudit) decodeChunk(encodedEvents [][]byte) []decodedEvent {
+	if len(l.chunk) < len(encodedEvents) {
+		l.chunk = make([]decodedEvent, min(2*len(encodedEvents), chunkSize))
+	}
+	keys := &l.chunkKeys
+	*keys = chunkKeys{keys.accounts[:0], keys.obligations[:0], keys.legs[:0], keys.writes[:0]}
+	for index, encoded := range encodedEvents {
+		if err := l.chunk[index].decodeEvent(encoded, keys); err != nil {
+			l.addViolation(checkStream, "an event cannot be decoded: %v", err)
+			l.chunk[index].field = 0
+		}
+	}
+	l.accounts.prefetchKeys(keys.accounts)
+	l.obligations.prefetchKeys(keys.obligations)
+	l.openLegs.prefetchKeys(keys.legs)
+	l.writes.prefetchKeys(keys.writes)
+	return l.chunk[:len(encodedEvents)]
+}

@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"iter"
+	"math/bits"
+)
+
+const minTableSize = 16
+
+// table is a hash table with linear probing. Unlike a Go map, it finds a value
+// with one cache miss, and prefetchKeys overlaps the misses of many look-ups.
+// The zero value is empty. A pointer to a value is valid until the next insertion or removal.
+type table[Value any] struct {
+	slots []tableSlot[Value]
+	count int
+	// prefetchSum keeps the compiler from removing the loads of prefetchKeys.
+	prefetchSum fingerprint
+}
+
+type tableSlot[Value any] struct {
+	value Value
+	// key is 0 in an empty slot. The fingerprints 0 and 1 are both stored as 1.
+	key fingerprint
+}
+
+func (t *table[Value]) getHomeIndex(key fingerprint) int {
+	index, _ := bits.Mul64(uint64(key), uint64(len(t.slots)))
+	return int(index)
+}
+
+// findIndex returns the slot that holds key, or the empty one at which its probe ends.
+func (t *table[Value]) findIndex(key fingerprint) int {
+	key = max(key, 1)
+	index := t.getHomeIndex(key)
+	for t.slots[index].key != key && t.slots[index].key != 0 {
+		index = (index + 1) & (len(t.slots) - 1)
+	}
+	return index
+}
+
+// findValue returns nil if key is absent.
+func (t *table[Value]) findValue(key fingerprint) *Value {
+	if t.count == 0 {
+		return nil
+	}
+	if slot := &t.slots[t.findIndex(key)]; slot.key != 0 {
+		return &slot.value
+	}
+	return nil
+}
+
+// getValue returns the zero value if key is absent.
+func (t *table[Value]) getValue(key fingerprint) (value Value, found bool) {
+	if stored := t.findValue(key); stored != nil {
+		return *stored, true
+	}
+	return value, false
+}
+
+// findOrAddValue inserts the zero value if key is absent.
+func (t *table[Value]) findOrAddValue(key fingerprint) (value *Value, isNew bool) {
+	if 8*t.count >= 5*len(t.slots) {
+		t.doubleSize()
+	}
+	slot := &t.slots[t.findIndex(key)]
+	if isNew = slot.key == 0; isNew {
+		slot.key = max(key, 1)
+		t.count++
+	}
+	return &slot.value, isNew
+}
+
+func (t *table[Value]) putValue(key fingerprint, value Value) {
+	stored, _ := t.findOrAddValue(key)
+	*stored = value
+}
+
+func (t *table[Value]) doubleSize() {
+	previous := t.slots
+	t.slots = make([]tableSlot[Value], max(2*len(previous), minTableSize))
+	for _, slot := range previous {
+		if slot.key != 0 {
+			t.slots[t.findIndex(slot.key)] = slot
+		}
+	}
+}
+
+// removeKey shifts the rest of the probe sequence back, so that no tombstone remains.
+func (t *table[Value]) removeKey(key fingerprint) {
+	if t.count == 0 {
+		return
+	}
+	gap, mask := t.findIndex(key), len(t.slots)-1
+	if t.slots[gap].key == 0 {
+		return
+	}
+	for index := (gap + 1) & mask; t.slots[index].key != 0; index = (index + 1) & mask {
+		if (index-t.getHomeIndex(t.slots[index].key))&mask >= (index-gap)&mask {
+			t.slots[gap], gap = t.slots[index], index
+		}
+	}
+	t.slots[gap] = tableSlot[Value]{}
+	t.count--
+}
+
+func (t *table[Value]) iterateEntries() iter.Seq2[fingerprint, *Value] {
+	return func(yield func(fingerprint, *Value) bool) {
+		for index := range t.slots {
+			if slot := &t.slots[index]; slot.key != 0 && !yield(slot.key, &slot.value) {
+				return
+			}
+		}
+	}
+}
+
+// prefetchKeys loads the home slot of each key and its neighbours. No load depends on another.
+func (t *table[Value]) prefetchKeys(keys []fingerprint) {
+	if len(t.slots) == 0 {
+		return
+	}
+	var sum fingerprint
+	mask := len(t.slots) - 1
+	for _, key := range keys {
+		index := t.getHomeIndex(key)
+		sum += t.slots[(index-1)&mask].key + t.slots[index].key + t.slots[(index+1)&mask].key
+	}
+	t.prefetchSum = sum
+}
+
+// recentMap remembers between capacity and 2 x capacity of the latest entries.
+type recentMap[Value any] struct {
+	capacity          int
+	current, previous table[Value]
+}
+
+func (m *recentMap[Value]) getValue(key fingerprint) (Value, bool) {
+	if value, found := m.current.getValue(key); found {
+		return value, true
+	}
+	return m.previous.getValue(key)
+}
+
+func (m *recentMap[Value]) putValue(key fingerprint, value Value) {
+	if m.current.count >= m.capacity {
+		clear(m.previous.slots)
+		m.current, m.previous = table[Value]{slots: m.previous.slots}, m.current
+	}
+	m.current.putValue(key, value)
+}
+
+func (m *recentMap[Value]) prefetchKeys(keys []fingerprint) {
+	m.current.prefetchKeys(keys)
+	m.previous.prefetchKeys(keys)
+}
