@@ -78,3 +78,28 @@ func BenchmarkFailover(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargeCommands reports the CPU time and the allocations of three members
+// and the client for each command of 48 KiB, in entries of four commands.
+func BenchmarkLargeCommands(b *testing.B) {
+	g := startGroup(b, func(config *Config) {
+		config.CommitDelay, config.SnapshotBytes, config.Logger = 0, 32<<20, slog.New(slog.DiscardHandler)
+	})
+	g.addKey("first")
+	payload, slots := make([]byte, 48<<10), make(chan struct{}, 4)
+	startCPUTime := getProcessCPUTime(b)
+	b.ReportAllocs()
+	for b.Loop() {
+		slots <- struct{}{}
+		g.client.Submit(payload, PriorityNormal, func(_ []byte, err error) {
+			if err != nil {
+				b.Error(err)
+			}
+			<-slots
+		})
+	}
+	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-us/op")
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+}

@@ -29,6 +29,8 @@ type peerLink struct {
 	id       uint64
 	client   pb.GroupServiceClient
 	messages *queue[core.Message]
+	// buffer holds the encoded Raft messages of one batch.
+	buffer []byte
 	// cancelTransfer is guarded by the node's coreMutex.
 	cancelTransfer context.CancelFunc
 }
@@ -74,13 +76,13 @@ func (l *peerLink) runStream(messages []core.Message) error {
 	for ; messages != nil; messages = l.messages.waitForItems(ctx) {
 		for len(messages) > 0 {
 			batch := &pb.PeerMessageBatch{FromMemberId: l.node.config.MemberID, ToMemberId: l.id}
-			for bytes := 0; len(messages) > 0 && bytes < targetMessageBytes; messages = messages[1:] {
-				encoded, err := encodePeerMessage(messages[0])
+			// Send has copied the previous batch out of the buffer.
+			for l.buffer = l.buffer[:0]; len(messages) > 0 && len(l.buffer) < targetMessageBytes; messages = messages[1:] {
+				encoded, err := l.encodeMessage(messages[0])
 				if err != nil {
 					return err
 				}
 				batch.Messages = append(batch.Messages, encoded)
-				bytes += len(encoded.GetRaft())
 			}
 			if stream.Send(batch) != nil {
 				// The reason for a failed Send is the status of the stream.
@@ -92,12 +94,18 @@ func (l *peerLink) runStream(messages []core.Message) error {
 	return nil
 }
 
-func encodePeerMessage(message core.Message) (*pb.PeerMessage, error) {
+// encodeMessage returns a message that refers to the end of l.buffer.
+func (l *peerLink) encodeMessage(message core.Message) (*pb.PeerMessage, error) {
 	if message.Report != nil {
 		return &pb.PeerMessage{Body: &pb.PeerMessage_Report{Report: message.Report}}, nil
 	}
-	encoded, err := proto.Marshal(message.Raft)
-	return &pb.PeerMessage{Body: &pb.PeerMessage_Raft{Raft: encoded}}, err
+	start := len(l.buffer)
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(l.buffer, message.Raft)
+	if err != nil {
+		return nil, err
+	}
+	l.buffer = buffer
+	return &pb.PeerMessage{Body: &pb.PeerMessage_Raft{Raft: buffer[start:]}}, nil
 }
 
 func decodePeerMessages(batch *pb.PeerMessageBatch) ([]core.Message, error) {

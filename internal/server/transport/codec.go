@@ -25,13 +25,12 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := buffers.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
-		pool.Put(buffer)
+		buffers.Put(buffer)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, nil
 }
 
 func (codec) Unmarshal(encoded mem.BufferSlice, value any) error {
@@ -39,7 +38,7 @@ func (codec) Unmarshal(encoded mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return fmt.Errorf("decode %T: the type has no vtprotobuf methods", value)
 	}
-	buffer := encoded.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := encoded.MaterializeToBuffer(buffers)
 	defer buffer.Free()
 	// UnmarshalVT merges, whereas gRPC expects a codec to overwrite.
 	message.Reset()

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,6 +15,10 @@ import (
 // entryOverheadBytes stands for the fixed cost of replaying an entry, so that an
 // idle group also takes snapshots.
 const entryOverheadBytes = 512
+
+// baseStateBytes is half of the default SnapshotBytes. A member then writes at most
+// one byte of snapshot for two of log, whatever the size of its state.
+const baseStateBytes = 16 << 20
 
 type taskKind uint8
 
@@ -44,7 +49,8 @@ type ApplierConfig struct {
 	OnApplied    func(entry *machine.Entry)
 	OnLeadership func(isLeader bool)
 	OnSettings   func(settings *pb.GroupSettings) error
-	// SnapshotBytes is the size of the entries after which a snapshot is due.
+	// SnapshotBytes is the size of the entries after which a snapshot of a state
+	// of up to baseStateBytes is due. It is scaled with a larger state.
 	SnapshotBytes int64
 }
 
@@ -56,6 +62,8 @@ type Applier struct {
 	position           Position
 	bytesSinceSnapshot int64
 	digesting          digestingHistory
+	// stateBytes is the size of the last snapshot that the Applier has written.
+	stateBytes atomic.Int64
 }
 
 // NewApplier restores the state machine from store's snapshot, if it has one.
@@ -223,7 +231,8 @@ func (a *Applier) restoreSnapshot() error {
 
 // IsSnapshotDue reports whether the log has grown enough since the last snapshot.
 func (a *Applier) IsSnapshotDue() bool {
-	return a.CanSnapshot() && a.bytesSinceSnapshot >= a.config.SnapshotBytes
+	scale := max(float64(a.stateBytes.Load())/baseStateBytes, 1)
+	return a.CanSnapshot() && float64(a.bytesSinceSnapshot) >= scale*float64(a.config.SnapshotBytes)
 }
 
 // CanSnapshot is false before the first entry, and while a Migration holds the state.
@@ -243,7 +252,20 @@ func (a *Applier) BeginSnapshot() (commit func() error) {
 			if err := writeSnapshotHeader(writer, position); err != nil {
 				return err
 			}
-			return writeState(writer)
+			counter := &countingWriter{writer: writer}
+			err := writeState(counter)
+			a.stateBytes.Store(counter.byteCount)
+			return err
 		})
 	}
+}
+
+type countingWriter struct {
+	writer    io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
+	return w.writer.Write(data)
 }

@@ -33,6 +33,8 @@ type recordingMachine struct {
 	requests []appliedRequest
 	// defect is added to the value that each request stores.
 	defect string
+	// stateBytes is the size of a snapshot.
+	stateBytes int
 }
 
 func (m *recordingMachine) Apply(entry *machine.Entry, history machine.History) [][]byte {

@@ -39,5 +39,26 @@ func TestMemberCampaignsAfterSnapshotsAheadOfReportedTasks(t *testing.T) {
 }
 
 func (m *recordingMachine) Snapshot() func(io.Writer) error {
-	return func(io.Writer) error { return nil }
+	return func(writer io.Writer) error {
+		_, err := writer.Write(make([]byte, m.stateBytes))
+		return err
+	}
+}
+
+func TestSnapshotIntervalGrowsWithState(t *testing.T) {
+	const commandBytes = 1 << 20
+	for stateBytes, expectedCount := range map[int]int{1 << 10: 2, baseStateBytes: 2, 3 * baseStateBytes: 6} {
+		g := startGroup(t, Config{})
+		leader, _ := g.getRoles()
+		leader.applier.config.SnapshotBytes, leader.state.stateBytes = 2*commandBytes, stateBytes
+		g.requireNoError(leader.applier.BeginSnapshot()())
+		commandCount := 0
+		for ; !leader.applier.IsSnapshotDue() && commandCount <= expectedCount; commandCount++ {
+			g.requireNoError(g.submitCommand(leader, make([]byte, commandBytes), false))
+			g.runFor(50 * time.Millisecond)
+		}
+		if commandCount != expectedCount {
+			t.Errorf("state_bytes=%d: snapshot is due after %d commands, expected %d", stateBytes, commandCount, expectedCount)
+		}
+	}
 }

@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// cacheBytes holds about two seconds of entries at the highest load, so that
-	// only a follower that lags is served from disk.
-	cacheBytes = 4 << 20
+	// The cache holds about half a second of entries at the highest load, so that
+	// only a follower that lags is served from disk. The limit on the count keeps
+	// the cache of a lightly loaded member small.
+	cacheBytes     = 16 << 20
+	maxCachedCount = 256
 	// entryOverheadBytes is charged for each entry on top of its data, so that
 	// empty entries also count toward the cache limit and the next snapshot.
 	entryOverheadBytes = 128
@@ -78,7 +80,8 @@ func (x *entryIndex) cacheLastEntries(entries []*raftpb.Entry) {
 	for position, entry := range entries {
 		x.locations[firstPosition+position].cached = entry
 	}
-	for x.uncachedCount < firstPosition && x.getEndBytes()-x.locations[x.uncachedCount].startBytes > cacheBytes {
+	for x.uncachedCount < firstPosition && (len(x.locations)-x.uncachedCount > maxCachedCount ||
+		x.getEndBytes()-x.locations[x.uncachedCount].startBytes > cacheBytes) {
 		x.locations[x.uncachedCount].cached = nil
 		x.uncachedCount++
 	}

@@ -5,6 +5,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
@@ -87,8 +88,9 @@ func (l *Log) getActiveSegment() *segment {
 }
 
 func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
-	if size := batch.SizeVT(); size > disk.MaxPayloadBytes {
-		return extent{}, fmt.Errorf("save entries: size=%d, expected at most %d", size, disk.MaxPayloadBytes)
+	batchBytes := batch.SizeVT()
+	if batchBytes > disk.MaxPayloadBytes {
+		return extent{}, fmt.Errorf("save entries: size=%d, expected at most %d", batchBytes, disk.MaxPayloadBytes)
 	}
 	if size := l.getActiveSegment().size; size >= l.segmentBytes {
 		if err := l.startSegment(size); err != nil {
@@ -96,7 +98,14 @@ func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
 		}
 	}
 	active := l.getActiveSegment()
-	l.writeBuffer = disk.AppendFrame(append(l.writeBuffer[:0], active.salt...), pb.Encode(batch))
+	// The batch is encoded at its position in the frame, so AppendFrame moves nothing.
+	const payloadOffset = saltBytes + disk.FrameOverhead
+	buffer := append(slices.Grow(l.writeBuffer[:0], payloadOffset+batchBytes), active.salt...)
+	payload := buffer[payloadOffset : payloadOffset+batchBytes]
+	if _, err := batch.MarshalToSizedBufferVT(payload); err != nil {
+		return extent{}, fmt.Errorf("encode entries: %w", err)
+	}
+	l.writeBuffer = disk.AppendFrame(buffer, payload)
 	written := extent{segment: active, offset: active.size + saltBytes, size: int64(len(l.writeBuffer) - saltBytes)}
 	return written, active.writeDurably(l.writeBuffer)
 }
