@@ -56,6 +56,21 @@ func (c *Client) Close() { c.cancel() }
 // group that is paused as a whole still counts as having a leader.
 func (c *Client) HasLeader() bool { return c.leaders.getLeader().member != nil }
 
+// WaitForLeaderLoss returns true once HasLeader is false, or false once ctx has ended.
+func (c *Client) WaitForLeaderLoss(ctx context.Context) bool {
+	for ctx.Err() == nil && c.ctx.Err() == nil {
+		leader := c.leaders.getLeader()
+		if leader.member == nil {
+			return true
+		}
+		select {
+		case <-leader.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
 // Query returns the state machine's response. It retries until ctx ends, and then
 // fails with ErrUnavailable. A *pb.Error or machine.ErrCursorExpired from the
 // state machine is passed on.

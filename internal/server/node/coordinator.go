@@ -36,7 +36,7 @@ func startCoordinator(environment *Environment) error {
 		startTime:   time.Now(),
 		wake:        make(chan struct{}, 1),
 	}
-	hooks := replica.Hooks{OnApplied: func(*machine.Entry) { role.wakeDriver() }, OnLeadership: role.setLeadership}
+	hooks := replica.Hooks{OnApplied: role.observeEntry, OnLeadership: role.setLeadership}
 	var err error
 	role.member, err = environment.StartReplica(registry.NewHost(role.state),
 		migration.NewForShard(shard, shardCount, role.state), hooks)
@@ -53,6 +53,13 @@ func (r *coordinatorRole) getNowMS() int64 {
 
 func (r *coordinatorRole) wakeDriver() {
 	wait.NotifyWaiter(r.wake)
+}
+
+// observeEntry runs under the state lock.
+func (r *coordinatorRole) observeEntry(*machine.Entry) {
+	if r.term != nil {
+		r.wakeDriver()
+	}
 }
 
 // setLeadership runs under the state lock.
@@ -77,20 +84,22 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 }
 
 func (r *coordinatorRole) runDriver(ctx context.Context) error {
-	ticker := time.NewTicker(coordinator.TickIntervalMS * time.Millisecond)
-	defer ticker.Stop()
+	// A follower receives no ticks. setLeadership wakes it.
+	var ticks <-chan time.Time
+	leaderTicks := time.Tick(coordinator.TickIntervalMS * time.Millisecond)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-ticks:
 		case <-r.wake:
 		}
 		stepTime := time.Now()
 		var term *driverTerm
 		var changes coordinator.Changes
 		r.member.WithState(func() { term, changes = r.term, r.state.TakeChanges() })
-		if term != nil {
+		if ticks = nil; term != nil {
+			ticks = leaderTicks
 			term.advanceDriver(changes)
 		}
 		time.Sleep(driverBatchWindow - time.Since(stepTime))

@@ -95,7 +95,10 @@ func (t *driverTerm) deliverInput(handle func(nowMS int64) error) {
 func (t *driverTerm) followNotices(ledger uint32) {
 	client := t.role.environment.GetLedgerClient(ledger)
 	for t.ctx.Err() == nil {
-		err := client.Subscribe(t.ctx, machine.StreamNotices, replica.CursorTip, func(_ uint64, _ int64, record []byte) error {
+		err := client.Subscribe(t.ctx, machine.StreamNotices, replica.CursorTip, func(_ uint64, timeMS int64, record []byte) error {
+			t.mutex.Lock()
+			t.driver.HandleStreamTime(ledger, timeMS, t.role.getNowMS())
+			t.mutex.Unlock()
 			if len(record) > 0 {
 				t.deliverInput(func(nowMS int64) error { return t.driver.HandleNotices(record, nowMS) })
 			}
@@ -110,10 +113,7 @@ func (t *driverTerm) followNotices(ledger uint32) {
 // that is merely slow does not count as lost.
 func (t *driverTerm) probeQuorum(ledger uint32) {
 	client := t.role.environment.GetLedgerClient(ledger)
-	for ; t.ctx.Err() == nil; time.Sleep(quorumProbeInterval) {
-		if client.HasLeader() {
-			continue
-		}
+	for ; client.WaitForLeaderLoss(t.ctx); time.Sleep(quorumProbeInterval) {
 		ctx, cancel := context.WithTimeout(t.ctx, quorumProbeInterval)
 		startTime, members := time.Now(), client.GetStatus(ctx)
 		cancel()

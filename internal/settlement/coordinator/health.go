@@ -8,6 +8,9 @@ import (
 
 const (
 	statusIntervalMS = 250
+	// slowStatusIntervalMS applies while the notice stream shows that the ledger
+	// commits. It is no multiple of the watchers' period, so it samples every phase of their lag.
+	slowStatusIntervalMS = 850
 	// statusTimeoutMS is the time after which an unanswered status query is followed by another.
 	statusTimeoutMS = 1_000
 	// unavailableAfterMS is the silence, beyond the commit delay, after which a
@@ -65,6 +68,10 @@ type health struct {
 	// lagsMS is indexed by source ledger - 1.
 	lagsMS                 []int64
 	lastPollMS, nextPollMS int64
+	// streamTimeMS is the greatest ledger time on the notice stream.
+	streamTimeMS int64
+	// isPollAnswered is true from the answer to a status query until the next query.
+	isPollAnswered bool
 }
 
 // newHealth continues from the condition that an earlier leader logged, if any.
@@ -100,12 +107,25 @@ func (d *Driver) HandleQuorumLoss(ledger uint32) {
 	h.isUnavailable = h.isUnavailable || h.silenceMS >= quorumLossSilenceMS
 }
 
+// HandleStreamTime takes the ledger time of a record or heartbeat on a ledger's
+// notice stream. The time advances only with a quorum, so it replaces most status
+// queries, as long as the remaining ones are answered.
+func (d *Driver) HandleStreamTime(ledger uint32, timeMS, nowMS int64) {
+	h := &d.links[ledger].health
+	hasAdvanced := h.streamTimeMS != 0 && timeMS > h.streamTimeMS
+	h.streamTimeMS = max(h.streamTimeMS, timeMS)
+	if hasAdvanced && h.isPollAnswered {
+		h.observeTime(timeMS, nowMS)
+		h.nextPollMS = min(nowMS+statusIntervalMS, h.lastPollMS+slowStatusIntervalMS)
+	}
+}
+
 // startPoll reports whether a status query is due, and assumes that it is sent.
 func (h *health) startPoll(nowMS int64) bool {
 	if nowMS < h.nextPollMS {
 		return false
 	}
-	h.lastPollMS, h.nextPollMS = nowMS, nowMS+statusTimeoutMS
+	h.lastPollMS, h.nextPollMS, h.isPollAnswered = nowMS, nowMS+statusTimeoutMS, false
 	return true
 }
 
@@ -121,6 +141,7 @@ func (d *Driver) handleStatus(target *link, response []byte) error {
 		return fmt.Errorf("status of ledger=%d: %w", target.ledger, err)
 	}
 	measured.observeTime(result.TimeMs, d.nowMS)
+	measured.isPollAnswered = true
 	for index, source := range d.configuredLinks {
 		if source == target || !source.health.clock.isMeasured {
 			continue
