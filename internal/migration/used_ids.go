@@ -39,7 +39,7 @@ func scanMessages[T any, Message interface {
 }
 
 // convertLedgerIDs copies a ledger's used IDs from its history keys. Their retention starts at the conversion.
-func convertLedgerIDs(past machine.HistoryReader, history machine.History) error {
+func convertLedgerIDs(past machine.HistoryReader, history machine.History, loader *ledger.Loader) error {
 	importer := ledger.IDImporter{History: history}
 	scanResults := func(kind byte, importResult func(owner, id string, digest uint64, code pb.ErrorCode)) error {
 		return scanMessages(past, kind, func(key string, record *oldpb.RequestRecord) {
@@ -53,6 +53,9 @@ func convertLedgerIDs(past machine.HistoryReader, history machine.History) error
 		scanResults(keyRequest, importer.ImportRequest),
 		scanResults(keyRejectedPost, importer.ImportRejectedPost),
 		scanMessages(past, keyObligation, func(_ string, closed *pb.Obligation) { importer.ImportClosedObligation(closed) }),
-		scanMessages(past, keySubmission, func(_ string, record *pb.SubmissionRecord) { importer.ImportSubmission(record) }),
+		scanMessages(past, keySubmission, func(_ string, record *pb.SubmissionRecord) {
+			importer.ImportSubmission(record)
+			loader.LoadEndedSubmission(record)
+		}),
 	)
 }

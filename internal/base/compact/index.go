@@ -42,6 +42,11 @@ type hashSlot struct {
 	number int32
 }
 
+// Reserve makes room for count elements in an empty index.
+func (h *HashIndex) Reserve(count int) {
+	h.slots = make([]hashSlot, max(1<<bits.Len(uint(count+count/2)), minSlotCount))
+}
+
 // Insert adds an index that is not present.
 func (h *HashIndex) Insert(hash uint64, index int32) {
 	if h.count++; 3*h.count > 2*len(h.slots) {

@@ -18,6 +18,16 @@ func Prefetch[T any](prefetcher *Prefetcher, element *T) {
 	prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Pointer(element)))
 }
 
+// PrefetchWhole queues every cache line of element, which must not be nil or empty.
+func PrefetchWhole[T any](prefetcher *Prefetcher, element *T) {
+	const lineBytes = 64
+	content := unsafe.Slice((*byte)(unsafe.Pointer(element)), unsafe.Sizeof(*element))
+	for offset := 0; offset < len(content)-1; offset += lineBytes {
+		Prefetch(prefetcher, &content[offset])
+	}
+	Prefetch(prefetcher, &content[len(content)-1])
+}
+
 // PrefetchEnds queues the first and the last element of a slice, which may be empty.
 func PrefetchEnds[T any](prefetcher *Prefetcher, elements []T) {
 	if len(elements) > 0 {

@@ -52,7 +52,7 @@ const (
 	// StreamEvents holds a ledger's journal batches, or a coordinator
 	// shard's finished cycles.
 	StreamEvents Stream = iota
-	// StreamNotices holds a ledger's NoticeBatch records, or a coordinator
+	// StreamNotices holds a ledger's records of wire.Notice, or a coordinator
 	// shard's cycles that finished without settling.
 	StreamNotices
 	// StreamCount is the number of streams.

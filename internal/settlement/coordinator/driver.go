@@ -180,7 +180,7 @@ func (d *Driver) findCycle(hashlock *wire.Hash) *cycle {
 func (d *Driver) HandleNotices(record []byte, nowMS int64) error {
 	d.nowMS = nowMS
 	var notice wire.Notice
-	reader := wire.NewNoticeReader(flattenNotices(record))
+	reader := wire.NewNoticeReader(record)
 	for reader.ReadNotice(&notice) {
 		if tracked := d.findCycle(&notice.Hashlock); tracked != nil {
 			tracked.observeLeg(&notice.Status)

@@ -84,9 +84,6 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 				break
 			}
 			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
-			if kind != CallQuery {
-				call.Payload = unflattenCommands(call.Payload, target.ledger)
-			}
 			target.calls = append(target.calls, call)
 			calls = append(calls, call)
 		}
@@ -187,7 +184,6 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 
 // applyResults changes nothing unless the whole response is well formed.
 func (d *Driver) applyResults(source *link, tasks []task, response []byte) error {
-	response = flattenResults(response)
 	results, resultCount := &d.results, 0
 	for results.Reset(response); ; resultCount++ {
 		if _, _, isRead := results.ReadResult(); !isRead {

@@ -9,142 +9,76 @@ import (
 // maxAccounts bounds a ledger's memory (S10).
 const maxAccounts = 5_000_000
 
-type account struct {
-	name                        string
-	balance, reserved, escrowed int64
-	escrowCap                   int64
-	selfLocking, suspended      bool
-	// index is the position in accountTable.records.
-	index int32
-	// openedAccountCount counts the creditors' accounts that this participant's debts opened.
-	openDebtCount, openedAccountCount uint32
-	// lockRecord is nil until the first missed lock. It is replaced, never modified.
-	lockRecord *pb.LockRecord
-	// queue is nil unless a leg of this payer waits.
-	queue *waitQueue
-	// activity holds the cursors of the latest event batches that concern the
-	// account, as uvarint differences; activityCursor is the last of them.
-	// Its bytes are never overwritten, so a copy of the account may share them.
-	activity       []byte
-	activityCursor uint64
-}
-
-// accountTable holds every account, in opening order. Accounts are never
-// removed. A pointer to one is valid until the current entry ends.
-type accountTable struct {
-	records compact.SharedArray[account]
-	index   compact.HashIndex
-}
-
-func (t *accountTable) getCount() int { return int(t.records.GetLength()) }
-
-func (t *accountTable) getName(index int32) string { return t.records.Get(index).name }
-
-// findIndex returns the index of the account of name, or compact.None.
-func (t *accountTable) findIndex(name string) int32 {
-	for index := range t.index.Find(compact.HashString(name)) {
-		if t.getName(index) == name {
-			return index
-		}
+// openAccount returns the number of the account of name, which it opens at zero if needed.
+func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
+	if number := l.accounts.findNumber(name); number != compact.None {
+		return number, nil
 	}
-	return compact.None
-}
-
-// findByName returns the account of name, or nil.
-func (t *accountTable) findByName(name string) *account {
-	if index := t.findIndex(name); index != compact.None {
-		return t.records.Modify(index)
-	}
-	return nil
-}
-
-// findOrCreate returns the account of name, creating it at zero if needed.
-func (t *accountTable) findOrCreate(name string) *account {
-	if existing := t.findByName(name); existing != nil {
-		return existing
-	}
-	index := t.records.Append(account{name: name, index: t.records.GetLength()})
-	t.index.Insert(compact.HashString(name), index)
-	return t.records.Modify(index)
-}
-
-// getAccount returns the account at index, for reading and writing.
-func (l *Ledger) getAccount(index int32) *account { return l.accounts.records.Modify(index) }
-
-// openAccount is accounts.findOrCreate within the limit of maxAccounts.
-func (l *Ledger) openAccount(name string) (*account, *pb.LedgerResult) {
-	if l.accounts.getCount() >= maxAccounts && l.accounts.findByName(name) == nil {
-		return nil, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	if l.accounts.getCount() >= maxAccounts {
+		return compact.None, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
 	}
-	return l.accounts.findOrCreate(name), nil
+	number := l.accounts.addAccount(name)
+	l.emitAccountOpened(number)
+	return number, nil
 }
 
-func (a *account) fillMessage(message *pb.Account, ledger uint32) *pb.Account {
-	*message = pb.Account{
-		Ledger:      ledger,
-		Participant: a.name,
-		Balance:     a.balance,
-		Reserved:    a.reserved,
-		Escrowed:    a.escrowed,
-		SelfLocking: a.selfLocking,
-		Suspended:   a.suspended,
-		EscrowCap:   a.escrowCap,
-		LockRecord:  a.lockRecord,
-	}
-	return message
-}
+// fundsChange is added to the fields of an account.
+type fundsChange struct{ balance, reserved, escrowed int64 }
 
-func (l *Ledger) addToBalance(target *account, amount int64) {
-	target.balance += amount
-	l.totals.balance += amount
-	l.scheduleRecheck(target)
-}
-
-func (l *Ledger) addToReserved(target *account, amount int64) {
-	target.reserved += amount
-	l.totals.reserved += amount
-	l.scheduleRecheck(target)
-}
-
-func (l *Ledger) addToEscrow(target *account, amount int64) {
-	target.escrowed += amount
-	l.totals.escrow += amount
-	l.scheduleRecheck(target)
+// changeFunds is the only function that changes an account's funds.
+func (l *Ledger) changeFunds(number int32, change fundsChange) {
+	target := l.getAccount(number)
+	target.balance += change.balance
+	target.reserved += change.reserved
+	target.escrowed += change.escrowed
+	l.totals.balance += change.balance
+	l.totals.reserved += change.reserved
+	l.totals.escrow += change.escrowed
+	l.scheduleRecheck(number)
 }
 
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	isDeposit := command.Payer == swap.Issuer
-	payer := l.accounts.findByName(command.Payer)
-	var freeFunds int64
-	if payer != nil {
-		freeFunds = payer.balance - payer.reserved
+	isDeposit, payer := command.Payer == swap.Issuer, l.accounts.findNumber(command.Payer)
+	if payer != compact.None && l.getAccount(payer).suspended {
+		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED,
+			"payer=%q is suspended on ledger=%d", command.Payer, l.config.ID)
 	}
-	switch {
-	case payer != nil && payer.suspended:
-		return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "payer=%q is suspended on ledger=%d", command.Payer, l.config.ID)
-	case command.Amount > freeFunds:
-		return newRejection(pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, "amount=%d exceeds the free funds=%d of payer=%q on ledger=%d",
-			command.Amount, freeFunds, command.Payer, l.config.ID)
-	case !isDeposit && l.accounts.findByName(command.Payee) == nil:
+	if rejection := l.checkFreeFunds(payer, command.Payer, command.Amount); rejection != nil {
+		return rejection
+	}
+	if !isDeposit && l.accounts.findNumber(command.Payee) == compact.None {
 		// Opening the account would send the funds to a misspelled name for good.
-		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "payee=%q has no account on ledger=%d", command.Payee, l.config.ID)
+		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"payee=%q has no account on ledger=%d", command.Payee, l.config.ID)
 	}
 	payee, rejection := l.openAccount(command.Payee)
 	if rejection != nil {
 		return rejection
 	}
-	l.addToBalance(payer, -command.Amount)
-	l.addToBalance(payee, command.Amount)
+	l.changeFunds(payer, fundsChange{balance: -command.Amount})
+	l.changeFunds(payee, fundsChange{balance: command.Amount})
 	l.emitTransfer(command, payer, payee)
-	reported := payer
 	if isDeposit {
-		reported = payee
+		return &pb.LedgerResult{Account: l.describeAccount(payee)}
 	}
-	return &pb.LedgerResult{Account: reported.fillMessage(&pb.Account{}, l.config.ID)}
+	return &pb.LedgerResult{Account: l.describeAccount(payer)}
+}
+
+// checkFreeFunds returns a rejection unless payer, which may be compact.None, can pay amount.
+func (l *Ledger) checkFreeFunds(payer int32, payerName string, amount int64) *pb.LedgerResult {
+	var freeFunds int64
+	if payer != compact.None {
+		freeFunds = l.getAccount(payer).balance - l.getAccount(payer).reserved
+	}
+	if amount <= freeFunds {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
+		"amount=%d exceeds the free funds=%d of payer=%q on ledger=%d", amount, freeFunds, payerName, l.config.ID)
 }
 
 // configureAccount changes settings. They apply to later reservations: a leg
@@ -158,10 +92,11 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 			return &pb.LedgerResult{Error: err}
 		}
 	}
-	target, rejection := l.openAccount(command.Participant)
+	number, rejection := l.openAccount(command.Participant)
 	if rejection != nil {
 		return rejection
 	}
+	target := l.getAccount(number)
 	if command.SelfLocking != nil {
 		target.selfLocking = *command.SelfLocking
 	}
@@ -171,12 +106,11 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 	if command.EscrowCap != nil {
 		target.escrowCap = *command.EscrowCap
 	}
-	target.markResponsive()
+	target.isUnresponsive = false
 	if command.Suspended != nil && !*command.Suspended {
 		l.clearMissedLocks(target)
 	}
-	l.scheduleRecheck(target)
-	message := target.fillMessage(&pb.Account{}, l.config.ID)
-	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: message}}, target)
-	return &pb.LedgerResult{Account: message}
+	l.scheduleRecheck(number)
+	l.emitAccount(number)
+	return &pb.LedgerResult{Account: l.describeAccount(number)}
 }

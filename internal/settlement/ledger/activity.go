@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -51,8 +52,8 @@ type activityReader struct {
 
 func (l *Ledger) newActivityReader(participant string) *activityReader {
 	reader := &activityReader{participant: participant, lastCursor: l.output.eventCursor, lastTimeMS: l.output.eventTimeMS}
-	if source := l.accounts.findByName(participant); source != nil {
-		reader.recentActivity = source.activity
+	if number := l.accounts.findNumber(participant); number != compact.None {
+		reader.recentActivity = l.output.activities.Get(number).cursors
 	}
 	return reader
 }

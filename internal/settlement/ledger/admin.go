@@ -45,7 +45,7 @@ func (l *Ledger) expirePauseLease() {
 
 func (l *Ledger) setPaused(paused bool, resumeAtMS int64) {
 	l.paused, l.resumeAtMS = paused, resumeAtMS
-	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Paused{Paused: paused}})
+	l.emitPaused()
 }
 
 // revokeToken records a revocation for the gateways, which keep no state.

@@ -1,9 +1,21 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// findChangeable returns an open obligation that has not been cancelled, or nil.
+func (l *Ledger) findChangeable(debtor, id string) (index int32, found *obligation) {
+	if index = l.findOpenObligation(debtor, id); index == compact.None {
+		return index, nil
+	}
+	if found = l.getObligation(index); found.hasFlag(flagCancelRequested) {
+		return index, nil
+	}
+	return index, found
+}
 
 // amendObligation records a reduction as a write-off. Only an operator may
 // reduce the debt of a suspended debtor, and nobody may raise it.
@@ -11,24 +23,28 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	if err := swap.ValidateAmount("amount", command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	target := l.findOpenObligation(command.Debtor, command.Id)
+	index, target := l.findChangeable(command.Debtor, command.Id)
 	switch {
-	case target == nil || target.cancelRequested:
+	case target == nil:
 		return l.rejectChange(command.Debtor, command.Id)
 	case l.getAccount(target.debtor).suspended && (command.Operator == "" || command.Amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
 	case command.Amount < target.pending+target.settled:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
-			"amount=%d is below pending=%d plus settled=%d of id=%q", command.Amount, target.pending, target.settled, command.Id)
+			"amount=%d is below pending=%d plus settled=%d of id=%q",
+			command.Amount, target.pending, target.settled, command.Id)
 	}
-	target.amount, target.cancelled = command.Amount, max(target.cancelled+target.amount-command.Amount, 0)
-	return l.finishChange(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, target, command.Operator)
+	nettableChange := l.changeObligation(index, func() {
+		target.amount, target.cancelled = command.Amount, max(target.cancelled+target.amount-command.Amount, 0)
+	})
+	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, index, nettableChange, command.Operator)
+	return l.reportObligation(index)
 }
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	target := l.findOpenObligation(command.Debtor, command.Id)
-	if target == nil || target.cancelRequested {
+	index, target := l.findChangeable(command.Debtor, command.Id)
+	if target == nil {
 		// The state alone proves no cancellation: a reduced debt whose rest was paid is CANCELLED too.
 		if earlier, state := l.findObligation(command.Debtor, command.Id); earlier.GetCancelRequested() {
 			return &pb.LedgerResult{Duplicate: true, Obligation: earlier, ObligationState: state}
@@ -38,15 +54,16 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 	if l.getAccount(target.debtor).suspended && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)
 	}
-	target.cancelRequested = true
-	return l.finishChange(pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, target, command.Operator)
+	nettableChange := l.changeObligation(index, func() { target.flags |= flagCancelRequested })
+	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, index, nettableChange, command.Operator)
+	return l.reportObligation(index)
 }
 
 func (l *Ledger) rejectSuspended(debtor string) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "debtor=%q is suspended on ledger=%d", debtor, l.config.ID)
 }
 
-// rejectChange explains why an obligation can be neither amended nor cancelled.
+// rejectChange explains why findChangeable has found nothing.
 func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 	if err := swap.ValidateID("id", id); err != nil {
 		return &pb.LedgerResult{Error: err}
@@ -63,9 +80,18 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 		"id=%q of debtor=%q is already %s", id, debtor, description)
 }
 
-func (l *Ledger) finishChange(action pb.ObligationAction, target *obligation, operator string) *pb.LedgerResult {
-	l.updateObligation(target)
-	l.emitObligation(action, target, operator)
-	changed := l.fillObligation(target, &pb.Obligation{})
+// changeObligation runs change, which modifies the obligation at index, and
+// returns the change of its pair's nettable amount.
+func (l *Ledger) changeObligation(index int32, change func()) (nettableChange int64) {
+	target := l.getObligation(index)
+	pairIndex := l.pairs.findIndex(target.debtor, target.creditor)
+	nettableBefore, pairBefore := target.getNettableAmount(), l.getPair(pairIndex).getNettableAmount()
+	change()
+	l.updateObligation(index, pairIndex, nettableBefore)
+	return l.getPair(pairIndex).getNettableAmount() - pairBefore
+}
+
+func (l *Ledger) reportObligation(index int32) *pb.LedgerResult {
+	changed := l.describeObligation(index)
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
 }

@@ -29,17 +29,6 @@ func (discardingHistory) PrefetchIDs([]machine.IDKey)                      {}
 func (discardingHistory) GetRecord(machine.Stream, uint64) []byte          { return nil }
 func (discardingHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
-func buildRequest(messages []any) machine.Request {
-	var request pb.LedgerRequest
-	var role machine.Role
-	for _, message := range messages {
-		var command *pb.LedgerCommand
-		command, role = wrapCommand(message)
-		request.Commands = append(request.Commands, command)
-	}
-	return machine.Request{Caller: role, Payload: pb.Encode(&request)}
-}
-
 func drawPost(random *rand.Rand, id string) *pb.PostCommand {
 	debtor := random.IntN(benchmarkAccountCount - 1)
 	creditor := debtor + 1 + random.IntN(benchmarkAccountCount-1-debtor)

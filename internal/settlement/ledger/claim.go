@@ -1,39 +1,35 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"slices"
+	"math/bits"
 
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// claimSwap executes a Claim command. No rejection contains the secret (S4).
-func (l *Ledger) claimSwap(command *pb.ClaimCommand) *pb.LedgerResult {
-	if len(command.Secret) != swap.SecretSize {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"secret has %d bytes, expected %d", len(command.Secret), swap.SecretSize)
-	}
-	state := l.findSwap(sha256.Sum256(command.Secret), command.SubmissionId)
+// claimSwap executes a Claim command whose Terms.Hashlock has been computed from
+// its secret. No rejection contains the secret (S4).
+func (l *Ledger) claimSwap(command *wire.Command) swapResult {
+	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
 	if state == nil {
-		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the secret opens no hashlock on ledger=%d", l.config.ID)
+		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the secret opens no hashlock on ledger=%d", l.config.ID)
 	}
-	isLate := command.NotAfterMs != 0 && l.timeMS >= command.NotAfterMs
-	var err *pb.Error
+	result, isLate := swapResult{swap: state}, command.NotAfterMS != 0 && l.timeMS >= command.NotAfterMS
 	switch {
-	case !isLate && l.claimLegs(state, command.Secret, l.timeMS, pb.ReleaseCause_RELEASE_CAUSE_CLAIM):
+	case !isLate && l.claimLegs(state, &command.Secret, l.timeMS, pb.ReleaseCause_RELEASE_CAUSE_CLAIM):
 		if !command.FollowUp {
-			l.recordReveal(state.terms, command.Secret)
+			l.recordReveal(state, &command.Secret)
 		}
-	case state.hasClaimedLeg():
-		return l.reportLegs(true, nil, state.legs...)
-	case isLate || l.timeMS >= state.terms.FirstTimeoutMs:
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_EXPIRED,
+	case l.swaps.selectLegs(state, pb.LegClaimed) != 0:
+		result.isDuplicate = true
+	case isLate || l.timeMS >= state.firstTimeoutMS:
+		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_EXPIRED,
 			"ledger time_ms=%d is past the claim's not_after_ms or the legs' timeouts", l.timeMS)
 	default:
-		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "the cycle has no escrow on ledger=%d", l.config.ID)
+		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE,
+			"the cycle has no escrow on ledger=%d", l.config.ID)
 	}
-	return l.reportLegs(false, err, state.legs...)
+	return result
 }
 
 // claimLegs pays each escrow of state whose timeout is after revealMS, and
@@ -41,57 +37,40 @@ func (l *Ledger) claimSwap(command *pb.ClaimCommand) *pb.LedgerResult {
 //
 // A set-off leg has no escrow of its own. It is claimed exactly when the leg
 // that funds it is, so the cash goes straight to the payee at the end of the run.
-func (l *Ledger) claimLegs(state *swapState, secret []byte, revealMS int64, cause pb.ReleaseCause) bool {
-	legCount := len(state.terms.Ledgers)
-	var isClaimed [swap.MaxHops]bool
-	for _, target := range state.legs {
-		switch {
-		case target.state != stateLocked:
-		case !target.message.SetOff:
-			isClaimed[target.index] = revealMS < target.getTimeoutMS()
-		case target.index > 0:
-			isClaimed[target.index] = isClaimed[target.index-1]
-		default:
-			isClaimed[0] = revealMS < state.terms.FirstTimeoutMs && isLockedRing(state)
+func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, cause pb.ReleaseCause) bool {
+	// These sets have a bit for each leg index.
+	var knownLegs, lockedSetOffLegs, claimedLegs uint8
+	for target := range l.swaps.listLegs(state) {
+		bit := uint8(1) << target.legIndex
+		switch knownLegs |= bit; {
+		case target.getState() != pb.LegLocked:
+		case target.isSetOff:
+			lockedSetOffLegs |= bit
+			claimedLegs |= claimedLegs << 1 & bit
+		case revealMS < state.getTimeoutMS(target.legIndex):
+			claimedLegs |= bit
 		}
 	}
-	for _, target := range state.legs {
-		if !isClaimed[target.index] {
+	if bits.OnesCount8(lockedSetOffLegs) == int(state.hopCount) && revealMS < state.firstTimeoutMS {
+		claimedLegs = lockedSetOffLegs
+	}
+	if claimedLegs == 0 {
+		return false
+	}
+	for target := range l.swaps.listLegs(state) {
+		if claimedLegs&(1<<target.legIndex) == 0 {
 			continue
 		}
-		credited := state.terms.Amount
-		if next := (target.index + 1) % legCount; isClaimed[next] && state.findLeg(next).message.SetOff {
-			credited = 0
+		transition := legTransition{previousState: pb.LegLocked, cause: cause, credited: state.amount, secret: secret}
+		if next := (target.legIndex + 1) % state.hopCount; claimedLegs&lockedSetOffLegs&(1<<next) != 0 {
+			transition.credited = 0
 		}
-		l.payLeg(target, legTransition{previousState: stateLocked, cause: cause, credited: credited, secret: secret})
+		l.changeFunds(target.payer, fundsChange{escrowed: -target.getCash(state)})
+		l.changeFunds(target.payee, fundsChange{balance: transition.credited})
+		l.moveAllocations(target, moveSettle)
+		l.setLegState(state, target, pb.LegClaimed)
+		l.emitLeg(state, target, transition)
 	}
-	return slices.Contains(isClaimed[:], true)
-}
-
-// isLockedRing reports whether every leg of the cycle is a locked set-off leg of this ledger.
-func isLockedRing(state *swapState) bool {
-	return len(state.legs) == len(state.terms.Ledgers) && !slices.ContainsFunc(state.legs, func(candidate *leg) bool {
-		return candidate.state != stateLocked || !candidate.message.SetOff
-	})
-}
-
-func (l *Ledger) payLeg(target *leg, transition legTransition) {
-	l.addToEscrow(l.getAccount(target.payer), -target.getCash())
-	l.addToBalance(l.getAccount(target.payee), transition.credited)
-	for index, paid := range l.getLegObligations(target) {
-		amount := target.message.Allocations[index].Amount
-		paid.pending -= amount
-		paid.settled += amount
-		l.updateObligation(paid)
-		if paid.closed && !paid.cancelRequested {
-			l.totals.dischargedObligationCount++
-		}
-	}
-	l.setLegState(target, stateClaimed)
-	l.emitLeg(target, transition)
-}
-
-// indexHashlock lets a swap that ends without its coordinator be found by its cycle ID.
-func (l *Ledger) indexHashlock(state *swapState) {
-	l.history.Put(l.buildKey(keyHashlock, string(state.terms.Hashlock)), []byte(state.terms.SubmissionId))
+	state.isClaimedAtOnce = claimedLegs == knownLegs
+	return true
 }

@@ -151,7 +151,7 @@ func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
 	f.decodeMessage(f.takeSnapshot(), &snapshot)
 	snapshot.Header.FormatVersion++
 	if err := f.ledger.Restore(bytes.NewReader(pb.Encode(&snapshot))); err == nil {
-		t.Error("Restore accepted format_version=2")
+		t.Error("Restore accepted an unknown format_version")
 	}
 	f.expectFunds("alice", 100, 0, 0)
 }

@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// Field numbers of LedgerEventBatch.events and NoticeBatch.notices.
-	fieldEvents  = 5
-	fieldNotices = 1
+	// fieldEvents is the field number of LedgerEventBatch.events.
+	fieldEvents = 5
 	// activityChunkBytes is the size at which an account's activity moves to
 	// history. One write then indexes about 30 event batches.
 	activityChunkBytes = 56
@@ -19,9 +20,11 @@ const (
 	maxReusedBufferBytes = 1 << 20
 )
 
-// outputWriter collects the current entry's events and notices in wire form.
+// outputWriter collects the current entry's events in wire form.
 type outputWriter struct {
-	events, notices []byte
+	events []byte
+	// activities is indexed by account number.
+	activities compact.SharedArray[activity]
 	// eventCursor and eventTimeMS describe the last event batch.
 	eventCursor uint64
 	eventTimeMS int64
@@ -30,18 +33,40 @@ type outputWriter struct {
 	event           pb.LedgerEvent
 	legKind         pb.LedgerEvent_Leg
 	legEvent        pb.LegEvent
-	legStatus       pb.LegStatus
 	progress        []*pb.ObligationProgress
 	obligationKind  pb.LedgerEvent_Obligation
 	obligationEvent pb.ObligationEvent
 	obligation      pb.Obligation
-	submission      pb.SubmissionRecord
-	result          pb.LedgerResult
-	resultLegs      []*pb.LegStatus
+}
+
+// activity holds the cursors of the latest event batches that concern an account, as uvarint
+// differences. Its bytes are never overwritten, so a copy may share them.
+type activity struct {
+	cursors    []byte
+	lastCursor uint64
+}
+
+// restoreActivity sets the activity of the newest account.
+func (l *Ledger) restoreActivity(cursors []byte) {
+	restored := activity{cursors: cursors}
+	for cursor := range decodeActivity(cursors) {
+		restored.lastCursor = cursor
+	}
+	l.output.activities.Append(restored)
+}
+
+func (l *Ledger) emitAccountOpened(int32) { l.restoreActivity(nil) }
+
+func (l *Ledger) emitAccount(number int32) {
+	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: l.describeAccount(number)}}, number)
+}
+
+func (l *Ledger) emitPaused() {
+	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Paused{Paused: l.paused}})
 }
 
 // emitEvent adds event to the current batch and to the activity of accounts.
-func (l *Ledger) emitEvent(event *pb.LedgerEvent, accounts ...*account) {
+func (l *Ledger) emitEvent(event *pb.LedgerEvent, accounts ...int32) {
 	event.TimeMs = l.timeMS
 	l.output.events, _ = pb.AppendField(l.output.events, fieldEvents, event)
 	for _, concerned := range accounts {
@@ -49,65 +74,68 @@ func (l *Ledger) emitEvent(event *pb.LedgerEvent, accounts ...*account) {
 	}
 }
 
-func (l *Ledger) recordActivity(target *account) {
-	if target.activityCursor == l.cursor {
+func (l *Ledger) recordActivity(number int32) {
+	target := l.output.activities.Modify(number)
+	if target.lastCursor == l.cursor {
 		return
 	}
 	difference := l.cursor
-	if len(target.activity) > 0 {
-		difference -= target.activityCursor
+	if len(target.cursors) > 0 {
+		difference -= target.lastCursor
 	}
-	target.activity = binary.AppendUvarint(target.activity, difference)
-	target.activityCursor = l.cursor
-	if len(target.activity) >= activityChunkBytes {
-		l.key = appendOrderedKey(l.key[:0], keyActivity, l.cursor, target.name)
-		l.history.Put(l.key, target.activity)
-		target.activity = nil
+	target.cursors, target.lastCursor = binary.AppendUvarint(target.cursors, difference), l.cursor
+	if len(target.cursors) >= activityChunkBytes {
+		l.key = appendOrderedKey(l.key[:0], keyActivity, l.cursor, l.accounts.getName(number))
+		l.history.Put(l.key, target.cursors)
+		target.cursors = nil
 	}
 }
 
-func (l *Ledger) emitObligation(action pb.ObligationAction, source *obligation, operator string) {
-	out := l.output
+func (l *Ledger) emitObligation(action pb.ObligationAction, index int32, _ int64, operator string) {
+	out, source := l.output, l.obligations.records.Get(index)
 	out.obligationEvent.Action, out.obligationEvent.Operator = action, operator
-	out.obligationEvent.Obligation = l.fillObligation(source, &out.obligation)
+	out.obligationEvent.Obligation = l.fillObligation(source, l.obligations.texts.Get(source.text), &out.obligation)
 	out.obligationKind.Obligation = &out.obligationEvent
 	out.event.Kind = &out.obligationKind
-	l.emitEvent(&out.event, l.getAccount(source.debtor), l.getAccount(source.creditor))
+	l.emitEvent(&out.event, source.debtor, source.creditor)
 }
 
-func (l *Ledger) emitTransfer(command *pb.TransferCommand, payer, payee *account) {
+func (l *Ledger) emitTransfer(command *pb.TransferCommand, payer, payee int32) {
 	l.emitEvent(&pb.LedgerEvent{Kind: &pb.LedgerEvent_Transfer{Transfer: &pb.TransferEvent{
 		RequestId:    command.RequestId,
-		Payer:        payer.name,
-		Payee:        payee.name,
+		Payer:        command.Payer,
+		Payee:        command.Payee,
 		Amount:       command.Amount,
-		PayerBalance: payer.balance,
-		PayeeBalance: payee.balance,
+		PayerBalance: l.getAccount(payer).balance,
+		PayeeBalance: l.getAccount(payee).balance,
 	}}}, payer, payee)
 }
 
-// legTransition holds what a LegEvent reports besides the leg's new state.
+// legTransition holds what an event reports besides the leg's new state.
 type legTransition struct {
+	// previousState is UNSPECIFIED if the leg has just been granted.
 	previousState pb.LegState
 	cause         pb.ReleaseCause
 	credited      int64
-	secret        []byte
+	// nettableChange is the change of the nettable amount of the leg's pair.
+	nettableChange int64
+	// secret is nil unless the leg is CLAIMED.
+	secret *wire.Hash
 }
 
-func (l *Ledger) emitLeg(source *leg, transition legTransition) {
-	out := l.output
-	out.progress = resizeMessages(out.progress, len(source.obligations))
-	for index, paid := range l.getLegObligations(source) {
-		progress := out.progress[index]
-		progress.Amount, progress.Pending, progress.Settled = paid.amount, paid.pending, paid.settled
+func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition) {
+	out, reader := l.output, l.newSwapReader()
+	out.progress = resizeMessages(out.progress, int(source.allocationCount))
+	remaining := out.progress
+	for index := range l.listParts(source) {
+		paid, progress := l.obligations.records.Get(index), remaining[0]
+		progress.Amount, progress.Pending, progress.Settled, remaining = paid.amount, paid.pending, paid.settled, remaining[1:]
 	}
-	if transition.previousState == pb.LegState_LEG_STATE_QUEUED {
-		transition.previousState = pb.LegState_LEG_STATE_UNSPECIFIED
-	}
+	terms := state.buildTerms(l.swaps.getSubmissionID(state))
 	out.legEvent = pb.LegEvent{
-		Terms:         source.swap.terms,
-		Leg:           source.message,
-		Status:        source.fillStatus(&out.legStatus),
+		Terms:         terms.BuildMessage(),
+		Leg:           reader.buildLeg(source),
+		Status:        source.buildStatus(),
 		PreviousState: transition.previousState,
 		Cause:         transition.cause,
 		PayerBalance:  l.getAccount(source.payer).balance,
@@ -115,28 +143,18 @@ func (l *Ledger) emitLeg(source *leg, transition legTransition) {
 		PayeeBalance:  l.getAccount(source.payee).balance,
 		Credited:      transition.credited,
 		Obligations:   out.progress,
-		Secret:        transition.secret,
+	}
+	if transition.secret != nil {
+		out.legEvent.Secret = slices.Clone(transition.secret[:])
 	}
 	out.legKind.Leg = &out.legEvent
 	out.event.Kind = &out.legKind
-	l.emitEvent(&out.event, l.getAccount(source.payer), l.getAccount(source.payee))
+	l.emitEvent(&out.event, source.payer, source.payee)
 }
 
-// emitNotice tells the coordinators of a transition that they did not ask for.
-func (l *Ledger) emitNotice(source *leg) {
-	if l.notify {
-		l.output.notices, _ = pb.AppendField(l.output.notices, fieldNotices,
-			&pb.LegNotice{Hashlock: source.swap.terms.Hashlock, Status: source.fillStatus(&l.output.legStatus)})
-	}
-}
-
-// flushOutput appends the entry's batches to their streams.
+// flushOutput appends the entry's batch to its stream.
 func (l *Ledger) flushOutput() {
 	out := l.output
-	if len(out.notices) > 0 {
-		l.history.Append(machine.StreamNotices, out.notices)
-		out.notices = nil
-	}
 	if len(out.events) == 0 {
 		return
 	}

@@ -34,6 +34,8 @@ type fixture struct {
 	index        uint64
 	timeMS       int64
 	requestCount int
+	// reportedAllocations are those of the last result for a shard.
+	reportedAllocations []*pb.Allocation
 }
 
 func newFixture(t testingT) *fixture {
@@ -54,40 +56,6 @@ func newFundedFixture(t testingT) *fixture {
 	return f
 }
 
-// wrapCommand returns the command for a message, and the role that normally sends it.
-func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
-	command, role := &pb.LedgerCommand{}, machine.RoleGateway
-	switch typed := message.(type) {
-	case *pb.PostCommand:
-		command.Kind = &pb.LedgerCommand_Post{Post: typed}
-	case *pb.AmendCommand:
-		command.Kind = &pb.LedgerCommand_Amend{Amend: typed}
-	case *pb.CancelObligationCommand:
-		command.Kind = &pb.LedgerCommand_CancelObligation{CancelObligation: typed}
-	case *pb.TransferCommand:
-		command.Kind = &pb.LedgerCommand_Transfer{Transfer: typed}
-	case *pb.ConfigureAccountCommand:
-		command.Kind = &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: typed}
-	case *pb.SetPausedCommand:
-		command.Kind = &pb.LedgerCommand_SetPaused{SetPaused: typed}
-	case *pb.RevokedToken:
-		command.Kind = &pb.LedgerCommand_RevokeToken{RevokeToken: typed}
-	case *pb.AbandonCommand:
-		command.Kind = &pb.LedgerCommand_Abandon{Abandon: typed}
-	case *pb.ReserveCommand:
-		command.Kind, role = &pb.LedgerCommand_Reserve{Reserve: typed}, machine.RoleCoordinator
-	case *pb.LockCommand:
-		command.Kind, role = &pb.LedgerCommand_Lock{Lock: typed}, machine.RoleCoordinator
-	case *pb.ClaimCommand:
-		command.Kind, role = &pb.LedgerCommand_Claim{Claim: typed}, machine.RoleCoordinator
-	case *pb.CancelSwapCommand:
-		command.Kind, role = &pb.LedgerCommand_CancelSwap{CancelSwap: typed}, machine.RoleCoordinator
-	case *pb.RelayCommand:
-		command.Kind, role = &pb.LedgerCommand_Relay{Relay: typed}, machine.RoleSelf
-	}
-	return command, role
-}
-
 func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
 	return f.history.Apply(f.ledger, &machine.Entry{Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true})
@@ -100,11 +68,8 @@ func (f *fixture) advanceTo(timeMS int64) {
 
 func (f *fixture) executeAs(role machine.Role, message any) *pb.LedgerResult {
 	f.t.Helper()
-	command, _ := wrapCommand(message)
-	payload := pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})
-	var response pb.LedgerResponse
-	f.decodeMessage(f.applyEntry(machine.Request{Caller: role, Payload: payload})[0], &response)
-	return response.Results[0]
+	request := buildRequestAs(role, []any{message})
+	return f.decodeResult(request, f.applyEntry(request)[0])
 }
 
 func (f *fixture) executeCommand(message any) *pb.LedgerResult {

@@ -11,19 +11,16 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// fieldResults is the field number of LedgerResponse.results.
-const fieldResults = 1
-
-// Config identifies a ledger. It must be equal on all its replicas.
+// Config identifies a ledger.
 type Config struct {
-	ID          uint32
+	ID uint32
+	// LedgerCount affects only queries, so it may differ between replicas while a cluster grows.
 	LedgerCount int
 	// ClusterID tells a snapshot of this cluster from a backup of another.
 	ClusterID string
@@ -43,15 +40,17 @@ type Ledger struct {
 
 	accounts    accountTable
 	obligations obligationTable
-	// submissions holds those with an open leg, and those that the current request has loaded.
-	submissions map[string]*submission
-	swaps       map[hashlock]*swapState
-	timers      timerHeap
-	// heldSwaps have a timed-out escrow that the refund guard has not released.
-	heldSwaps     map[*swapState]struct{}
+	pairs       pairTable
+	swaps       swapTable
+	tombstones  tombstoneSet
+	timers      swapTimers
+	// heldSwaps has the index of each swap with a timed-out escrow that the refund guard has not released.
+	heldSwaps map[int32]struct{}
+	// queues has an entry for the number of each account with a waiting leg.
+	queues        map[int32]*waitQueue
 	queueSequence uint64
 	// peers is indexed by ledger ID.
-	peers         []peer
+	peers         [wire.MaxLedgers + 1]peer
 	revokedTokens []*pb.RevokedToken
 	output        *outputWriter
 	retention     retention
@@ -59,11 +58,22 @@ type Ledger struct {
 	// The remaining fields are valid only during Apply.
 	history machine.History
 	// notify is true while leg transitions are not the answer to a coordinator's command.
-	notify             bool
-	changedQueues      []*account
-	touchedSubmissions []*submission
-	prefetching        prefetchState
-	key, value         []byte
+	notify  bool
+	notices []byte
+	// changedQueues has account numbers, and touchedSubmissions indexes.
+	changedQueues, touchedSubmissions []int32
+	decoding                          decodingBuffers
+	allocating                        allocationBuffer
+	prefetching                       prefetchState
+	key, value                        []byte
+}
+
+// decodingBuffers hold the items of a request that are prefetched together.
+type decodingBuffers struct {
+	commands [prefetchBatchSize]wire.Command
+	writes   [prefetchBatchSize]wire.Write
+	postKeys [prefetchBatchSize]machine.IDKey
+	reveals  []wire.Reveal
 }
 
 // totals are maintained incrementally, so that a status query takes constant time.
@@ -78,18 +88,17 @@ type totals struct {
 // New returns a ledger at genesis, when the issuer holds the whole supply.
 func New(config Config) *Ledger {
 	l := newEmpty(config)
-	l.addToBalance(l.accounts.findOrCreate(swap.Issuer), swap.Supply)
+	l.changeFunds(l.accounts.addAccount(swap.Issuer), fundsChange{balance: swap.Supply})
+	l.restoreActivity(nil)
 	return l
 }
 
 func newEmpty(config Config) *Ledger {
 	return &Ledger{
-		config:      config,
-		output:      &outputWriter{},
-		submissions: map[string]*submission{},
-		swaps:       map[hashlock]*swapState{},
-		heldSwaps:   map[*swapState]struct{}{},
-		peers:       make([]peer, config.LedgerCount+1),
+		config:    config,
+		output:    &outputWriter{},
+		heldSwaps: map[int32]struct{}{},
+		queues:    map[int32]*waitQueue{},
 	}
 }
 
@@ -105,16 +114,16 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 
 	var responses [][]byte
 	for _, request := range entry.Requests {
-		if entry.NeedsResponses {
-			response := pb.Encode(&pb.LedgerResponse{TimeMs: l.timeMS, Cursor: l.cursor})
-			l.applyRequest(request, func(result *pb.LedgerResult) { response, _ = pb.AppendField(response, fieldResults, result) })
+		if response := l.applyRequest(request, entry.NeedsResponses); entry.NeedsResponses {
 			responses = append(responses, response)
-		} else {
-			l.applyRequest(request, func(*pb.LedgerResult) {})
 		}
 		l.finishStep()
 	}
-	l.obligations.removeClosed()
+	l.removeClosedObligations()
+	if len(l.notices) > 0 {
+		history.Append(machine.StreamNotices, l.notices)
+		l.notices = nil
+	}
 	l.flushOutput()
 	l.history = nil
 	return responses
@@ -127,20 +136,34 @@ func (l *Ledger) finishStep() {
 	l.archiveSubmissions()
 }
 
-// applyRequest calls report with each command's result, which is valid only during the call.
-func (l *Ledger) applyRequest(request machine.Request, report func(*pb.LedgerResult)) {
+// applyRequest returns the encoded response if needsResponse.
+func (l *Ledger) applyRequest(request machine.Request, needsResponse bool) []byte {
+	l.notify = request.Caller != machine.RoleCoordinator
+	var response *pb.LedgerResponse
+	switch {
+	case wire.IsCommandBatch(request.Payload):
+		return l.applyCommandBatch(request, needsResponse)
+	case wire.IsWriteBatch(request.Payload):
+		response = l.applyWriteBatch(request)
+	default:
+		response = &pb.LedgerResponse{Results: l.applyCommandMessages(request)}
+	}
+	if !needsResponse {
+		return nil
+	}
+	response.TimeMs, response.Cursor = l.timeMS, l.cursor
+	return pb.Encode(response)
+}
+
+func (l *Ledger) applyCommandMessages(request machine.Request) (results []*pb.LedgerResult) {
 	var decoded pb.LedgerRequest
 	if err := decoded.UnmarshalVT(request.Payload); err != nil {
-		report(newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerRequest: %v", err))
-		return
+		return append(results, newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerRequest: %v", err))
 	}
-	l.notify = request.Caller != machine.RoleCoordinator
-	for commands := range slices.Chunk(decoded.Commands, prefetchBatchSize) {
-		l.prefetchCommands(commands)
-		for _, command := range commands {
-			report(l.applyCommand(request.Caller, command))
-		}
+	for _, command := range decoded.Commands {
+		results = append(results, l.applyCommand(request.Caller, command))
 	}
+	return results
 }
 
 func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
@@ -149,7 +172,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	}
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
-		return l.postObligation(kind.Post)
+		post := wire.ConvertPost(kind.Post)
+		return l.postObligation(&post, computePostKey(&post), kind.Post.Rejection)
 	case *pb.LedgerCommand_Amend:
 		return l.applyOnce(kind.Amend.Debtor, kind.Amend.RequestId, command,
 			func() *pb.LedgerResult { return l.amendObligation(kind.Amend) })
@@ -170,13 +194,13 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_Abandon:
 		return l.abandonSubmission(kind.Abandon)
 	case *pb.LedgerCommand_Reserve:
-		return l.reserveLeg(kind.Reserve)
+		return l.describeResult(l.applyReserveMessage(kind.Reserve))
 	case *pb.LedgerCommand_Lock:
-		return l.applyLock(caller, kind.Lock)
+		return l.describeResult(l.applyLockMessage(kind.Lock, caller == machine.RoleGateway))
 	case *pb.LedgerCommand_Claim:
-		return l.claimSwap(kind.Claim)
+		return l.describeResult(l.applyClaimMessage(kind.Claim))
 	case *pb.LedgerCommand_CancelSwap:
-		return l.cancelSwap(kind.CancelSwap)
+		return l.describeResult(l.applyCancelMessage(kind.CancelSwap))
 	case *pb.LedgerCommand_Retain:
 		return l.retainHistory(kind.Retain)
 	case *pb.LedgerCommand_Relay:
@@ -206,15 +230,4 @@ var accepted = &pb.LedgerResult{}
 
 func newRejection(code pb.ErrorCode, format string, arguments ...any) *pb.LedgerResult {
 	return &pb.LedgerResult{Error: pb.NewError(code, format, arguments...)}
-}
-
-// reportLegs returns a result with the statuses of legs. The next call overwrites it.
-func (l *Ledger) reportLegs(isDuplicate bool, err *pb.Error, legs ...*leg) *pb.LedgerResult {
-	out := l.output
-	out.resultLegs = resizeMessages(out.resultLegs, len(legs))
-	for index, source := range legs {
-		source.fillStatus(out.resultLegs[index])
-	}
-	out.result = pb.LedgerResult{Error: err, Duplicate: isDuplicate, Legs: out.resultLegs}
-	return &out.result
 }

@@ -1,20 +1,16 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	stateQueued   = pb.LegState_LEG_STATE_QUEUED
-	stateReserved = pb.LegState_LEG_STATE_RESERVED
-	stateLocked   = pb.LegState_LEG_STATE_LOCKED
-	stateClaimed  = pb.LegState_LEG_STATE_CLAIMED
-	stateRefunded = pb.LegState_LEG_STATE_REFUNDED
-	stateReleased = pb.LegState_LEG_STATE_RELEASED
-	stateRefused  = pb.LegState_LEG_STATE_REFUSED
-
 	noRefusal = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	// nameSeparator occurs in no valid name.
+	nameSeparator = "\x00"
 )
 
 // leg is one hop of a swap on this ledger. Its transitions are:
@@ -23,154 +19,135 @@ const (
 //	RESERVED -> LOCKED or RELEASED
 //	LOCKED   -> CLAIMED or REFUNDED
 type leg struct {
-	swap    *swapState
-	index   int
-	message *pb.Leg
-	// payer, payee and obligations are indexes, and valid only while the leg is open.
-	payer, payee int32
-	obligations  []int32
-
-	state                    pb.LegState
-	reason                   pb.RefusalReason
-	awaitsPayer, lockOnGrant bool
 	lockedAtMS, releasedAtMS int64
 	waitUntilMS              int64
 	queueSequence            uint64
-	// awaitedLedgers is non-empty while the leg is OVERDUE. It is replaced, never modified.
-	awaitedLedgers []uint32
+	// awaitedLedgers is non-empty while the leg is OVERDUE.
+	awaitedLedgers wire.LedgerSet
+	swap, next     int32
+	// payer and payee are compact.None if either has no account. Then names has both, joined by nameSeparator.
+	payer, payee int32
+	// pair is valid while the leg is RESERVED or LOCKED.
+	pair  int32
+	names compact.Text
+	// allocations is described in allocation.go. It is empty until a pair leg is granted.
+	allocations                                    compact.Text
+	allocationCount, legIndex, state, reason       uint8
+	isSetOff, isPairLeg, awaitsPayer, locksOnGrant bool
 }
+
+func (g *leg) getState() pb.LegState { return pb.LegState(g.state) }
+
+// isGranted reports whether the leg holds its funds and obligations.
+func (g *leg) isGranted() bool { return g.getState() == pb.LegReserved || g.getState() == pb.LegLocked }
 
 // getCash returns the funds that the leg takes from its payer.
-func (g *leg) getCash() int64 {
-	if g.message.SetOff {
+func (g *leg) getCash(state *swapState) int64 {
+	if g.isSetOff {
 		return 0
 	}
-	return g.swap.terms.Amount
+	return state.amount
 }
 
-func (g *leg) getTimeoutMS() int64 {
-	return swap.GetLegTimeoutMS(g.swap.terms, g.index)
-}
-
-func (g *leg) fillStatus(status *pb.LegStatus) *pb.LegStatus {
-	*status = pb.LegStatus{
-		LegIndex:       uint32(g.index),
-		State:          g.state,
-		Reason:         g.reason,
+func (g *leg) buildStatus() *pb.LegStatus {
+	return &pb.LegStatus{
+		LegIndex:       uint32(g.legIndex),
+		State:          g.getState(),
+		Reason:         pb.RefusalReason(g.reason),
 		AwaitsPayer:    g.awaitsPayer,
 		LockedAtMs:     g.lockedAtMS,
 		ReleasedAtMs:   g.releasedAtMS,
-		AwaitedLedgers: g.awaitedLedgers,
+		AwaitedLedgers: g.awaitedLedgers.ListLedgers(),
+	}
+}
+
+// getFlatStatus returns a status that is valid until the next change of the leg.
+func (l *Ledger) getFlatStatus(source *leg) wire.LegStatus {
+	status := wire.LegStatus{
+		State: source.getState(), Reason: pb.RefusalReason(source.reason), LegIndex: source.legIndex,
+		AwaitsPayer: source.awaitsPayer, AwaitedLedgers: source.awaitedLedgers,
+	}
+	if source.isPairLeg && source.isGranted() {
+		status.Allocations = l.getAllocations(source)
 	}
 	return status
 }
 
-func (g *leg) fillRecord(record *pb.LegRecord) {
-	status := record.Status
-	if status == nil {
-		status = &pb.LegStatus{}
+// setParties sets the accounts of a new leg from valid names.
+func (l *Ledger) setParties(target *leg, payer, payee string) {
+	target.payer, target.payee = l.accounts.findNumber(payer), l.accounts.findNumber(payee)
+	if target.payer == compact.None || target.payee == compact.None {
+		target.payer, target.payee = compact.None, compact.None
+		target.names = l.swaps.texts.AddString(payer + nameSeparator + payee)
 	}
-	*record = pb.LegRecord{Leg: g.message, Status: g.fillStatus(status)}
-	if g.state == stateQueued {
-		record.WaitUntilMs, record.LockOnGrant, record.QueueSequence = g.waitUntilMS, g.lockOnGrant, g.queueSequence
-	}
-}
-
-func newLegFromRecord(owner *swapState, record *pb.LegRecord) *leg {
-	return &leg{
-		swap:           owner,
-		index:          int(record.Status.GetLegIndex()),
-		message:        record.Leg,
-		state:          record.Status.GetState(),
-		reason:         record.Status.GetReason(),
-		awaitsPayer:    record.Status.GetAwaitsPayer(),
-		lockOnGrant:    record.LockOnGrant,
-		lockedAtMS:     record.Status.GetLockedAtMs(),
-		releasedAtMS:   record.Status.GetReleasedAtMs(),
-		waitUntilMS:    record.WaitUntilMs,
-		queueSequence:  record.QueueSequence,
-		awaitedLedgers: record.Status.GetAwaitedLedgers(),
-	}
-}
-
-// resolveLeg looks up the leg's accounts and obligations, and reports whether
-// each obligation is open and owed by the payer to the payee.
-func (l *Ledger) resolveLeg(target *leg) bool {
-	target.obligations = make([]int32, len(target.message.Allocations))
-	for index, allocation := range target.message.Allocations {
-		found := l.findOpenObligation(target.message.Payer, allocation.ObligationId)
-		if found == nil || l.accounts.getName(found.creditor) != target.message.Payee {
-			target.obligations = nil
-			return false
-		}
-		target.obligations[index], target.payer, target.payee = found.index, found.debtor, found.creditor
-	}
-	return true
 }
 
 // setLegState is the only function in which a leg changes state. It maintains the
 // counts, the swap's timer and the notices; callers move the funds.
-func (l *Ledger) setLegState(target *leg, state pb.LegState) {
-	owner := target.swap.submission
-	if swap.IsOpen(target.state) {
+func (l *Ledger) setLegState(state *swapState, target *leg, legState pb.LegState) {
+	owner := l.swaps.getSubmission(state)
+	if swap.IsOpen(target.getState()) {
 		l.totals.legCounts[target.state]--
 		owner.openLegCount--
 	}
-	if target.state == stateQueued {
-		l.getAccount(target.payer).queue.queuedCash.Add(-target.getCash())
-		l.scheduleRecheck(l.getAccount(target.payer))
+	if target.getState() == pb.LegQueued {
+		l.queues[target.payer].queuedCash.Add(-target.getCash(state))
+		l.scheduleRecheck(target.payer)
 	}
-	l.totals.legCounts[state]++
-	if swap.IsOpen(state) {
+	l.totals.legCounts[legState]++
+	if swap.IsOpen(legState) {
 		owner.openLegCount++
 	} else {
 		target.releasedAtMS = l.timeMS
-		l.setAwaitedLedgers(target, nil)
+		l.setAwaitedLedgers(target, 0)
 		l.markForArchiving(owner)
 	}
-	target.state = state
-	target.awaitsPayer = state == stateReserved && l.getAccount(target.payer).selfLocking
-	owner.changed = true
-	l.updateTimer(target.swap)
-	l.emitNotice(target)
+	target.state = uint8(legState)
+	target.awaitsPayer = legState == pb.LegReserved && l.getAccount(target.payer).selfLocking
+	owner.isChanged = true
+	l.updateTimer(state)
+	l.emitNotice(state, target)
 }
 
-func (l *Ledger) setAwaitedLedgers(target *leg, ledgers []uint32) {
-	if len(target.awaitedLedgers) > 0 {
+func (l *Ledger) setAwaitedLedgers(target *leg, ledgers wire.LedgerSet) {
+	if target.awaitedLedgers != 0 {
 		l.totals.overdueLegCount--
 	}
-	if len(ledgers) > 0 {
+	if ledgers != 0 {
 		l.totals.overdueLegCount++
 	}
 	target.awaitedLedgers = ledgers
 }
 
 // releaseLeg ends an open leg without payment, and does nothing to another.
-func (l *Ledger) releaseLeg(target *leg, reason pb.RefusalReason, cause pb.ReleaseCause) {
-	previousState := target.state
+func (l *Ledger) releaseLeg(state *swapState, target *leg, reason pb.RefusalReason, cause pb.ReleaseCause) {
+	previousState, cash := target.getState(), target.getCash(state)
 	switch previousState {
-	case stateQueued:
-		l.refuseLeg(target, reason)
+	case pb.LegQueued:
+		l.refuseLeg(state, target, reason)
 		return
-	case stateReserved:
-		l.addToReserved(l.getAccount(target.payer), -target.getCash())
-		target.reason = reason
-		l.setLegState(target, stateReleased)
-	case stateLocked:
-		l.addToEscrow(l.getAccount(target.payer), -target.getCash())
-		l.addToBalance(l.getAccount(target.payer), target.getCash())
-		l.setLegState(target, stateRefunded)
+	case pb.LegReserved:
+		l.changeFunds(target.payer, fundsChange{reserved: -cash})
+		target.reason = uint8(reason)
+		l.setLegState(state, target, pb.LegReleased)
+	case pb.LegLocked:
+		l.changeFunds(target.payer, fundsChange{balance: cash, escrowed: -cash})
+		l.setLegState(state, target, pb.LegRefunded)
 	default:
 		return
 	}
-	for index, held := range l.getLegObligations(target) {
-		held.pending -= target.message.Allocations[index].Amount
-		l.updateObligation(held)
-	}
-	l.emitLeg(target, legTransition{previousState: previousState, cause: cause})
+	nettableChange := l.moveAllocations(target, moveRelease)
+	l.emitLeg(state, target, legTransition{previousState: previousState, cause: cause, nettableChange: nettableChange})
 }
 
-func (l *Ledger) refuseLeg(target *leg, reason pb.RefusalReason) {
-	target.reason = reason
-	l.setLegState(target, stateRefused)
+func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReason) {
+	target.reason = uint8(reason)
+	l.setLegState(state, target, pb.LegRefused)
+}
+
+// emitNotice tells the coordinators of a transition that they did not ask for.
+func (l *Ledger) emitNotice(state *swapState, source *leg) {
+	if l.notify {
+		l.notices = wire.AppendNotice(l.notices, &wire.Notice{Hashlock: state.hashlock, Status: l.getFlatStatus(source)})
+	}
 }

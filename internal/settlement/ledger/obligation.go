@@ -1,179 +1,168 @@
 package ledger
 
 import (
+	"bytes"
+
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// maxOpenObligations bounds a ledger's memory (S10).
-	maxOpenObligations = 5_000_000
-	// The limits of one debtor keep it from using up the ledger's.
-	maxOpenDebts              = 1_000_000
-	maxOpenedCreditorAccounts = 500_000
+	// maxOpenObligations bounds a ledger's memory (S10), at about 250 bytes each.
+	maxOpenObligations = 10_000_000
+	// maxOpenDebts keeps one debtor from using up the ledger's limit.
+	maxOpenDebts = 1_000_000
 	// maxAttempt keeps the next attempt of a post within 32 bits.
 	maxAttempt = 1<<31 - 1
 )
 
-// obligation mirrors pb.Obligation, which documents the fields.
-type obligation struct {
-	id   string
-	hash uint64
-	// index is the position in obligationTable.records; debtor and creditor are indexes of accounts.
-	index, debtor, creditor              int32
-	amount, pending, settled, cancelled  int64
-	postedAmount, postedAtMS, closedAtMS int64
-	sequence                             uint64
-	cancelRequested, closed              bool
+// findOpenObligation returns the index of an open obligation, or compact.None.
+func (l *Ledger) findOpenObligation(debtor, id string) int32 {
+	return l.obligations.findIndex(l.accounts.findNumber(debtor), id)
 }
 
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
 // The message is nil if the obligation has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
-	if open := l.findOpenObligation(debtor, id); open != nil {
-		return l.fillObligation(open, &pb.Obligation{}), pb.ObligationState_OBLIGATION_STATE_OPEN
+	if index := l.findOpenObligation(debtor, id); index != compact.None {
+		return l.describeObligation(index), pb.ObligationState_OBLIGATION_STATE_OPEN
 	}
-	if closed := loadMessage[pb.Obligation](l, l.buildKey(keyObligation, id, debtor)); closed != nil {
+	if closed := l.findClosedObligation(debtor, id); closed != nil {
 		return closed, closed.State
 	}
 	record, _ := l.history.GetID(machine.NewIDKey(idObligation, debtor, id))
 	return nil, getClosedState(record)
 }
 
-func (l *Ledger) fillObligation(source *obligation, message *pb.Obligation) *pb.Obligation {
-	return source.fillMessage(message, l.config.ID, l.accounts.getName(source.debtor), l.accounts.getName(source.creditor))
+// describeObligation returns a message that stays valid.
+func (l *Ledger) describeObligation(index int32) *pb.Obligation {
+	source := l.obligations.records.Get(index)
+	return l.fillObligation(source, bytes.Clone(l.obligations.texts.Get(source.text)), &pb.Obligation{})
 }
 
-func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, debtor, creditor string) *pb.Obligation {
-	*message = pb.Obligation{
-		Ledger:          ledger,
-		Debtor:          debtor,
-		Id:              o.id,
-		Creditor:        creditor,
-		Amount:          o.amount,
-		Pending:         o.pending,
-		Settled:         o.settled,
-		State:           pb.ObligationState_OBLIGATION_STATE_OPEN,
-		CancelRequested: o.cancelRequested,
-		PostedAmount:    o.postedAmount,
-		PostedAtMs:      o.postedAtMS,
-		Sequence:        o.sequence,
-		Cancelled:       o.cancelled,
-	}
-	if o.closed {
-		message.ClosedAtMs = o.closedAtMS
-		message.State = pb.ObligationState_OBLIGATION_STATE_SETTLED
-		if o.cancelled > 0 {
-			message.State = pb.ObligationState_OBLIGATION_STATE_CANCELLED
-		}
+// fillObligation overwrites message, whose strings then alias text.
+func (l *Ledger) fillObligation(source *obligation, text []byte, message *pb.Obligation) *pb.Obligation {
+	source.fillMessage(message, l.config.ID, text, l.accounts.getName(source.debtor), l.accounts.getName(source.creditor))
+	if source.hasFlag(flagClosed) {
+		message.State, message.ClosedAtMs = source.getClosedState(), l.timeMS
 	}
 	return message
 }
 
-func (l *Ledger) postObligation(command *pb.PostCommand) *pb.LedgerResult {
-	if err := swap.ValidateID("id", command.Id); err != nil {
+func (o *obligation) getClosedState() pb.ObligationState {
+	if o.cancelled > 0 {
+		return pb.ObligationState_OBLIGATION_STATE_CANCELLED
+	}
+	return pb.ObligationState_OBLIGATION_STATE_SETTLED
+}
+
+func validatePost(post *wire.Post) *pb.Error {
+	if err := swap.ValidateID("id", post.ID); err != nil {
+		return err
+	}
+	if err := swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount); err != nil {
+		return err
+	}
+	if post.Attempt > maxAttempt {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"attempt=%d, expected at most %d", post.Attempt, maxAttempt)
+	}
+	return nil
+}
+
+func computePostKey(post *wire.Post) machine.IDKey {
+	return machine.NewIDKey(idObligation, post.Debtor, post.ID)
+}
+
+// postObligation takes the result of computePostKey, and pb.PostCommand.rejection.
+func (l *Ledger) postObligation(post *wire.Post, key machine.IDKey, gatewayRejection *pb.Error) *pb.LedgerResult {
+	if err := validatePost(post); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	if err := swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount); err != nil {
-		return &pb.LedgerResult{Error: err}
+	debtor := l.accounts.findNumber(post.Debtor)
+	if index := l.obligations.findIndex(debtor, post.ID); index != compact.None {
+		return l.repeatOpenPost(post, l.obligations.records.Get(index))
 	}
-	if command.Attempt > maxAttempt {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"attempt=%d, expected at most %d", command.Attempt, maxAttempt)
-	}
-	if open := l.findOpenObligation(command.Debtor, command.Id); open != nil {
-		if l.accounts.getName(open.creditor) != command.Creditor || open.postedAmount != command.Amount {
-			return l.rejectOtherDebt(command, l.accounts.getName(open.creditor), open.postedAmount)
-		}
-		return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
-	}
-	key := l.prefetching.getIDKey(command)
 	if record, isUsed := l.history.GetID(key); isUsed {
-		if repeated := l.repeatPost(command, record); repeated != nil {
+		if repeated := l.repeatPost(post, record); repeated != nil {
 			return repeated
 		}
 	}
-	if rejection := l.addObligation(command); rejection != nil {
-		return l.recordRejectedPost(key, command, rejection)
+	if gatewayRejection != nil {
+		return l.recordRejectedPost(key, post, &pb.LedgerResult{Error: gatewayRejection})
+	}
+	if rejection := l.addObligation(post, key, debtor); rejection != nil {
+		return l.recordRejectedPost(key, post, rejection)
 	}
 	return accepted
 }
 
-// addObligation opens the obligation of a valid command with a new ID, or returns a rejection.
-func (l *Ledger) addObligation(command *pb.PostCommand) *pb.LedgerResult {
-	if command.Rejection != nil {
-		return &pb.LedgerResult{Error: command.Rejection}
+func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerResult {
+	if creditor := l.accounts.getName(open.creditor); creditor != post.Creditor || open.postedAmount != post.Amount {
+		return l.rejectOtherDebt(post, creditor, open.postedAmount)
 	}
+	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
+}
+
+// addObligation opens the obligation of a valid post with a new ID, or returns a rejection.
+// debtor is compact.None if it has no account.
+func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32) (rejection *pb.LedgerResult) {
 	if l.obligations.openCount >= maxOpenObligations {
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxOpenObligations)
 	}
-	debtor, rejection := l.openAccount(command.Debtor)
-	if rejection != nil {
-		return rejection
+	if debtor == compact.None {
+		if debtor, rejection = l.openAccount(post.Debtor); rejection != nil {
+			return rejection
+		}
 	}
-	if debtor.suspended {
-		return l.rejectSuspended(command.Debtor)
+	switch source := l.accounts.records.Get(debtor); {
+	case source.suspended:
+		return l.rejectSuspended(post.Debtor)
+	case source.openDebtCount >= maxOpenDebts:
+		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"debtor=%q has its maximum of %d open obligations on ledger=%d", post.Debtor, maxOpenDebts, l.config.ID)
 	}
-	creditor, rejection := l.admitDebt(debtor, command.Creditor)
+	creditor, rejection := l.openAccount(post.Creditor)
 	if rejection != nil {
 		return rejection
 	}
 	l.obligations.lastSequence++
-	posted := &obligation{
-		id:           command.Id,
-		debtor:       debtor.index,
-		creditor:     creditor.index,
-		amount:       command.Amount,
-		postedAmount: command.Amount,
+	index, nettableChange := l.storeObligation(&obligation{
+		debtor:       debtor,
+		creditor:     creditor,
+		amount:       post.Amount,
+		postedAmount: post.Amount,
 		postedAtMS:   l.timeMS,
 		sequence:     l.obligations.lastSequence,
-	}
-	posted = l.addOpenObligation(posted)
-	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, posted, "")
+	}, key, post.ID)
+	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, index, nettableChange, "")
 	return nil
 }
 
-// admitDebt applies the debtor's limits, and returns the creditor's account.
-func (l *Ledger) admitDebt(debtor *account, creditorName string) (*account, *pb.LedgerResult) {
-	if debtor.openDebtCount >= maxOpenDebts {
-		return nil, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"debtor=%q has its maximum of %d open obligations on ledger=%d", debtor.name, maxOpenDebts, l.config.ID)
-	}
-	if creditor := l.accounts.findByName(creditorName); creditor != nil {
-		return creditor, nil
-	}
-	if debtor.openedAccountCount >= maxOpenedCreditorAccounts {
-		return nil, newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-			"creditor=%q has no account on ledger=%d, and the debts of %q have opened their maximum of %d",
-			creditorName, l.config.ID, debtor.name, maxOpenedCreditorAccounts)
-	}
-	creditor, rejection := l.openAccount(creditorName)
-	if rejection == nil {
-		debtor.openedAccountCount++
-	}
-	return creditor, rejection
-}
-
-// updateObligation follows every change of an obligation's amounts. It cancels
-// what a cancelled obligation no longer has pending, and moves an obligation
-// with nothing left to pay into history.
-func (l *Ledger) updateObligation(target *obligation) {
-	l.scheduleRecheck(l.getAccount(target.debtor))
-	if target.cancelRequested {
-		remainder := target.amount - target.pending - target.settled
+// updateObligation follows every change of an obligation that had nettableBefore.
+// It cancels what a cancelled obligation no longer has pending, and moves an
+// obligation with nothing left to pay into history.
+func (l *Ledger) updateObligation(index, pairIndex int32, nettableBefore int64) {
+	t, target, owner := &l.obligations, l.getObligation(index), l.getPair(pairIndex)
+	l.scheduleRecheck(target.debtor)
+	if target.hasFlag(flagCancelRequested) {
+		remainder := target.getFreeAmount()
 		target.amount -= remainder
 		target.cancelled += remainder
 	}
 	if target.settled < target.amount {
+		t.updatePair(owner, index, nettableBefore)
 		return
 	}
-	l.closeObligation(target)
-	l.storeMessage(
-		l.buildKey(keyObligation, target.id, l.accounts.getName(target.debtor)),
-		l.fillObligation(target, &l.output.obligation),
-	)
-	recordClosedObligation(l.history, &l.output.obligation, l.cursor)
-	l.indexClosing(&l.output.obligation)
+	t.detachFromPair(owner, index, nettableBefore)
+	target.flags |= flagClosed
+	l.getAccount(target.debtor).openDebtCount--
+	t.openCount--
+	t.closed = append(t.closed,
+		closedObligation{index: index, pair: pairIndex, hash: hashObligation(target.debtor, t.getID(target))})
+	l.archiveObligation(target)
 }

@@ -2,102 +2,187 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // orderStepsPerClosing entries of the order are compacted for each obligation
 // that closes, so that no entry waits for a pass over all of them.
 const orderStepsPerClosing = 4
 
-// obligationTable holds the open obligations. A pointer to one is valid until the current entry ends.
+// obligation mirrors pb.Obligation, which documents the fields.
+type obligation struct {
+	amount, pending, settled, cancelled int64
+	postedAmount, postedAtMS            int64
+	sequence                            uint64
+	// lastPaymentCursor is that of the last entry that paid a part, or 0.
+	lastPaymentCursor uint64
+	debtor, creditor  int32
+	// children are the subtrees of older and of newer obligations in a tree of the pair.
+	children [2]int32
+	// text is an obligationText.
+	text     compact.Text
+	idLength uint8
+	flags    obligationFlags
+}
+
+type obligationFlags uint8
+
+// The values are stored in snapshots.
+const (
+	flagCancelRequested obligationFlags = 1 << iota
+	// flagClosed marks a record that is freed when the current entry ends.
+	flagClosed
+)
+
+func (o *obligation) hasFlag(flag obligationFlags) bool { return o.flags&flag != 0 }
+
+// isEligible reports whether a new leg may pay the obligation.
+func (o *obligation) isEligible() bool { return o.flags == 0 }
+
+func (o *obligation) getFreeAmount() int64 { return o.amount - o.pending - o.settled }
+
+// getNettableAmount returns the part that a new leg may pay.
+func (o *obligation) getNettableAmount() int64 {
+	if !o.isEligible() {
+		return 0
+	}
+	return o.getFreeAmount()
+}
+
+// An obligation's text is its machine.IDKey, which is too costly to compute twice, and then its ID.
+const idOffset = len(machine.IDKey{})
+
+func (o *obligation) getID(text []byte) string {
+	return compact.AliasString(text[idOffset:][:o.idLength])
+}
+
+// fillMessage overwrites message, whose strings then alias text.
+func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, text []byte, debtor, creditor string) {
+	*message = pb.Obligation{
+		Ledger:          ledger,
+		Debtor:          debtor,
+		Id:              o.getID(text),
+		Creditor:        creditor,
+		Amount:          o.amount,
+		Pending:         o.pending,
+		Settled:         o.settled,
+		State:           pb.ObligationState_OBLIGATION_STATE_OPEN,
+		CancelRequested: o.hasFlag(flagCancelRequested),
+		PostedAmount:    o.postedAmount,
+		PostedAtMs:      o.postedAtMS,
+		Sequence:        o.sequence,
+		Cancelled:       o.cancelled,
+	}
+}
+
+// obligationTable holds the open obligations.
 type obligationTable struct {
 	records compact.SharedSlab[obligation]
+	texts   compact.SharedText
 	index   compact.HashIndex
 	// order is ascending, apart from gap. Up to about half of its entries are of closed obligations.
 	order compact.SharedArray[orderEntry]
 	gap   orderGap
-	// closedIndexes are the records that the current entry has closed. Its legs may still refer to them.
-	closedIndexes []int32
-	openCount     int
-	lastSequence  uint64
+	// closed lists the records that the current entry has closed. Its legs may still refer to them.
+	closed       []closedObligation
+	openCount    int
+	lastSequence uint64
 }
 
-type orderEntry struct {
-	sequence uint64
-	index    int32
+type closedObligation struct {
+	index, pair int32
+	hash        uint64
 }
+
+// orderEntry has 12 bytes.
+type orderEntry struct {
+	sequenceLow, sequenceHigh uint32
+	index                     int32
+}
+
+func (e *orderEntry) getSequence() uint64 { return uint64(e.sequenceHigh)<<32 | uint64(e.sequenceLow) }
 
 // orderGap is the unused range [start, end) that a compaction moves through the order. It is zero between them.
 type orderGap struct{ start, end int32 }
 
-func hashObligation(debtor, id string) uint64 {
-	return compact.HashPair(compact.HashString(debtor), compact.HashString(id))
+func hashObligation(debtor int32, id string) uint64 {
+	return compact.HashPair(uint64(debtor), compact.HashString(id))
 }
 
-// findOpenObligation returns an open obligation, or nil.
-func (l *Ledger) findOpenObligation(debtor, id string) *obligation {
-	records := &l.obligations.records
-	for index := range l.obligations.index.Find(hashObligation(debtor, id)) {
-		if candidate := records.Get(index); candidate.id == id && l.accounts.getName(candidate.debtor) == debtor {
-			return records.Modify(index)
+func (t *obligationTable) getID(source *obligation) string {
+	return source.getID(t.texts.Get(source.text))
+}
+
+// findIndex returns the index of an open obligation, or compact.None. debtor may be compact.None.
+func (t *obligationTable) findIndex(debtor int32, id string) int32 {
+	for index := range t.index.Find(hashObligation(debtor, id)) {
+		candidate := t.records.Get(index)
+		if candidate.debtor == debtor && !candidate.hasFlag(flagClosed) && t.getID(candidate) == id {
+			return index
 		}
 	}
-	return nil
+	return compact.None
 }
 
-// addOpenObligation stores added, whose sequence must be the greatest so far.
-func (l *Ledger) addOpenObligation(added *obligation) *obligation {
-	t, debtor := &l.obligations, l.getAccount(added.debtor)
-	index := t.records.Add(*added)
-	stored := t.records.Modify(index)
-	stored.index, stored.hash = index, hashObligation(debtor.name, added.id)
-	t.index.Insert(stored.hash, index)
-	t.order.Append(orderEntry{sequence: added.sequence, index: index})
-	t.openCount++
-	debtor.openDebtCount++
-	return stored
-}
+// getObligation returns an obligation for reading and writing, until the current entry ends.
+func (l *Ledger) getObligation(index int32) *obligation { return l.obligations.records.Modify(index) }
 
-func (l *Ledger) closeObligation(target *obligation) {
+// storeObligation adds an open obligation, whose sequence must be the greatest so far.
+// It returns its index and the change of its pair's nettable amount.
+func (l *Ledger) storeObligation(added *obligation, key machine.IDKey, id string) (index int32, nettableChange int64) {
 	t := &l.obligations
-	target.closed, target.closedAtMS = true, l.timeMS
-	l.getAccount(target.debtor).openDebtCount--
-	t.index.Remove(target.hash, target.index)
-	t.closedIndexes = append(t.closedIndexes, target.index)
-	t.openCount--
+	var text []byte
+	added.text, text = t.texts.Allocate(idOffset + len(id))
+	copy(text[copy(text, key[:]):], id)
+	added.idLength = uint8(len(id))
+	index = t.records.Add(*added)
+	t.index.Insert(hashObligation(added.debtor, id), index)
+	t.order.Append(orderEntry{sequenceLow: uint32(added.sequence), sequenceHigh: uint32(added.sequence >> 32), index: index})
+	t.openCount++
+	l.getAccount(added.debtor).openDebtCount++
+	owner := l.getPair(l.openPair(added.debtor, added.creditor))
+	nettableBefore := owner.getNettableAmount()
+	owner.pending += uint64(added.pending)
+	t.attachToPair(owner, index)
+	return index, owner.getNettableAmount() - nettableBefore
 }
 
-// getLegObligations yields the obligation of each allocation of a resolved leg.
-func (l *Ledger) getLegObligations(source *leg) iter.Seq2[int, *obligation] {
-	return func(yield func(int, *obligation) bool) {
-		for allocationIndex, index := range source.obligations {
-			if !yield(allocationIndex, l.obligations.records.Modify(index)) {
-				return
-			}
+// removeClosedObligations frees the records that the current entry has closed, and their pairs if those are empty.
+func (l *Ledger) removeClosedObligations() {
+	t := &l.obligations
+	for batch := range slices.Chunk(t.closed, prefetchBatchSize) {
+		l.prefetchRemovals(batch)
+		for _, closed := range batch {
+			t.index.Remove(closed.hash, closed.index)
+			t.texts.Remove(t.records.Get(closed.index).text)
+			t.records.Remove(closed.index)
+			l.removePairIfEmpty(closed.pair)
 		}
-	}
-}
-
-// removeClosed frees the records that the current entry has closed.
-func (t *obligationTable) removeClosed() {
-	for _, index := range t.closedIndexes {
-		t.records.Remove(index)
 	}
 	if t.gap.end > 0 || int(t.order.GetLength()) > 2*t.openCount {
-		t.compactOrder(orderStepsPerClosing * len(t.closedIndexes))
+		t.compactOrder(int32(orderStepsPerClosing*len(t.closed)), &l.prefetching.prefetcher)
 	}
-	t.closedIndexes = t.closedIndexes[:0]
+	t.closed = t.closed[:0]
 }
 
-func (t *obligationTable) compactOrder(stepCount int) {
-	for ; stepCount > 0 && t.gap.end < t.order.GetLength(); stepCount-- {
-		if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).sequence == entry.sequence {
-			*t.order.Modify(t.gap.start) = entry
-			t.gap.start++
+func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Prefetcher) {
+	for end := min(t.gap.end+stepCount, t.order.GetLength()); t.gap.end < end; {
+		batchEnd := min(t.gap.end+prefetchBatchSize, end)
+		for position := t.gap.end; position < batchEnd; position++ {
+			compact.Prefetch(prefetcher, &t.records.Get(t.order.Get(position).index).sequence)
 		}
-		t.gap.end++
+		prefetcher.Flush()
+		for ; t.gap.end < batchEnd; t.gap.end++ {
+			if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).sequence == entry.getSequence() {
+				*t.order.Modify(t.gap.start) = entry
+				t.gap.start++
+			}
+		}
 	}
 	if t.gap.end == t.order.GetLength() {
 		t.order.Truncate(t.gap.start)
@@ -108,15 +193,22 @@ func (t *obligationTable) compactOrder(stepCount int) {
 // obligationView is an obligationTable as it was between two entries.
 type obligationView struct {
 	records *compact.View[obligation]
+	texts   compact.TextView
 	order   *compact.View[orderEntry]
 	gap     orderGap
 }
 
 func (t *obligationTable) captureView() obligationView {
-	return obligationView{records: t.records.Capture(), order: t.order.Capture(), gap: t.gap}
+	return obligationView{records: t.records.Capture(), texts: t.texts.Capture(), order: t.order.Capture(), gap: t.gap}
 }
 
-func (v obligationView) getEntry(position int) *orderEntry {
+func (v *obligationView) releaseViews() {
+	v.records.Release()
+	v.texts.Release()
+	v.order.Release()
+}
+
+func (v *obligationView) getEntry(position int) *orderEntry {
 	if int32(position) >= v.gap.start {
 		position += int(v.gap.end - v.gap.start)
 	}
@@ -124,15 +216,36 @@ func (v obligationView) getEntry(position int) *orderEntry {
 }
 
 // listFrom yields the open obligations from firstSequence on, in sequence order.
-func (v obligationView) listFrom(firstSequence uint64) iter.Seq[*obligation] {
+func (v *obligationView) listFrom(firstSequence uint64) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
 		count := int(v.order.GetLength() - (v.gap.end - v.gap.start))
-		first := sort.Search(count, func(position int) bool { return v.getEntry(position).sequence >= firstSequence })
-		for position := first; position < count; position++ {
-			entry := v.getEntry(position)
-			if record := v.records.Get(entry.index); record.sequence == entry.sequence && !yield(record) {
-				return
+		first := sort.Search(count, func(position int) bool { return v.getEntry(position).getSequence() >= firstSequence })
+		var prefetcher compact.Prefetcher
+		var batch []*obligation
+		for ; first < count; first += prefetchBatchSize {
+			batch = v.loadBatch(batch[:0], first, min(first+prefetchBatchSize, count), &prefetcher)
+			for _, record := range batch {
+				if !yield(record) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// loadBatch appends the open obligations at the positions [first, end) of the order, and prefetches their texts.
+func (v *obligationView) loadBatch(batch []*obligation, first, end int, prefetcher *compact.Prefetcher) []*obligation {
+	for position := first; position < end; position++ {
+		compact.PrefetchWhole(prefetcher, v.records.Get(v.getEntry(position).index))
+	}
+	prefetcher.Flush()
+	for position := first; position < end; position++ {
+		entry := v.getEntry(position)
+		if record := v.records.Get(entry.index); record.sequence == entry.getSequence() {
+			batch = append(batch, record)
+			compact.PrefetchEnds(prefetcher, v.texts.Get(record.text)[idOffset:])
+		}
+	}
+	prefetcher.Flush()
+	return batch
 }

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -14,67 +13,52 @@ const (
 	fieldResultObligations = 7
 	// encodedElementBytes is the typical size of an encoded account or obligation.
 	encodedElementBytes = 64
-	// encodingChunkBytes is the output after which an encoder writes it, or checks for cancellation.
-	encodingChunkBytes = 1 << 20
+	// scanStepCount is the number of records after which a scan checks for cancellation.
+	scanStepCount = 1 << 14
 )
 
-// openState is every account and open obligation as they were between two
-// entries. It is read concurrently with later entries, so an account's queue,
-// which those modify, must not be followed.
+// openState is every account and open obligation as they were between two entries.
 type openState struct {
 	ledger      uint32
-	accounts    *compact.View[account]
+	accounts    accountView
 	obligations obligationView
-	// elementCount is the number of accounts plus obligations.
-	elementCount int
+	openCount   int
 }
 
 // captureOpenState copies no record. The caller calls releaseViews.
 func (l *Ledger) captureOpenState() *openState {
 	return &openState{
-		ledger:       l.config.ID,
-		accounts:     l.accounts.records.Capture(),
-		obligations:  l.obligations.captureView(),
-		elementCount: l.accounts.getCount() + l.obligations.openCount,
+		ledger:      l.config.ID,
+		accounts:    l.accounts.captureView(),
+		obligations: l.obligations.captureView(),
+		openCount:   l.obligations.openCount,
 	}
 }
 
 func (s *openState) releaseViews() {
-	s.accounts.Release()
-	s.obligations.records.Release()
-	s.obligations.order.Release()
+	s.accounts.records.Release()
+	s.obligations.releaseViews()
 }
 
-func (s *openState) fillObligation(source *obligation, message *pb.Obligation) *pb.Obligation {
-	return source.fillMessage(message, s.ledger, s.accounts.Get(source.debtor).name, s.accounts.Get(source.creditor).name)
+func (s *openState) getText(source *obligation) []byte { return s.obligations.texts.Get(source.text) }
+
+// fillObligation overwrites message, whose strings then alias text.
+func (s *openState) fillObligation(source *obligation, text []byte, message *pb.Obligation) *pb.Obligation {
+	source.fillMessage(message, s.ledger, text, s.accounts.getName(source.debtor), s.accounts.getName(source.creditor))
+	return message
 }
 
-// encodeElements passes the accounts, as describeAccount gives them, and then
-// the obligations to write, in chunks that are valid only during the call.
-func (s *openState) encodeElements(
-	accountField, obligationField protowire.Number,
-	describeAccount func(*account) pb.SizedMarshaler,
-	write func([]byte) error,
-) error {
-	var encoded []byte
-	addField := func(field protowire.Number, message pb.SizedMarshaler) (err error) {
-		if encoded, _ = pb.AppendField(encoded, field, message); len(encoded) >= encodingChunkBytes {
-			encoded, err = encoded[:0], write(encoded)
-		}
-		return err
+// scanPacer calls machine.AdmitScan at the first step of a scan, and then after each scanStepCount.
+type scanPacer struct {
+	history   machine.HistoryReader
+	stepCount int
+}
+
+func (p *scanPacer) admitStep() error {
+	if p.stepCount++; p.stepCount%scanStepCount != 1 {
+		return nil
 	}
-	for index := range s.accounts.GetLength() {
-		if err := addField(accountField, describeAccount(s.accounts.Get(index))); err != nil {
-			return err
-		}
-	}
-	message := &pb.Obligation{}
-	for source := range s.obligations.listFrom(0) {
-		if err := addField(obligationField, s.fillObligation(source, message)); err != nil {
-			return err
-		}
-	}
-	return write(encoded)
+	return machine.AdmitScan(p.history)
 }
 
 // encodeQueryResult returns the accounts and obligations of a pb.LedgerQueryResult, and releases the views.
@@ -83,11 +67,59 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	if err := machine.AdmitScan(history); err != nil {
 		return nil, err
 	}
-	encoded, message := make([]byte, 0, encodedElementBytes*s.elementCount), &pb.Account{}
-	describeAccount := func(source *account) pb.SizedMarshaler { return source.fillMessage(message, s.ledger) }
-	err := s.encodeElements(fieldResultAccounts, fieldResultObligations, describeAccount, func(chunk []byte) error {
-		encoded = append(encoded, chunk...)
-		return machine.AdmitScan(history)
-	})
-	return encoded, err
+	accountCount, pacer := s.accounts.records.GetLength(), scanPacer{history: history}
+	encoded := make([]byte, 0, encodedElementBytes*(int(accountCount)+s.openCount))
+	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
+	for number := range accountCount {
+		s.accounts.names.fillAccount(s.accounts.records.Get(number), s.ledger, accountMessage)
+		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
+	}
+	for source := range s.obligations.listFrom(0) {
+		if err := pacer.admitStep(); err != nil {
+			return nil, err
+		}
+		encoded, _ = pb.AppendField(encoded, fieldResultObligations,
+			s.fillObligation(source, s.getText(source), obligationMessage))
+	}
+	return encoded, nil
+}
+
+// readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
+func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
+	accounts, pairs, isPaused := l.accounts.captureView(), l.pairs.records.Capture(), l.paused
+	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.obligations.openCount)}
+	return func(history machine.HistoryReader) error {
+		defer accounts.records.Release()
+		defer pairs.Release()
+		if err := machine.AdmitScan(history); err != nil {
+			return err
+		}
+		var encoder journal.Encoder
+		encoder.BeginBatch(header)
+		for number := range accounts.records.GetLength() {
+			described := accounts.records.Get(number).buildJournalAccount(number)
+			encoder.AddAccountOpened(uint32(number), accounts.getName(number))
+			encoder.AddAccount(&described)
+		}
+		addNettablePairs(&encoder, pairs)
+		encoder.AddPaused(isPaused)
+		result.DebtGraph = encoder.GetBatch()
+		return nil
+	}
+}
+
+func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
+	for index := range pairs.GetLength() {
+		if source := pairs.Get(index); source.nettableCount > 0 {
+			encoder.AddPair(uint32(source.accounts[sideDebtor]), uint32(source.accounts[sideCreditor]), source.getNettableAmount())
+		}
+	}
+}
+
+func (a *account) buildJournalAccount(number int32) journal.Account {
+	return journal.Account{
+		Number: uint32(number), Balance: a.balance, Reserved: a.reserved, Escrowed: a.escrowed, EscrowCap: a.escrowCap,
+		SelfLocking: a.selfLocking, Suspended: a.suspended, HasLockRecord: a.hasLockRecord,
+		Unresponsive: a.isUnresponsive, MissCount: uint32(a.missCount), MissedAtMS: a.missedAtMS,
+	}
 }

@@ -1,115 +1,281 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"slices"
-
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
-// prefetchBatchSize commands touch few enough cache lines to stay in the first-level cache.
+// prefetchBatchSize commands touch few enough cache lines to stay in the processor's private caches.
 const prefetchBatchSize = 32
 
-// prefetchState holds the buffers of prefetch.
+// The functions of this file load the records that a batch of commands will use,
+// and change no state. Those lie at random addresses, so a command alone would
+// spend most of its time in a chain of cache misses. Each step here follows one
+// link of every chain at once. It takes the first element with a matching hash
+// without comparing keys, which is nearly always right. See journal/ledger-state.md.
+
+// prefetchState holds the lists of records to load.
 type prefetchState struct {
-	prefetcher                      compact.Prefetcher
-	accountHashes, obligationHashes []uint64
-	accounts, obligations           []int32
-	// idKeys holds the key of each of posts.
-	posts  []*pb.PostCommand
-	idKeys []machine.IDKey
+	prefetcher compact.Prefetcher
+	parties    []prefetchedParties
+	// The lists of indexes may hold compact.None.
+	swaps, legs, accounts, pairs, obligations []int32
+	obligationHashes                          []uint64
 }
 
-// getIDKey returns the key of a post in the prefetched commands.
-func (s *prefetchState) getIDKey(post *pb.PostCommand) machine.IDKey {
-	return s.idKeys[slices.Index(s.posts, post)]
+// prefetchedParties is the debtor and the creditor of a post or of a new leg.
+type prefetchedParties struct {
+	hashes  [sideCount]uint64
+	numbers [sideCount]int32
+	// commandIndex is the position in the batch.
+	commandIndex int
 }
 
-// prefetchCommands loads the accounts and obligations that commands will use, and
-// changes no state. They lie at random addresses, so without it a command
-// spends most of its time in a chain of cache misses. See journal/ledger-state.md.
-func (l *Ledger) prefetchCommands(commands []*pb.LedgerCommand) {
-	state := &l.prefetching
-	state.accountHashes, state.obligationHashes = state.accountHashes[:0], state.obligationHashes[:0]
-	state.accounts, state.obligations = state.accounts[:0], state.obligations[:0]
-	state.posts, state.idKeys = state.posts[:0], state.idKeys[:0]
-	for _, command := range commands {
-		l.collectKeys(command)
-	}
-	l.history.PrefetchIDs(state.idKeys)
-	prefetcher := &state.prefetcher
-	state.obligations = prefetchIndexes(prefetcher, &l.obligations.index, state.obligationHashes, state.obligations)
-	state.accounts = prefetchIndexes(prefetcher, &l.accounts.index, state.accountHashes, state.accounts)
-	for _, index := range state.obligations {
-		entry := l.obligations.records.Get(index)
-		compact.Prefetch(prefetcher, entry)
-		compact.Prefetch(prefetcher, &entry.closed)
-	}
-	prefetcher.Flush()
-	for _, index := range state.obligations {
-		entry := l.obligations.records.Get(index)
-		prefetcher.PrefetchString(entry.id)
-		state.accounts = append(state.accounts, entry.debtor, entry.creditor)
-	}
-	for _, index := range state.accounts {
-		entry := l.accounts.records.Get(index)
-		compact.Prefetch(prefetcher, entry)
-		compact.Prefetch(prefetcher, &entry.activityCursor)
-	}
-	prefetcher.Flush()
-	for _, index := range state.accounts {
-		entry := l.accounts.records.Get(index)
-		prefetcher.PrefetchString(entry.name)
-		compact.PrefetchEnds(prefetcher, entry.activity)
-	}
-	prefetcher.Flush()
+func (l *Ledger) startPrefetching() *prefetchState {
+	s := &l.prefetching
+	s.parties, s.swaps, s.legs, s.accounts = s.parties[:0], s.swaps[:0], s.legs[:0], s.accounts[:0]
+	s.pairs, s.obligations, s.obligationHashes = s.pairs[:0], s.obligations[:0], s.obligationHashes[:0]
+	return s
 }
 
-// prefetchIndexes loads the slots of all hashes at once, and appends the likely element of each to indexes.
-func prefetchIndexes(
-	prefetcher *compact.Prefetcher,
-	index *compact.HashIndex,
-	hashes []uint64,
-	indexes []int32,
-) []int32 {
-	for _, hash := range hashes {
-		index.Prefetch(prefetcher, hash)
-	}
-	prefetcher.Flush()
-	for _, hash := range hashes {
-		if found := index.FindFirst(hash); found != compact.None {
-			indexes = append(indexes, found)
+func (l *Ledger) prefetchWrites(writes []wire.Write, postKeys []machine.IDKey) {
+	s := l.startPrefetching()
+	for index := range writes {
+		if post := &writes[index].Post; writes[index].Command == nil {
+			l.addParties(index, post.Debtor, post.Creditor)
 		}
 	}
-	return indexes
-}
-
-func (l *Ledger) collectKeys(command *pb.LedgerCommand) {
-	state := &l.prefetching
-	switch kind := command.Kind.(type) {
-	case *pb.LedgerCommand_Post:
-		state.posts = append(state.posts, kind.Post)
-		state.idKeys = append(state.idKeys, machine.NewIDKey(idObligation, kind.Post.Debtor, kind.Post.Id))
-		state.obligationHashes = append(state.obligationHashes, hashObligation(kind.Post.Debtor, kind.Post.Id))
-		state.accountHashes = append(
-			state.accountHashes,
-			compact.HashString(kind.Post.Debtor),
-			compact.HashString(kind.Post.Creditor),
-		)
-	case *pb.LedgerCommand_Reserve:
-		for _, allocation := range kind.Reserve.Leg.GetAllocations() {
-			state.obligationHashes = append(
-				state.obligationHashes,
-				hashObligation(kind.Reserve.Leg.Payer, allocation.ObligationId),
-			)
-		}
-	case *pb.LedgerCommand_Claim:
-		if claimed := l.swaps[sha256.Sum256(kind.Claim.Secret)]; claimed != nil {
-			for _, target := range claimed.legs {
-				state.obligations = append(state.obligations, target.obligations...)
+	l.history.PrefetchIDs(postKeys)
+	l.prefetchParties()
+	for _, parties := range s.parties {
+		l.obligations.index.Prefetch(&s.prefetcher,
+			hashObligation(parties.numbers[sideDebtor], writes[parties.commandIndex].Post.ID))
+	}
+	s.prefetcher.Flush()
+	for _, parties := range s.parties {
+		index := l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor]))
+		s.pairs = append(s.pairs, index)
+		for side, number := range parties.numbers {
+			// A new pair is linked to the first of each list.
+			if index == compact.None && number != compact.None {
+				l.prefetchPairLinks(l.accounts.records.Get(number).firstPairs[side], side)
 			}
 		}
+	}
+	l.prefetchPairs()
+	l.prefetchTreeEdges(childNewer)
+}
+
+func (l *Ledger) prefetchSwapCommands(commands []wire.Command) {
+	s := l.startPrefetching()
+	for index := range commands {
+		command := &commands[index]
+		l.swaps.hashlockIndex.Prefetch(&s.prefetcher, hashHashlock(&command.Terms.Hashlock))
+		l.swaps.submissionIndex.Prefetch(&s.prefetcher, compact.HashString(command.Terms.SubmissionID))
+		if command.Kind == wire.CommandReserve {
+			l.addParties(index, command.Payer, command.Payee)
+			l.tombstones.prefetchSlot(&s.prefetcher, command.Terms.FirstTimeoutMS, &command.Terms.Hashlock)
+		}
+	}
+	l.prefetchParties()
+	for index := range commands {
+		if commands[index].Kind != wire.CommandReserve {
+			s.swaps = append(s.swaps, l.swaps.hashlockIndex.FindFirst(hashHashlock(&commands[index].Terms.Hashlock)))
+		}
+	}
+	l.prefetchNewLegs(commands)
+	l.prefetchSwaps()
+}
+
+func (l *Ledger) prefetchReveals(reveals []wire.Reveal) {
+	s := l.startPrefetching()
+	for index := range reveals {
+		l.swaps.hashlockIndex.Prefetch(&s.prefetcher, uint64(reveals[index].HashlockPrefix))
+	}
+	s.prefetcher.Flush()
+	for index := range reveals {
+		s.swaps = append(s.swaps, l.swaps.hashlockIndex.FindFirst(uint64(reveals[index].HashlockPrefix)))
+	}
+	l.prefetchSwaps()
+}
+
+func (l *Ledger) addParties(commandIndex int, debtor, creditor string) {
+	s, hashes := &l.prefetching, [sideCount]uint64{compact.HashString(debtor), compact.HashString(creditor)}
+	s.parties = append(s.parties, prefetchedParties{hashes: hashes, commandIndex: commandIndex})
+	for _, hash := range hashes {
+		l.accounts.index.Prefetch(&s.prefetcher, hash)
+	}
+}
+
+// prefetchParties sets the parties' numbers, loads their accounts, and queues their names and their pair's slot.
+func (l *Ledger) prefetchParties() {
+	s := &l.prefetching
+	s.prefetcher.Flush()
+	for index := range s.parties {
+		parties := &s.parties[index]
+		for side, hash := range parties.hashes {
+			if parties.numbers[side] = l.accounts.index.FindFirst(hash); parties.numbers[side] != compact.None {
+				s.accounts = append(s.accounts, parties.numbers[side])
+				compact.Prefetch(&s.prefetcher, l.accounts.records.Get(parties.numbers[side]))
+			}
+		}
+		l.pairs.index.Prefetch(&s.prefetcher, hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor]))
+	}
+	s.prefetcher.Flush()
+	for _, number := range s.accounts {
+		s.prefetcher.PrefetchString(l.accounts.getName(number))
+	}
+}
+
+// prefetchNewLegs loads the pairs of Reserve commands, and the obligations that they will pay.
+func (l *Ledger) prefetchNewLegs(commands []wire.Command) {
+	s := &l.prefetching
+	for _, parties := range s.parties {
+		s.pairs = append(s.pairs, l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor])))
+		for id := range commands[parties.commandIndex].Allocations.Iterate() {
+			hash := hashObligation(parties.numbers[sideDebtor], id)
+			s.obligationHashes = append(s.obligationHashes, hash)
+			l.obligations.index.Prefetch(&s.prefetcher, hash)
+		}
+	}
+	l.prefetchPairs()
+	l.prefetchTreeEdges(childOlder)
+	for _, hash := range s.obligationHashes {
+		s.obligations = append(s.obligations, l.obligations.index.FindFirst(hash))
+	}
+	l.prefetchObligations()
+}
+
+func (l *Ledger) prefetchPairLinks(index int32, side int) {
+	if index != compact.None {
+		compact.Prefetch(&l.prefetching.prefetcher, &l.pairs.records.Get(index).links[side])
+	}
+}
+
+func (l *Ledger) prefetchPairs() {
+	s := &l.prefetching
+	for _, index := range s.pairs {
+		if index != compact.None {
+			compact.PrefetchWhole(&s.prefetcher, l.pairs.records.Get(index))
+		}
+	}
+	s.prefetcher.Flush()
+}
+
+// prefetchTreeEdges loads the path from the root of each pair's nettable tree to
+// its oldest or newest obligation. It leaves the oldest ones in the list of obligations.
+func (l *Ledger) prefetchTreeEdges(side int) {
+	s := &l.prefetching
+	level := s.pairs[:0]
+	for _, index := range s.pairs {
+		if index != compact.None && l.pairs.records.Get(index).nettableRoot != compact.None {
+			level = append(level, l.pairs.records.Get(index).nettableRoot)
+		}
+	}
+	for len(level) > 0 {
+		for _, index := range level {
+			compact.PrefetchWhole(&s.prefetcher, l.obligations.records.Get(index))
+		}
+		s.prefetcher.Flush()
+		next := level[:0]
+		for _, index := range level {
+			if child := l.obligations.records.Get(index).children[side]; child != compact.None {
+				next = append(next, child)
+			} else if side == childOlder {
+				s.obligations = append(s.obligations, index)
+			}
+		}
+		level = next
+	}
+	s.pairs = s.pairs[:0]
+}
+
+// prefetchObligations loads the listed obligations and their texts, and empties the list.
+func (l *Ledger) prefetchObligations() {
+	s := &l.prefetching
+	for _, index := range s.obligations {
+		if index != compact.None {
+			compact.PrefetchWhole(&s.prefetcher, l.obligations.records.Get(index))
+		}
+	}
+	s.prefetcher.Flush()
+	for _, index := range s.obligations {
+		if index != compact.None {
+			compact.PrefetchEnds(&s.prefetcher, l.obligations.texts.Get(l.obligations.records.Get(index).text))
+		}
+	}
+	s.prefetcher.Flush()
+	s.obligations = s.obligations[:0]
+}
+
+// prefetchSwaps loads the listed swaps, and what the end of the first leg of each will change.
+func (l *Ledger) prefetchSwaps() {
+	s, t := &l.prefetching, &l.swaps
+	found := s.swaps[:0]
+	for _, index := range s.swaps {
+		if index != compact.None {
+			found = append(found, index)
+			compact.PrefetchWhole(&s.prefetcher, t.records.Get(index))
+		}
+	}
+	s.prefetcher.Flush()
+	for _, index := range found {
+		state := t.records.Get(index)
+		compact.Prefetch(&s.prefetcher, t.submissions.Get(state.submission))
+		l.tombstones.prefetchSlot(&s.prefetcher, state.firstTimeoutMS, &state.hashlock)
+		if state.firstLeg != compact.None {
+			s.legs = append(s.legs, state.firstLeg)
+			compact.PrefetchWhole(&s.prefetcher, t.legs.Get(state.firstLeg))
+		}
+	}
+	s.prefetcher.Flush()
+	for _, index := range found {
+		compact.PrefetchEnds(&s.prefetcher, t.texts.Get(t.submissions.Get(t.records.Get(index).submission).id))
+	}
+	l.prefetchGrantedLegs()
+}
+
+func (l *Ledger) prefetchGrantedLegs() {
+	s, t := &l.prefetching, &l.swaps
+	granted := s.legs[:0]
+	for _, index := range s.legs {
+		if source := t.legs.Get(index); source.isGranted() {
+			granted, s.pairs = append(granted, index), append(s.pairs, source.pair)
+			compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.payer))
+			compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.payee))
+			compact.PrefetchEnds(&s.prefetcher, t.texts.Get(source.allocations))
+		}
+	}
+	l.prefetchPairs()
+	for _, index := range granted {
+		// The creditor's name is part of a closed obligation's digest.
+		s.prefetcher.PrefetchString(l.accounts.getName(t.legs.Get(index).payee))
+		for obligationIndex := range l.listParts(t.legs.Get(index)) {
+			s.obligations = append(s.obligations, obligationIndex)
+		}
+	}
+	l.prefetchObligations()
+}
+
+// prefetchRemovals loads what removeClosedObligations will change.
+func (l *Ledger) prefetchRemovals(batch []closedObligation) {
+	prefetcher := &l.prefetching.prefetcher
+	for _, closed := range batch {
+		l.obligations.index.Prefetch(prefetcher, closed.hash)
+		if owner := l.pairs.records.Get(closed.pair); owner.isEmpty() {
+			l.pairs.index.Prefetch(prefetcher, hashPair(owner.accounts[sideDebtor], owner.accounts[sideCreditor]))
+			for side, links := range owner.links {
+				l.prefetchPairLinks(links.previous, side)
+				l.prefetchPairLinks(links.next, side)
+			}
+		}
+	}
+	prefetcher.Flush()
+}
+
+func (s *tombstoneSet) prefetchSlot(prefetcher *compact.Prefetcher, firstTimeoutMS int64, hashlock *wire.Hash) {
+	if bucket := s.findBucket(firstTimeoutMS); bucket != nil {
+		bucket.index.Prefetch(prefetcher, hashHashlock(hashlock))
 	}
 }

@@ -53,7 +53,7 @@ func (s *commandSource) drawCommands(timeMS int64, requestID string) []any {
 		&pb.LockCommand{Hashlock: terms.Hashlock, LegIndex: reserve.LegIndex},
 		buildClaim(terms.SubmissionId),
 		buildCancel(reserve),
-		&pb.RelayCommand{SourceLedger: uint32(2 + amount%2), ToMs: timeMS, Reveals: []*pb.Reveal{{Secret: getSecret(terms.SubmissionId), TimeMs: timeMS - 1}}},
+		&pb.RelayCommand{SourceLedger: uint32(2 + amount%2), ToMs: timeMS, Reveals: encodeReveal(terms.SubmissionId, timeMS-1)},
 		&pb.AmendCommand{RequestId: requestID, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId, Amount: amount},
 		&pb.CancelObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId},
 		&pb.TransferCommand{RequestId: requestID, Payer: leg.Payer, Payee: leg.Payee, Amount: amount},

@@ -2,11 +2,11 @@ package ledger
 
 import (
 	"errors"
-	"maps"
-	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -25,6 +25,8 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 	switch err := query.UnmarshalVT(request.Payload); {
 	case err != nil:
 		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerQuery: %v", err)
+	case query.GetOpenState().GetAsDebtGraph():
+		result.Status, step = l.GetStatus(), l.readDebtGraph(result)
 	case query.GetOpenState() != nil:
 		result.Status = l.GetStatus()
 		open = l.captureOpenState()
@@ -63,9 +65,9 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 	case *pb.LedgerQuery_Submissions:
 		step = l.getSubmissions(kind.Submissions, result)
 	case *pb.LedgerQuery_OpenSwaps:
-		l.listOpenSwaps(kind.OpenSwaps, result)
+		step = l.listOpenSwaps(kind.OpenSwaps, result)
 	case *pb.LedgerQuery_Reveals:
-		result.Relay, err = l.readReveals(kind.Reveals)
+		return l.readReveals(kind.Reveals, result)
 	case *pb.LedgerQuery_ParticipantEvents:
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:
@@ -89,19 +91,19 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		ReservedTotal:             l.totals.reserved,
 		AccountCount:              uint64(l.accounts.getCount()),
 		OpenObligationCount:       uint64(l.obligations.openCount),
-		QueuedLegCount:            l.totals.legCounts[stateQueued],
-		ReservedLegCount:          l.totals.legCounts[stateReserved],
-		LockedLegCount:            l.totals.legCounts[stateLocked],
+		QueuedLegCount:            l.totals.legCounts[pb.LegQueued],
+		ReservedLegCount:          l.totals.legCounts[pb.LegReserved],
+		LockedLegCount:            l.totals.legCounts[pb.LegLocked],
 		OverdueLegCount:           l.totals.overdueLegCount,
 		PostedObligationCount:     l.obligations.lastSequence,
 		DischargedObligationCount: l.totals.dischargedObligationCount,
-		ClaimedLegCount:           l.totals.legCounts[stateClaimed],
-		RefundedLegCount:          l.totals.legCounts[stateRefunded],
-		WatermarksMs:              make(map[uint32]int64, len(l.peers)),
+		ClaimedLegCount:           l.totals.legCounts[pb.LegClaimed],
+		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
+		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),
 		RevokedTokens:             l.revokedTokens,
 		EventCursor:               l.output.eventCursor,
 	}
-	for ledger := uint32(1); int(ledger) < len(l.peers); ledger++ {
+	for ledger := uint32(1); int(ledger) <= l.config.LedgerCount; ledger++ {
 		if ledger != l.config.ID {
 			status.WatermarksMs[ledger] = l.peers[ledger].watermarkMS
 		}
@@ -111,8 +113,8 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 
 func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryResult) *pb.Error {
 	if query.Participant != "" {
-		if found := l.accounts.findByName(query.Participant); found != nil {
-			result.Accounts = []*pb.Account{found.fillMessage(&pb.Account{}, l.config.ID)}
+		if number := l.accounts.findNumber(query.Participant); number != compact.None {
+			result.Accounts = []*pb.Account{l.describeAccount(number)}
 		}
 		return nil
 	}
@@ -126,7 +128,7 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 		result.NextPageToken = encodePageToken(&end)
 	}
 	for index := start; index < end; index++ {
-		result.Accounts = append(result.Accounts, l.accounts.records.Get(int32(index)).fillMessage(&pb.Account{}, l.config.ID))
+		result.Accounts = append(result.Accounts, l.describeAccount(int32(index)))
 	}
 	return nil
 }
@@ -135,16 +137,17 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 	ids := query.SubmissionIds
 	var hashlockKey []byte
 	if len(query.Hashlock) == swap.SecretSize {
-		if state := l.swaps[hashlock(query.Hashlock)]; state != nil {
-			ids = append(ids, state.terms.SubmissionId)
+		if state := l.swaps.findSwap((*wire.Hash)(query.Hashlock)); state != nil {
+			ids = append(ids, l.swaps.getSubmissionID(state))
 		} else {
 			hashlockKey = appendKey(nil, keyHashlock, string(query.Hashlock))
 		}
 	}
 	result.Submissions = make([]*pb.SubmissionRecord, len(ids))
+	reader := l.newSwapReader()
 	for index, id := range ids {
-		if open := l.submissions[id]; open != nil {
-			result.Submissions[index] = open.buildRecord()
+		if open := l.swaps.findSubmission(id); open != nil {
+			result.Submissions[index] = reader.buildRecord(open)
 		}
 	}
 	maxLeadMS := l.retention.maxLeadMS
@@ -176,31 +179,38 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 }
 
 // listOpenSwaps returns the matching submissions in ID order. The page token is the next ID.
-func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryResult) {
-	isMatch := func(candidate *leg) bool {
-		return swap.IsOpen(candidate.state) &&
-			(!query.OverdueOnly || len(candidate.awaitedLedgers) > 0) &&
-			(query.Participant == "" || query.Participant == candidate.message.Payer || query.Participant == candidate.message.Payee)
+func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryResult) historyStep {
+	party := l.accounts.findNumber(query.Participant)
+	if query.OverdueOnly && l.totals.overdueLegCount == 0 || query.Participant != "" && party == compact.None {
+		return nil
 	}
-	candidates := maps.Values(l.swaps)
-	if query.OverdueOnly {
-		candidates = maps.Keys(l.heldSwaps)
-	}
-	var ids []string
-	for state := range candidates {
-		if slices.ContainsFunc(state.legs, isMatch) && state.terms.SubmissionId >= string(query.PageToken) {
-			ids = append(ids, state.terms.SubmissionId)
+	accounts := l.accounts.captureView()
+	swaps := l.captureSwaps(accounts)
+	isMatch := func(source *submission) bool {
+		for candidate := range swaps.listLegs(source) {
+			if swap.IsOpen(candidate.getState()) && (!query.OverdueOnly || candidate.awaitedLedgers != 0) &&
+				(party == compact.None || party == candidate.payer || party == candidate.payee) {
+				return swaps.getID(source) >= string(query.PageToken)
+			}
 		}
+		return false
 	}
-	slices.Sort(ids)
-	budget := pb.NewPageBudget(query.Limit)
-	for _, id := range slices.Compact(ids) {
-		if budget.IsSpent() {
-			result.NextPageToken = []byte(id)
-			return
+	return func(history machine.HistoryReader) error {
+		defer accounts.records.Release()
+		defer swaps.releaseViews()
+		if err := machine.AdmitScan(history); err != nil {
+			return err
 		}
-		record := l.submissions[id].buildRecord()
-		result.Submissions = append(result.Submissions, record)
-		budget.ChargeItem(record)
+		budget := pb.NewPageBudget(query.Limit)
+		for _, source := range swaps.sortSubmissions(isMatch) {
+			if budget.IsSpent() {
+				result.NextPageToken = []byte(swaps.getID(source))
+				break
+			}
+			record := swaps.buildRecord(source)
+			result.Submissions = append(result.Submissions, record)
+			budget.ChargeItem(record)
+		}
+		return nil
 	}
 }

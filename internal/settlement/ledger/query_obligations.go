@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -45,7 +46,7 @@ type obligationPage struct {
 
 func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
 	if query.Id != "" && query.Debtor != "" {
-		return l.getObligation(query, result), nil
+		return l.lookUpObligation(query, result), nil
 	}
 	page := &obligationPage{
 		query: query, result: result, budget: pb.NewPageBudget(query.Limit), closedCount: l.obligations.getClosedCount(),
@@ -68,7 +69,7 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	if position.nextSequence <= position.lastSequence {
 		state = l.captureOpenState()
 	}
-	party := l.accounts.findIndex(max(query.Debtor, query.Participant))
+	party := l.accounts.findNumber(max(query.Debtor, query.Participant))
 	return func(history machine.HistoryReader) error {
 		if state != nil {
 			open, err := page.findOpen(history, state, party)
@@ -86,10 +87,10 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	}, nil
 }
 
-func (l *Ledger) getObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
+func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
 	var message *pb.Obligation
-	if open := l.findOpenObligation(query.Debtor, query.Id); open != nil {
-		message = l.fillObligation(open, &pb.Obligation{})
+	if index := l.findOpenObligation(query.Debtor, query.Id); index != compact.None {
+		message = l.describeObligation(index)
 	}
 	return func(history machine.HistoryReader) (err error) {
 		if message == nil {
@@ -138,10 +139,11 @@ func (p *obligationPage) findOpen(
 		if source.sequence > p.position.lastSequence || len(found) > pageSize {
 			break
 		}
-		if hasParty && source.debtor != party && source.creditor != party || query.Id != "" && source.id != query.Id {
+		text := state.getText(source)
+		if hasParty && source.debtor != party && source.creditor != party || query.Id != "" && source.getID(text) != query.Id {
 			continue
 		}
-		if message := state.fillObligation(source, &pb.Obligation{}); matchesQuery(query, message) {
+		if message := state.fillObligation(source, bytes.Clone(text), &pb.Obligation{}); matchesQuery(query, message) {
 			found = append(found, message)
 		}
 	}

@@ -14,10 +14,23 @@ const maxQueuedLegs = 65_536
 // a stream of small legs cannot starve a large one.
 type waitQueue struct {
 	// legs may hold legs that are no longer QUEUED, until the next recheck.
-	legs       []*leg
+	legs       []queuedLeg
 	queuedCash money.Total
 	// isScheduled is true while the payer is in Ledger.changedQueues.
 	isScheduled bool
+}
+
+type queuedLeg struct {
+	swap     int32
+	legIndex uint8
+}
+
+// findQueue returns nil unless a leg of payer waits.
+func (l *Ledger) findQueue(payer int32) *waitQueue {
+	if !l.accounts.records.Get(payer).hasQueue {
+		return nil
+	}
+	return l.queues[payer]
 }
 
 func (q *waitQueue) isFull() bool {
@@ -31,19 +44,29 @@ func (q *waitQueue) getQueuedCash() int64 {
 	return q.queuedCash.GetCapped(swap.Supply)
 }
 
-func (a *account) enqueueLeg(added *leg) {
-	if a.queue == nil {
-		a.queue = &waitQueue{}
+func (l *Ledger) enqueueLeg(state *swapState, added *leg) {
+	queue := l.findQueue(added.payer)
+	if queue == nil {
+		queue = &waitQueue{}
+		l.queues[added.payer], l.getAccount(added.payer).hasQueue = queue, true
 	}
-	a.queue.legs = append(a.queue.legs, added)
-	a.queue.queuedCash.Add(added.getCash())
+	queue.legs = append(queue.legs, queuedLeg{swap: state.index, legIndex: added.legIndex})
+	queue.queuedCash.Add(added.getCash(state))
+}
+
+func (l *Ledger) getQueuedLeg(queued queuedLeg) (*swapState, *leg) {
+	state := l.swaps.records.Modify(queued.swap)
+	return state, l.swaps.findLeg(state, queued.legIndex)
 }
 
 // scheduleRecheck follows every change of an account or of one of its debts.
-func (l *Ledger) scheduleRecheck(target *account) {
-	if target.queue != nil && !target.queue.isScheduled {
-		target.queue.isScheduled = true
-		l.changedQueues = append(l.changedQueues, target)
+func (l *Ledger) scheduleRecheck(payer int32) {
+	if len(l.queues) == 0 {
+		return
+	}
+	if queue := l.findQueue(payer); queue != nil && !queue.isScheduled {
+		queue.isScheduled = true
+		l.changedQueues = append(l.changedQueues, payer)
 	}
 }
 
@@ -51,27 +74,28 @@ func (l *Ledger) scheduleRecheck(target *account) {
 // Doing so changes no other account, so one pass is enough.
 func (l *Ledger) recheckQueues() {
 	for _, payer := range l.changedQueues {
-		queue := payer.queue
+		queue := l.queues[payer]
 		var earmarked money.Total
 		waiting := queue.legs[:0]
-		for _, target := range queue.legs {
-			if target.state != stateQueued {
+		for _, queued := range queue.legs {
+			state, target := l.getQueuedLeg(queued)
+			if target.getState() != pb.LegQueued {
 				continue
 			}
-			switch reason := l.checkLeg(target, earmarked.GetCapped(swap.Supply)); reason {
+			switch reason := l.checkLeg(state, target, earmarked.GetCapped(swap.Supply)); reason {
 			case noRefusal:
-				l.grantLeg(target)
+				l.grantLeg(state, target)
 			case pb.RefusalReason_REFUSAL_REASON_CONTENTION:
-				earmarked.Add(target.getCash())
-				waiting = append(waiting, target)
+				earmarked.Add(target.getCash(state))
+				waiting = append(waiting, queued)
 			default:
-				l.refuseLeg(target, reason)
+				l.refuseLeg(state, target, reason)
 			}
 		}
-		clear(queue.legs[len(waiting):])
 		queue.legs, queue.isScheduled = waiting, false
 		if len(waiting) == 0 {
-			payer.queue = nil
+			delete(l.queues, payer)
+			l.getAccount(payer).hasQueue = false
 		}
 	}
 	l.changedQueues = l.changedQueues[:0]

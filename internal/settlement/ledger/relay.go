@@ -2,73 +2,62 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 	"sort"
 
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // maxRelayedReveals is the size at which a RevealsQuery ends its range, at the next change of time.
-const maxRelayedReveals = 20_000
+const maxRelayedReveals = 100_000
 
 // peer is what this ledger keeps about another ledger.
 type peer struct {
 	// watermarkMS is exclusive and on the peer's clock: each earlier reveal there has been applied here.
 	watermarkMS int64
-	// reveals happened here, concern the peer and lack its acknowledgement (S5). They are in time order.
-	reveals []reveal
-}
-
-// reveal is the in-memory form of pb.Reveal.
-type reveal struct {
-	secret       [swap.SecretSize]byte
-	timeMS       int64
-	isLockReport bool
+	// reveals happened here, concern the peer and lack its acknowledgement (S5).
+	// They are in time order and never modified, so a query may share them.
+	reveals []wire.Reveal
 }
 
 // findReveal returns the index of the first reveal at or after timeMS.
 func (p *peer) findReveal(timeMS int64) int {
-	return sort.Search(len(p.reveals), func(index int) bool { return p.reveals[index].timeMS >= timeMS })
+	return sort.Search(len(p.reveals), func(index int) bool { return p.reveals[index].TimeMS >= timeMS })
 }
 
 // recordReveal keeps a secret for the watcher of each other ledger of its cycle.
-func (l *Ledger) recordReveal(terms *pb.SwapTerms, secret []byte) {
-	l.queueForPeers(terms, reveal{secret: [swap.SecretSize]byte(secret), timeMS: l.timeMS})
+func (l *Ledger) recordReveal(state *swapState, secret *wire.Hash) {
+	l.queueForPeers(state, wire.Reveal{Secret: *secret, TimeMS: l.timeMS})
 }
 
 // reportLocks runs at a swap's first timeout. If every leg on this ledger is locked
 // and no marker exists, it tells the other ledgers, which can then prove the outcome
 // without this one. The report's time puts it before the watermark that the guard awaits.
 func (l *Ledger) reportLocks(state *swapState) {
-	terms := state.terms
-	if !terms.RefundGuard || state.submission.refusal != noRefusal {
+	if !state.refundGuard || l.swaps.getSubmission(state).refusal != noRefusal ||
+		l.swaps.selectLegs(state, pb.LegLocked) != state.selectLedgerLegs(l.config.ID) {
 		return
 	}
-	for index, ledger := range terms.Ledgers {
-		if own := state.findLeg(index); ledger == l.config.ID && (own == nil || own.state != stateLocked) {
-			return
-		}
-	}
-	state.addLockReport(l.config.ID)
-	l.queueForPeers(terms, reveal{secret: hashlock(terms.Hashlock), timeMS: terms.FirstTimeoutMs - 1, isLockReport: true})
+	l.addLockReport(state, l.config.ID)
+	l.queueForPeers(state, wire.Reveal{Secret: state.hashlock, TimeMS: state.firstTimeoutMS - 1, IsLockReport: true})
 }
 
-func (s *swapState) addLockReport(reportingLedger uint32) {
-	for index, ledger := range s.terms.Ledgers {
-		if ledger == reportingLedger {
-			s.lockedLegs |= 1 << index
-		}
-	}
-	s.submission.changed = true
+func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
+	state.lockedLegs |= state.selectLedgerLegs(reportingLedger)
+	l.swaps.getSubmission(state).isChanged = true
 }
 
-func (l *Ledger) queueForPeers(terms *pb.SwapTerms, queued reveal) {
-	for index, ledger := range terms.Ledgers {
-		if ledger != l.config.ID && !slices.Contains(terms.Ledgers[:index], ledger) {
-			destination := &l.peers[ledger]
-			destination.reveals = append(destination.reveals, queued)
-		}
+func (l *Ledger) queueForPeers(state *swapState, queued wire.Reveal) {
+	queued.HashlockPrefix = wire.GetHashlockPrefix(&state.hashlock)
+	ledgers := wire.NewLedgerSet(state.getLedgers()...) &^ wire.NewLedgerSet(l.config.ID)
+	for ; ledgers != 0; ledgers &= ledgers - 1 {
+		destination := &l.peers[bits.TrailingZeros64(uint64(ledgers))+1]
+		destination.reveals = append(destination.reveals, queued)
 	}
 }
 
@@ -76,12 +65,12 @@ func (l *Ledger) validatePeer(ledger uint32) *pb.Error {
 	if ledger == l.config.ID {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "ledger=%d cannot relay to itself", ledger)
 	}
-	return swap.ValidateLedger(ledger, l.config.LedgerCount)
+	return swap.ValidateLedger(ledger, wire.MaxLedgers)
 }
 
-// readReveals returns the Relay command for another ledger. Its range ends
+// readReveals sets the Relay command for another ledger. Its range ends
 // before the current time, at which a later entry may still reveal.
-func (l *Ledger) readReveals(query *pb.RevealsQuery) (*pb.RelayCommand, *pb.Error) {
+func (l *Ledger) readReveals(query *pb.RevealsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
 	if err := l.validatePeer(query.DestinationLedger); err != nil {
 		return nil, err
 	}
@@ -94,18 +83,14 @@ func (l *Ledger) readReveals(query *pb.RevealsQuery) (*pb.RelayCommand, *pb.Erro
 	}
 	first := destination.findReveal(command.FromMs)
 	if limit := first + maxRelayedReveals; limit < len(destination.reveals) {
-		command.ToMs = min(command.ToMs, destination.reveals[limit].timeMS+1)
+		command.ToMs = min(command.ToMs, destination.reveals[limit].TimeMS+1)
 	}
-	command.Reveals = encodeReveals(destination.reveals[first:destination.findReveal(command.ToMs)])
-	return command, nil
-}
-
-func encodeReveals(reveals []reveal) []*pb.Reveal {
-	messages := make([]*pb.Reveal, len(reveals))
-	for index, source := range reveals {
-		messages[index] = &pb.Reveal{Secret: source.secret[:], TimeMs: source.timeMS, IsLockReport: source.isLockReport}
-	}
-	return messages
+	reveals := destination.reveals[first:destination.findReveal(command.ToMs)]
+	result.Relay = command
+	return func(machine.HistoryReader) error {
+		command.Reveals = wire.EncodeReveals(reveals...)
+		return nil
+	}, nil
 }
 
 // relayReveals claims the escrows whose secrets were revealed in time on the source,
@@ -116,11 +101,19 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 	}
 	source := &l.peers[command.SourceLedger]
 	if command.FromMs > source.watermarkMS {
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "from_ms=%d leaves a gap after watermark_ms=%d of ledger=%d",
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"from_ms=%d leaves a gap after watermark_ms=%d of ledger=%d",
 			command.FromMs, source.watermarkMS, command.SourceLedger)
 	}
-	for _, relayed := range command.Reveals {
-		l.applyReveal(command.SourceLedger, relayed)
+	reveals, err := wire.DecodeReveals(l.decoding.reveals[:0], command.Reveals)
+	if l.decoding.reveals = reveals; err != nil {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode reveals: %v", err)
+	}
+	for batch := range slices.Chunk(reveals, prefetchBatchSize) {
+		l.prefetchReveals(batch)
+		for index := range batch {
+			l.applyReveal(command.SourceLedger, &batch[index])
+		}
 	}
 	source.reveals = source.reveals[source.findReveal(command.AcknowledgedMs):]
 	if command.ToMs > source.watermarkMS {
@@ -130,15 +123,20 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 	return accepted
 }
 
-func (l *Ledger) applyReveal(sourceLedger uint32, relayed *pb.Reveal) {
-	if relayed.IsLockReport && len(relayed.Secret) == swap.SecretSize {
-		if state := l.swaps[hashlock(relayed.Secret)]; state != nil {
-			state.addLockReport(sourceLedger)
+func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
+	// Most swaps have ended by now, which the prefix shows without hashing the secret.
+	if l.swaps.hashlockIndex.FindFirst(uint64(relayed.HashlockPrefix)) == compact.None {
+		return
+	}
+	if relayed.IsLockReport {
+		if state := l.swaps.findSwap(&relayed.Secret); state != nil {
+			l.addLockReport(state, sourceLedger)
 		}
 		return
 	}
-	state := l.swaps[sha256.Sum256(relayed.Secret)]
-	if state != nil && l.claimLegs(state, relayed.Secret, relayed.TimeMs, pb.ReleaseCause_RELEASE_CAUSE_RELAY) {
+	hashlock := sha256.Sum256(relayed.Secret[:])
+	state := l.swaps.findSwap(&hashlock)
+	if state != nil && l.claimLegs(state, &relayed.Secret, relayed.TimeMS, pb.ReleaseCause_RELEASE_CAUSE_RELAY) {
 		l.indexHashlock(state)
 	}
 }

@@ -1,240 +1,250 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
+	"bytes"
 
-	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // reserveLeg holds a leg's funds and obligations, queues the leg, or refuses it.
 // Every check that could fail a claim happens here.
-func (l *Ledger) reserveLeg(command *pb.ReserveCommand) *pb.LedgerResult {
+func (l *Ledger) reserveLeg(command *wire.Command) swapResult {
 	if err := l.validateReserve(command); err != nil {
-		return &pb.LedgerResult{Error: err}
+		return swapResult{err: err}
 	}
-	state, rejection := l.openSwap(command.Terms)
-	if rejection != nil {
-		return rejection
+	state, err := l.openSwap(&command.Terms)
+	if err != nil {
+		return swapResult{err: err}
 	}
-	if existing := state.findLeg(int(command.LegIndex)); existing != nil {
-		if !haveEqualEncoding(existing.message, command.Leg) {
-			return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-				"leg_index=%d of cycle_id=%x is known with other fields", command.LegIndex, command.Terms.Hashlock)
+	if existing := l.swaps.findLeg(state, command.LegIndex); existing != nil {
+		if !l.isRepetition(existing, command) {
+			return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+				"leg_index=%d of cycle_id=%x is known with other fields", command.LegIndex, state.hashlock)
 		}
-		return l.reportLegs(true, nil, existing)
+		return swapResult{isDuplicate: true, leg: existing}
 	}
-	added := &leg{
-		swap:        state,
-		index:       int(command.LegIndex),
-		message:     command.Leg,
-		lockOnGrant: command.Lock,
-		waitUntilMS: min(command.WaitUntilMs, command.Terms.LeaseUntilMs),
+	added := l.swaps.addLeg(state, command.LegIndex)
+	added.isSetOff, added.isPairLeg, added.locksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
+	added.waitUntilMS = min(command.WaitUntilMS, state.leaseUntilMS)
+	l.setParties(added, command.Payer, command.Payee)
+	isResolved := added.payer != compact.None
+	if !added.isPairLeg {
+		isResolved = l.resolveAllocations(added, command.Allocations)
 	}
-	state.legs = append(state.legs, added)
-	slices.SortFunc(state.legs, func(left, right *leg) int { return cmp.Compare(left.index, right.index) })
 
-	switch reason := l.checkNewLeg(added); {
+	switch reason := l.checkNewLeg(state, added, isResolved); {
 	case reason == noRefusal:
-		l.grantLeg(added)
-	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS && !l.getAccount(added.payer).queue.isFull():
+		l.grantLeg(state, added)
+	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS &&
+		!l.findQueue(added.payer).isFull():
 		l.queueSequence++
 		added.queueSequence = l.queueSequence
-		l.getAccount(added.payer).enqueueLeg(added)
-		l.setLegState(added, stateQueued)
+		l.enqueueLeg(state, added)
+		l.setLegState(state, added, pb.LegQueued)
 	default:
-		l.refuseLeg(added, reason)
+		l.refuseLeg(state, added, reason)
 	}
-	return l.reportLegs(false, nil, added)
+	return swapResult{leg: added}
 }
 
-func (l *Ledger) validateTerms(terms *pb.SwapTerms) *pb.Error {
-	if err := swap.ValidateTerms(terms); err != nil {
-		return err
-	}
-	for _, ledger := range terms.Ledgers {
-		if err := swap.ValidateLedger(ledger, l.config.LedgerCount); err != nil {
-			return err
-		}
-	}
-	return nil
+func (l *Ledger) isRepetition(existing *leg, command *wire.Command) bool {
+	reader := l.newSwapReader()
+	payer, payee := reader.getParties(existing)
+	return payer == command.Payer && payee == command.Payee && existing.isSetOff == command.SetOff &&
+		existing.isPairLeg == (len(command.Allocations) == 0) &&
+		(existing.isPairLeg || bytes.Equal(l.getAllocations(existing), command.Allocations))
 }
 
-func (l *Ledger) validateReserve(command *pb.ReserveCommand) *pb.Error {
-	if err := l.validateTerms(command.Terms); err != nil {
-		return err
-	}
-	if err := swap.ValidateLeg(command.Leg, command.Terms.Amount); err != nil {
-		return err
-	}
-	ledgers, index := command.Terms.Ledgers, int(command.LegIndex)
-	if index >= len(ledgers) || ledgers[index] != l.config.ID || command.Leg.Ledger != l.config.ID {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"leg_index=%d of ledgers=%v is not on ledger=%d", index, ledgers, l.config.ID)
-	}
-	if !command.Leg.SetOff {
-		return nil
-	}
-	// Leg 0 follows the leg with the earliest timeout, so it can be set off only if the ring is claimed as a whole.
-	funding := ledgers
-	if index > 0 {
-		funding = ledgers[index-1 : index]
-	}
-	if slices.ContainsFunc(funding, func(ledger uint32) bool { return ledger != l.config.ID }) {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"leg_index=%d of ledgers=%v has set_off, but no leg on ledger=%d funds it", index, ledgers, l.config.ID)
-	}
-	return nil
-}
-
-// checkNewLeg resolves a leg and returns why it cannot be granted now, if it cannot.
-func (l *Ledger) checkNewLeg(target *leg) pb.RefusalReason {
-	switch state := target.swap; {
-	case state.submission.refusal != noRefusal:
-		return state.submission.refusal
-	case state.cancelled || l.timeMS >= state.terms.LeaseUntilMs:
+// checkNewLeg returns why a leg cannot be granted now, if it cannot.
+func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.RefusalReason {
+	switch refusal := l.swaps.getSubmission(state).refusal; {
+	case refusal != noRefusal:
+		return refusal
+	case state.isCancelled || l.timeMS >= state.leaseUntilMS:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
-	case !l.resolveLeg(target):
+	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	return l.checkLeg(target, l.getAccount(target.payer).queue.getQueuedCash())
+	return l.checkLeg(state, target, l.findQueue(target.payer).getQueuedCash())
 }
 
-// checkLeg returns why a resolved leg cannot be granted now, if it cannot.
-// earmarkedCash belongs to legs that are ahead in the payer's queue. The reason
-// is CONTENTION only if the leg would fit after other cycles let go.
-func (l *Ledger) checkLeg(target *leg, earmarkedCash int64) pb.RefusalReason {
-	payer, cash := l.getAccount(target.payer), target.getCash()
+// checkLeg finds the pair of a resolved leg, and returns why the leg cannot be granted
+// now, if it cannot. earmarkedCash belongs to legs that are ahead in the payer's
+// queue. The reason is CONTENTION only if the leg would fit after other cycles let go.
+func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
+	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
 	switch {
 	case l.paused:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
-	case payer.suspended || l.getAccount(target.payee).suspended:
+	case payer.suspended || l.accounts.records.Get(target.payee).suspended:
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
-	isContended := false
-	for index, owed := range l.getLegObligations(target) {
-		amount, unsettled := target.message.Allocations[index].Amount, owed.amount-owed.settled
-		if owed.cancelRequested || amount > unsettled {
-			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
-		}
-		isContended = isContended || amount > unsettled-owed.pending
-	}
+	target.pair = l.pairs.findIndex(target.payer, target.payee)
+	debtReason := l.checkDebts(target, state.amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
 	ceiling, available := payer.balance+payer.escrowed, payer.balance-payer.reserved
 	if payer.escrowCap > 0 {
 		available = min(available, payer.escrowCap-payer.reserved-payer.escrowed)
 	}
 	switch {
+	case debtReason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION:
+		return debtReason
 	case cash > ceiling:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
 	case payer.escrowCap > 0 && cash > payer.escrowCap:
 		return pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP
-	case isContended || cash > 0 && cash+earmarkedCash > available:
+	case cash > 0 && cash+earmarkedCash > available:
 		return pb.RefusalReason_REFUSAL_REASON_CONTENTION
 	}
-	return noRefusal
+	return debtReason
+}
+
+// checkDebts is the part of checkLeg that concerns the obligations.
+func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReason) {
+	if target.pair == compact.None {
+		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+	}
+	if target.isPairLeg {
+		owner := l.pairs.records.Get(target.pair)
+		switch shortfall := legAmount - owner.getNettableAmount(); {
+		case shortfall <= 0:
+			return noRefusal
+		case uint64(shortfall) <= owner.pending:
+			return pb.RefusalReason_REFUSAL_REASON_CONTENTION
+		}
+		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+	}
+	for index, amount := range l.listParts(target) {
+		switch owed := l.obligations.records.Get(index); {
+		case !owed.isEligible() || amount > owed.amount-owed.settled:
+			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+		case amount > owed.getFreeAmount():
+			reason = pb.RefusalReason_REFUSAL_REASON_CONTENTION
+		}
+	}
+	return reason
 }
 
 // grantLeg reserves a leg that has passed checkLeg, and locks it if that was requested.
-func (l *Ledger) grantLeg(target *leg) {
-	for index, held := range l.getLegObligations(target) {
-		held.pending += target.message.Allocations[index].Amount
+func (l *Ledger) grantLeg(state *swapState, target *leg) {
+	if target.isPairLeg {
+		l.allocateOldestFirst(target, state.amount)
 	}
-	l.addToReserved(l.getAccount(target.payer), target.getCash())
-	if target.lockOnGrant && !l.getAccount(target.payer).selfLocking {
-		l.lockLeg(target)
+	transition := legTransition{nettableChange: l.moveAllocations(target, moveReserve)}
+	l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
+	if target.locksOnGrant && !l.getAccount(target.payer).selfLocking {
+		l.lockLeg(state, target, transition)
 		return
 	}
-	l.setLegState(target, stateReserved)
-	l.emitLeg(target, legTransition{})
+	l.setLegState(state, target, pb.LegReserved)
+	l.emitLeg(state, target, transition)
 }
 
 // lockLeg moves a leg's reserved funds into escrow.
-func (l *Ledger) lockLeg(target *leg) {
-	previousState, cash := target.state, target.getCash()
-	l.addToReserved(l.getAccount(target.payer), -cash)
-	l.addToBalance(l.getAccount(target.payer), -cash)
-	l.addToEscrow(l.getAccount(target.payer), cash)
+func (l *Ledger) lockLeg(state *swapState, target *leg, transition legTransition) {
+	cash := target.getCash(state)
+	l.changeFunds(target.payer, fundsChange{balance: -cash, reserved: -cash, escrowed: cash})
 	target.lockedAtMS = l.timeMS
-	l.getAccount(target.payer).markResponsive()
-	l.setLegState(target, stateLocked)
-	l.emitLeg(target, legTransition{previousState: previousState})
+	l.getAccount(target.payer).isUnresponsive = false
+	l.setLegState(state, target, pb.LegLocked)
+	l.emitLeg(state, target, transition)
 }
 
-// applyLock executes a Lock command. A reservation lapses at its lease, so a leg
-// that is still RESERVED is within it.
-func (l *Ledger) applyLock(caller machine.Role, command *pb.LockCommand) *pb.LedgerResult {
+// applyLock executes a Lock command of a shard, or of the participant in command.Payer.
+// A reservation lapses at its lease, so a leg that is still RESERVED is within it.
+func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 	var target *leg
-	if len(command.Hashlock) == swap.SecretSize {
-		if state := l.findSwap(hashlock(command.Hashlock), command.SubmissionId); state != nil {
-			target = state.findLeg(int(command.LegIndex))
-		}
+	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
+	if state != nil {
+		target = l.swaps.findLeg(state, command.LegIndex)
 	}
-	isPayer := caller == machine.RoleGateway
+	var payer string
+	if target != nil {
+		reader := l.newSwapReader()
+		payer, _ = reader.getParties(target)
+	}
 	// Another participant's leg is reported as missing, so that a participant learns nothing about it.
-	if target == nil || isPayer && command.Payer != target.message.Payer {
-		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-			"ledger=%d has no leg_index=%d of cycle_id=%.32x for this payer", l.config.ID, command.LegIndex, command.Hashlock)
+	if target == nil || isPayer && command.Payer != payer {
+		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"ledger=%d has no leg_index=%d of cycle_id=%x for this payer", l.config.ID, command.LegIndex, command.Terms.Hashlock)
 	}
-	var err *pb.Error
-	switch {
-	case target.state == stateLocked || target.state == stateClaimed:
-		return l.reportLegs(true, nil, target)
-	case target.state != stateReserved:
+	result := swapResult{leg: target}
+	switch legState := target.getState(); {
+	case legState == pb.LegLocked || legState == pb.LegClaimed:
+		result.isDuplicate = true
+	case legState != pb.LegReserved:
 		code := pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE
-		if l.timeMS >= target.swap.terms.LeaseUntilMs {
+		if l.timeMS >= state.leaseUntilMS {
 			code = pb.ErrorCode_ERROR_CODE_EXPIRED
 		}
-		err = pb.NewError(code, "leg_index=%d has state=%s, expected %s", target.index, target.state, stateReserved)
+		result.err = pb.NewError(code, "leg_index=%d has state=%s, expected %s", target.legIndex, legState, pb.LegReserved)
 	case target.awaitsPayer && !isPayer:
-		err = pb.NewError(
-			pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-			"payer=%q has given no mandate",
-			l.accounts.getName(target.payer),
-		)
+		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "payer=%q has given no mandate", payer)
 	default:
-		l.lockLeg(target)
+		l.lockLeg(state, target, legTransition{previousState: pb.LegReserved})
 	}
-	return l.reportLegs(false, err, target)
+	return result
 }
 
 // cancelSwap releases every leg of an aborted swap and refuses later ones.
-func (l *Ledger) cancelSwap(command *pb.CancelSwapCommand) *pb.LedgerResult {
-	if err := l.validateTerms(command.Terms); err != nil {
-		return &pb.LedgerResult{Error: err}
+func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
+	if err := command.Terms.Validate(); err != nil {
+		return swapResult{err: err}
 	}
 	if command.Reason == noRefusal {
-		return newRejection(
-			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"cancellation of cycle_id=%x has no reason",
-			command.Terms.Hashlock,
-		)
+		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
 	}
-	state, rejection := l.openSwap(command.Terms)
-	if rejection != nil {
-		return rejection
+	state, err := l.openSwap(&command.Terms)
+	if err != nil {
+		return swapResult{err: err}
 	}
-	if state.hasClaimedLeg() {
-		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", command.Terms.Hashlock)
-		return l.reportLegs(false, err, state.legs...)
+	if l.swaps.selectLegs(state, pb.LegClaimed) != 0 {
+		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", state.hashlock)
+		return swapResult{err: err, swap: state}
 	}
-	wasCancelled := state.cancelled
-	state.cancelled = true
-	state.submission.changed = state.submission.changed || !wasCancelled
-	for _, target := range state.legs {
+	owner, wasCancelled := l.swaps.getSubmission(state), state.isCancelled
+	state.isCancelled, owner.isChanged = true, owner.isChanged || !wasCancelled
+	for target := range l.swaps.listLegs(state) {
 		isMissed := target.awaitsPayer && command.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
-		l.releaseLeg(target, command.Reason, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
+		l.releaseLeg(state, target, command.Reason, pb.ReleaseCause_RELEASE_CAUSE_CANCEL)
 		if isMissed {
-			l.recordMissedLock(target)
+			l.recordMissedLock(state, target)
 		}
 	}
 	// From the first timeout on, a gateway may have derived REFUNDED, which a marker would contradict.
-	if !command.Superseded && l.timeMS < state.terms.FirstTimeoutMs {
-		state.submission.setRefusal(command.Reason)
+	if !command.Superseded && l.timeMS < state.firstTimeoutMS {
+		owner.setRefusal(command.Reason)
 	}
-	result := l.reportLegs(wasCancelled, nil, state.legs...)
-	result.Refusal = state.submission.refusal
-	return result
+	return swapResult{isDuplicate: wasCancelled, swap: state, refusal: owner.refusal}
+}
+
+func (l *Ledger) validateReserve(command *wire.Command) *pb.Error {
+	terms, legIndex := &command.Terms, command.LegIndex
+	if err := terms.Validate(); err != nil {
+		return err
+	}
+	if err := validateLeg(command.Payer, command.Payee, command.Allocations, terms.Amount); err != nil {
+		return err
+	}
+	if legIndex >= terms.HopCount || uint32(terms.Ledgers[legIndex]) != l.config.ID {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"leg_index=%d of ledgers=%v is not on ledger=%d", legIndex, bytes.Clone(terms.GetLedgers()), l.config.ID)
+	}
+	if !command.SetOff {
+		return nil
+	}
+	// Leg 0 follows the leg with the earliest timeout, so it can be set off only if the ring is claimed as a whole.
+	funding := terms.GetLedgers()
+	if legIndex > 0 {
+		funding = funding[legIndex-1 : legIndex]
+	}
+	if wire.NewLedgerSet(funding...) != wire.NewLedgerSet(l.config.ID) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"leg_index=%d of ledgers=%v has set_off, but no leg on ledger=%d funds it",
+			legIndex, bytes.Clone(terms.GetLedgers()), l.config.ID)
+	}
+	return nil
 }

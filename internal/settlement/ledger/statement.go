@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -26,7 +27,8 @@ func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryR
 	}
 	// The current balance stands unless an entry follows the start of the page.
 	result.Statement = &pb.Statement{Ledger: l.config.ID, Participant: query.Participant}
-	if source := l.accounts.findByName(query.Participant); source != nil {
+	if number := l.accounts.findNumber(query.Participant); number != compact.None {
+		source := l.accounts.records.Get(number)
 		result.Statement.OpeningBalance, result.Statement.ClosingBalance = source.balance, source.balance
 	}
 	return func(history machine.HistoryReader) (err error) {
@@ -159,11 +161,11 @@ func buildLegEntries(participant string, event *pb.LegEvent) []*pb.StatementEntr
 func classifyLegEvent(event *pb.LegEvent, isPayer bool) (kind pb.EntryKind, sign int64) {
 	state, paysCash := event.Status.State, isPayer && !event.Leg.SetOff
 	switch {
-	case state == stateLocked && paysCash && event.PreviousState != stateLocked:
+	case state == pb.LegLocked && paysCash && event.PreviousState != pb.LegLocked:
 		return pb.EntryKind_ENTRY_KIND_ESCROW_LOCKED, -1
-	case state == stateRefunded && paysCash:
+	case state == pb.LegRefunded && paysCash:
 		return pb.EntryKind_ENTRY_KIND_ESCROW_REFUNDED, 1
-	case state != stateClaimed:
+	case state != pb.LegClaimed:
 		return pb.EntryKind_ENTRY_KIND_UNSPECIFIED, 0
 	case paysCash:
 		return pb.EntryKind_ENTRY_KIND_ESCROW_PAID, 0

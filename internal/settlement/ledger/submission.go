@@ -1,205 +1,140 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
+	"fmt"
+	"strings"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-type hashlock = [swap.SecretSize]byte
-
-// submission is this ledger's part of every attempt to settle one cycle. It is
-// in memory while a leg is open, and in history otherwise. A late command loads
-// it again, so the history record is also the tombstone of a cancelled swap.
-type submission struct {
-	id    string
-	swaps []*swapState
-	// refusal is the marker that makes the outcome REFUSED.
-	refusal      pb.RefusalReason
-	openLegCount int
-	// touched is true while the submission is in Ledger.touchedSubmissions.
-	touched bool
-	// changed is true if history lacks the current state.
-	changed bool
-}
-
-// swapState is this ledger's part of one attempt.
-type swapState struct {
-	submission *submission
-	terms      *pb.SwapTerms
-	// legs is in leg index order.
-	legs      []*leg
-	cancelled bool
-	// lockedLegs and hasAllLockReports are the fields of pb.SwapRecord.
-	lockedLegs        uint32
-	hasAllLockReports bool
-	// deadlineMS and timerIndex place the swap in Ledger.timers; timerIndex is -1 outside it.
-	deadlineMS int64
-	timerIndex int
-}
-
-func (s *swapState) findLeg(index int) *leg {
-	for _, candidate := range s.legs {
-		if candidate.index == index {
-			return candidate
-		}
-	}
-	return nil
-}
-
-func (s *swapState) hasClaimedLeg() bool {
-	return slices.ContainsFunc(s.legs, func(candidate *leg) bool { return candidate.state == stateClaimed })
-}
-
-// compareSwaps is a total order that does not depend on how the swaps came into memory.
-func compareSwaps(left, right *swapState) int {
-	return bytes.Compare(left.terms.Hashlock, right.terms.Hashlock)
-}
+func isFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, swap.FinderPrefix) }
 
 // findSubmission returns a submission from memory or history, or nil.
 func (l *Ledger) findSubmission(id string) *submission {
-	if found := l.submissions[id]; found != nil {
+	if found := l.swaps.findSubmission(id); found != nil {
 		return found
 	}
-	record := loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
+	record := l.loadSubmission(id)
 	if record == nil {
 		return nil
 	}
-	loaded := l.addSubmissionRecord(record)
+	loaded, err := l.addSubmissionRecord(record)
+	if err != nil {
+		// The record passed its checksum, so this package wrote it. Continuing would let replicas diverge.
+		panic(fmt.Sprintf("load submission_id=%q: %v", id, err))
+	}
 	l.markForArchiving(loaded)
 	return loaded
 }
 
-// openSubmission is findSubmission, but creates a submission that is unknown.
-func (l *Ledger) openSubmission(id string) *submission {
-	if found := l.findSubmission(id); found != nil {
-		return found
+// openSubmission is findSubmission, but creates a submission that is unknown. It reads history only if mayHaveEnded.
+func (l *Ledger) openSubmission(id string, mayHaveEnded bool) (opened *submission) {
+	if mayHaveEnded {
+		opened = l.findSubmission(id)
+	} else {
+		opened = l.swaps.findSubmission(id)
 	}
-	created := &submission{id: id}
-	l.submissions[id] = created
-	l.markForArchiving(created)
-	return created
+	if opened == nil {
+		opened = l.swaps.addSubmission(id)
+		l.markForArchiving(opened)
+	}
+	return opened
 }
 
-// findSwap returns the swap of key, or nil. A swap that has ended is found
-// only with its submissionID.
-func (l *Ledger) findSwap(key hashlock, submissionID string) *swapState {
-	if l.swaps[key] == nil && submissionID != "" {
-		l.findSubmission(submissionID)
+// findSwap returns the swap of hashlock, or nil. A swap that has ended is found only with its submissionID.
+func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
+	if found := l.swaps.findSwap(hashlock); found != nil || submissionID == "" {
+		return found
 	}
-	return l.swaps[key]
+	l.findSubmission(submissionID)
+	return l.swaps.findSwap(hashlock)
 }
 
 // openSwap returns the swap of terms, and creates it if it is unknown.
-func (l *Ledger) openSwap(terms *pb.SwapTerms) (*swapState, *pb.LedgerResult) {
-	owner := l.openSubmission(terms.SubmissionId)
-	existing := l.swaps[hashlock(terms.Hashlock)]
+func (l *Ledger) openSwap(terms *wire.Terms) (*swapState, *pb.Error) {
+	// A client's ID may be known under other terms, which the tombstones do not cover.
+	owner := l.openSubmission(terms.SubmissionID,
+		!isFinderID(terms.SubmissionID) || l.timeMS >= terms.LeaseUntilMS || l.tombstones.mayContain(terms))
+	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil {
-		owner.changed = true
-		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMs-l.timeMS)
-		return l.addSwap(owner, terms), nil
+		owner.isChanged = true
+		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMS-l.timeMS)
+		return l.swaps.addSwap(owner, terms), nil
 	}
-	if !haveEqualEncoding(existing.terms, terms) {
-		return nil, newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms", terms.Hashlock)
+	if existing.submission != owner.index || existing.swapTerms != convertTerms(terms) {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms", terms.Hashlock)
 	}
 	return existing, nil
 }
 
-func haveEqualEncoding(left, right pb.Marshaler) bool {
-	return bytes.Equal(pb.Encode(left), pb.Encode(right))
-}
-
-func (l *Ledger) addSwap(owner *submission, terms *pb.SwapTerms) *swapState {
-	added := &swapState{submission: owner, terms: terms, timerIndex: -1}
-	owner.swaps = append(owner.swaps, added)
-	l.swaps[hashlock(terms.Hashlock)] = added
-	return added
-}
-
-// addSubmissionRecord puts record in memory. It leaves the accounts, queues,
-// timers and totals of open legs to the caller.
-func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) *submission {
-	added := &submission{id: record.SubmissionId, refusal: record.Refusal}
-	l.submissions[added.id] = added
-	for _, swapRecord := range record.Swaps {
-		state := l.addSwap(added, swapRecord.Terms)
-		state.cancelled = swapRecord.Cancelled
-		state.lockedLegs, state.hasAllLockReports = swapRecord.LockedLegs, swapRecord.HasAllLockReports
-		for _, legRecord := range swapRecord.Legs {
-			state.legs = append(state.legs, newLegFromRecord(state, legRecord))
-		}
-	}
-	return added
-}
-
-// buildRecord returns a record that shares only immutable messages with the ledger.
-func (s *submission) buildRecord() *pb.SubmissionRecord {
-	return s.fillRecord(&pb.SubmissionRecord{})
-}
-
-// fillRecord overwrites record, and reuses the messages in it.
-func (s *submission) fillRecord(record *pb.SubmissionRecord) *pb.SubmissionRecord {
-	record.SubmissionId, record.Refusal, record.Swaps = s.id, s.refusal, resizeMessages(record.Swaps, len(s.swaps))
-	for swapIndex, state := range s.swaps {
-		swapRecord := record.Swaps[swapIndex]
-		swapRecord.Terms, swapRecord.Cancelled = state.terms, state.cancelled
-		swapRecord.LockedLegs, swapRecord.HasAllLockReports = state.lockedLegs, state.hasAllLockReports
-		swapRecord.Legs = resizeMessages(swapRecord.Legs, len(state.legs))
-		for legIndex, source := range state.legs {
-			source.fillRecord(swapRecord.Legs[legIndex])
-		}
-	}
-	return record
-}
-
 // markForArchiving has archiveSubmissions consider target.
 func (l *Ledger) markForArchiving(target *submission) {
-	if !target.touched {
-		target.touched = true
-		l.touchedSubmissions = append(l.touchedSubmissions, target)
+	if !target.isTouched {
+		target.isTouched = true
+		l.touchedSubmissions = append(l.touchedSubmissions, target.index)
 	}
 }
 
 // archiveSubmissions moves each touched submission with no open leg to history.
 func (l *Ledger) archiveSubmissions() {
-	for _, target := range l.touchedSubmissions {
-		target.touched = false
+	for _, index := range l.touchedSubmissions {
+		target := l.swaps.submissions.Modify(index)
+		target.isTouched = false
 		if target.openLegCount > 0 {
 			continue
 		}
-		if target.changed {
-			l.storeMessage(l.buildKey(keySubmission, target.id), target.fillRecord(&l.output.submission))
-			recordSubmissionID(l.history, &l.output.submission)
+		if target.isChanged {
+			l.endSubmission(target)
 		}
-		for _, state := range target.swaps {
-			delete(l.swaps, hashlock(state.terms.Hashlock))
-		}
-		delete(l.submissions, target.id)
+		l.swaps.removeSubmission(target)
 	}
-	clear(l.touchedSubmissions)
 	l.touchedSubmissions = l.touchedSubmissions[:0]
+}
+
+// endSubmission writes a submission without an open leg to history, and leaves a tombstone.
+func (l *Ledger) endSubmission(ended *submission) {
+	if ended.firstSwap != compact.None {
+		state := l.swaps.records.Get(ended.firstSwap)
+		if state.isClaimedAtOnce && state.next == compact.None && state.lockedLegs == 0 && ended.refusal == noRefusal {
+			l.tombstones.addClaimed(&state.swapTerms, l.swaps.selectLegs(state, pb.LegClaimed))
+			l.archiveClaimedSubmission(state)
+			return
+		}
+		l.tombstones.addEnded(l.swaps.getID(ended), state.firstTimeoutMS, state.leaseUntilMS)
+	}
+	reader := l.newSwapReader()
+	l.archiveSubmission(reader.buildRecord(ended))
 }
 
 // abandonSubmission guarantees that a submission that this ledger has never seen cannot
 // lock every leg, and so cannot settle. With a reason, it copies a final refusal to this ledger.
 func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult {
-	if err := swap.ValidateID("submission_id", command.SubmissionId); err != nil {
+	id := command.SubmissionId
+	if err := swap.ValidateID("submission_id", id); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	target := l.openSubmission(command.SubmissionId)
-	if l.hasExpired(target) {
-		// The cycle may have settled, and only its shard still knows.
+	if isFinderID(id) && command.Reason == noRefusal {
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"submission_id=%q is a finder's, expected the reason of its refusal", id)
+	}
+	target := l.openSubmission(id, true)
+	isUnseen := target.firstSwap == compact.None
+	if isUnseen && l.hasJoinedSubmission(id) {
+		// Its history has expired. The cycle may have settled, and only its shard still knows.
 		return &pb.LedgerResult{Refusal: target.refusal}
 	}
-	// Another cycle that reuses the ID has another first timeout.
-	isCopy := command.Reason != noRefusal && !slices.ContainsFunc(target.swaps, func(state *swapState) bool {
-		return state.terms.FirstTimeoutMs != command.FirstTimeoutMs || state.hasClaimedLeg()
-	})
-	if len(target.swaps) == 0 || isCopy {
+	isCopy := command.Reason != noRefusal
+	for state := range l.swaps.listSwaps(target) {
+		// Another cycle that reuses the ID has another first timeout.
+		isCopy = isCopy && state.firstTimeoutMS == command.FirstTimeoutMs && l.swaps.selectLegs(state, pb.LegClaimed) == 0
+	}
+	if isUnseen || isCopy {
 		target.setRefusal(cmp.Or(command.Reason, swap.ReasonAbandoned))
+		l.tombstones.addEnded(id, command.FirstTimeoutMs, command.FirstTimeoutMs)
 	}
 	return &pb.LedgerResult{Refusal: target.refusal}
 }
@@ -207,6 +142,6 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 // setRefusal records the refusal marker unless there is one.
 func (s *submission) setRefusal(reason pb.RefusalReason) {
 	if s.refusal == noRefusal {
-		s.refusal, s.changed = reason, true
+		s.refusal, s.isChanged = reason, true
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -153,12 +154,12 @@ func TestRejectedClaimDoesNotLeakItsSecret(t *testing.T) {
 
 func TestGuardHoldsEscrowUntilTheSourceIsHeard(t *testing.T) {
 	testCases := map[string]struct {
-		reveals  []*pb.Reveal
+		reveals  []byte
 		expected pb.LegState
 	}{
 		"no reveal":             {nil, refunded},
-		"reveal in time":        {[]*pb.Reveal{{Secret: getSecret("s"), TimeMs: firstTimeoutMS - 1}}, claimed},
-		"reveal at the timeout": {[]*pb.Reveal{{Secret: getSecret("s"), TimeMs: firstTimeoutMS}}, refunded},
+		"reveal in time":        {encodeReveal("s", firstTimeoutMS-1), claimed},
+		"reveal at the timeout": {encodeReveal("s", firstTimeoutMS), refunded},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
@@ -183,7 +184,12 @@ func TestRevealIsKeptUntilAcknowledged(t *testing.T) {
 	f := newFundedFixture(t)
 	countReveals := func(destination uint32) int {
 		query := &pb.RevealsQuery{DestinationLedger: destination}
-		return len(f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Reveals{Reveals: query}}).Relay.Reveals)
+		relay := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Reveals{Reveals: query}}).Relay
+		reveals, err := wire.DecodeReveals(nil, relay.Reveals)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(reveals)
 	}
 	f.requireAccepted(withLock(buildLastLeg("s", "x", 60)))
 	f.requireAccepted(buildClaim("s"))

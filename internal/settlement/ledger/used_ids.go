@@ -8,8 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -53,28 +55,27 @@ func computeRequestDigest(command *pb.LedgerCommand) uint64 {
 	return computeCommandDigest(command)
 }
 
-// recordClosedObligation keeps the ID of closed from being posted again. cursor is that of the event that closed it.
-func recordClosedObligation(history machine.History, closed *pb.Obligation, cursor uint64) {
-	record := machine.IDRecord{
-		Digest: computeDebtDigest(closed.Creditor, closed.PostedAmount), Cursor: cursor, Verdict: verdictSettled,
-	}
-	if closed.State == pb.ObligationState_OBLIGATION_STATE_CANCELLED {
+// buildClosedRecord returns the record that keeps the ID of a closed obligation
+// from being posted again. cursor is that of the entry that closed it.
+func buildClosedRecord(debtDigest uint64, state pb.ObligationState, cursor uint64) machine.IDRecord {
+	record := machine.IDRecord{Digest: debtDigest, Cursor: cursor, Verdict: verdictSettled}
+	if state == pb.ObligationState_OBLIGATION_STATE_CANCELLED {
 		record.Verdict = verdictCancelled
 	}
-	history.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id), record)
+	return record
 }
 
 // recordSubmissionID keeps a repetition of the submission from being abandoned after its history has expired.
 func recordSubmissionID(history machine.History, record *pb.SubmissionRecord) {
-	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !strings.HasPrefix(record.SubmissionId, swap.FinderPrefix) {
+	if len(record.Swaps) > 0 && record.Refusal == noRefusal && !isFinderID(record.SubmissionId) {
 		history.PutID(machine.NewIDKey(idSubmission, "", record.SubmissionId), machine.IDRecord{})
 	}
 }
 
-// hasExpired reports whether the ledger took part in a cycle with the ID of target, but no longer has its swaps.
-func (l *Ledger) hasExpired(target *submission) bool {
-	_, isUsed := l.history.GetID(machine.NewIDKey(idSubmission, "", target.id))
-	return isUsed && len(target.swaps) == 0
+// hasJoinedSubmission reports whether recordSubmissionID has recorded id.
+func (l *Ledger) hasJoinedSubmission(id string) bool {
+	_, isUsed := l.history.GetID(machine.NewIDKey(idSubmission, "", id))
+	return isUsed
 }
 
 // getClosedState returns UNSPECIFIED unless record is that of a closed obligation.
@@ -134,21 +135,21 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 			requestID, formatCode(code), l.config.ID)
 	}
 	result := &pb.LedgerResult{}
-	var reported *account
+	reported := compact.None
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Amend:
 		result.Obligation, result.ObligationState = l.findObligation(kind.Amend.Debtor, kind.Amend.Id)
 	case *pb.LedgerCommand_CancelObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.CancelObligation.Debtor, kind.CancelObligation.Id)
 	case *pb.LedgerCommand_ConfigureAccount:
-		reported = l.accounts.findByName(kind.ConfigureAccount.Participant)
+		reported = l.accounts.findNumber(kind.ConfigureAccount.Participant)
 	case *pb.LedgerCommand_Transfer:
-		if reported = l.accounts.findByName(kind.Transfer.Payer); kind.Transfer.Payer == swap.Issuer {
-			reported = l.accounts.findByName(kind.Transfer.Payee)
+		if reported = l.accounts.findNumber(kind.Transfer.Payer); kind.Transfer.Payer == swap.Issuer {
+			reported = l.accounts.findNumber(kind.Transfer.Payee)
 		}
 	}
-	if reported != nil {
-		result.Account = reported.fillMessage(&pb.Account{}, l.config.ID)
+	if reported != compact.None {
+		result.Account = l.describeAccount(reported)
 	}
 	return result
 }
@@ -158,38 +159,38 @@ func formatCode(code pb.ErrorCode) string {
 }
 
 // repeatPost returns the answer to a post whose ID has record, or nil if the post is a new attempt.
-func (l *Ledger) repeatPost(command *pb.PostCommand, record machine.IDRecord) *pb.LedgerResult {
+func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.LedgerResult {
 	if state := getClosedState(record); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
 		if record.Digest == computeDebtDigest(command.Creditor, command.Amount) {
 			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 		}
-		if closed, _ := l.findObligation(command.Debtor, command.Id); closed != nil {
+		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {
 			return l.rejectOtherDebt(command, closed.Creditor, closed.PostedAmount)
 		}
-		return l.rejectConflict(command.Debtor, command.Id)
+		return l.rejectConflict(command.Debtor, command.ID)
 	}
 	if command.Attempt > record.Detail {
 		return nil
 	}
-	result := l.rejectConflict(command.Debtor, command.Id)
+	result := l.rejectConflict(command.Debtor, command.ID)
 	if code := pb.ErrorCode(record.Verdict); record.Digest == computeAttemptDigest(command) {
 		result = newRejection(code, "attempt=%d of id=%q of debtor=%q was rejected with %s on ledger=%d",
-			record.Detail, command.Id, command.Debtor, formatCode(code), l.config.ID)
+			record.Detail, command.ID, command.Debtor, formatCode(code), l.config.ID)
 		result.Duplicate = true
 	}
 	return addNextAttempt(result, record.Detail)
 }
 
-func (l *Ledger) rejectOtherDebt(command *pb.PostCommand, creditor string, postedAmount int64) *pb.LedgerResult {
+func (l *Ledger) rejectOtherDebt(command *wire.Post, creditor string, postedAmount int64) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
-		command.Id, command.Debtor, l.config.ID, creditor, postedAmount)
+		command.ID, command.Debtor, l.config.ID, creditor, postedAmount)
 }
 
 // recordRejectedPost makes rejection final for this attempt and the earlier ones, unless it is retryable.
 // Otherwise a delayed duplicate could create a debt that its client was told had been rejected.
 func (l *Ledger) recordRejectedPost(
-	key machine.IDKey, command *pb.PostCommand, rejection *pb.LedgerResult,
+	key machine.IDKey, command *wire.Post, rejection *pb.LedgerResult,
 ) *pb.LedgerResult {
 	if rejection.Error.Retryable {
 		return rejection
@@ -200,9 +201,10 @@ func (l *Ledger) recordRejectedPost(
 	return addNextAttempt(rejection, command.Attempt)
 }
 
-func computeAttemptDigest(command *pb.PostCommand) uint64 {
-	return computeCommandDigest(
-		&pb.PostCommand{Debtor: command.Debtor, Id: command.Id, Creditor: command.Creditor, Amount: command.Amount})
+func computeAttemptDigest(command *wire.Post) uint64 {
+	message := command.BuildMessage()
+	message.Attempt = 0
+	return computeCommandDigest(message)
 }
 
 func addNextAttempt(rejection *pb.LedgerResult, rejectedAttempt uint32) *pb.LedgerResult {

@@ -12,7 +12,8 @@ type IDImporter struct {
 
 // ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed.
 func (i IDImporter) ImportClosedObligation(closed *pb.Obligation) {
-	recordClosedObligation(i.History, closed, 0)
+	i.History.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id),
+		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount), closed.State, 0))
 }
 
 // ImportRequest takes the first 8 bytes, little-endian, of the SHA-256 of the encoded LedgerCommand.

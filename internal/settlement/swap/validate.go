@@ -2,6 +2,7 @@ package swap
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -53,13 +54,14 @@ func ValidateAmount(field string, value int64) *pb.Error {
 
 // ValidateDebt checks the parties and the amount of an obligation.
 func ValidateDebt(debtor, creditor string, amount int64) *pb.Error {
-	if err := validateParties("debtor", debtor, "creditor", creditor); err != nil {
+	if err := ValidateParties("debtor", debtor, "creditor", creditor); err != nil {
 		return err
 	}
 	return ValidateAmount("amount", amount)
 }
 
-func validateParties(fromField, from, toField, to string) *pb.Error {
+// ValidateParties checks two distinct participants.
+func ValidateParties(fromField, from, toField, to string) *pb.Error {
 	if err := ValidateParticipant(fromField, from); err != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func ValidateTransfer(payer, payee string, amount int64) *pb.Error {
 	case payee:
 		err = ValidateParticipant("payer", payer)
 	default:
-		err = validateParties("payer", payer, "payee", payee)
+		err = ValidateParties("payer", payer, "payee", payee)
 	}
 	if err != nil {
 		return err
@@ -92,41 +94,59 @@ func ValidateTransfer(payer, payee string, amount int64) *pb.Error {
 
 // ValidateLeg checks that leg pays distinct obligations that sum to amount.
 func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
-	if err := validateParties("payer", leg.GetPayer(), "payee", leg.GetPayee()); err != nil {
+	if err := ValidateParties("payer", leg.GetPayer(), "payee", leg.GetPayee()); err != nil {
 		return err
 	}
 	if count := len(leg.Allocations); count < 1 || count > MaxAllocations {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"allocations has %d entries, expected 1 to %d", count, MaxAllocations)
 	}
-	unallocated := amount
-	for index, allocation := range leg.Allocations {
-		if err := validateAllocation(allocation, leg.Allocations[:index]); err != nil {
-			return addContext(err, "allocations[%d]", index)
-		}
-		if unallocated -= allocation.Amount; unallocated < 0 {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
-				"allocations sum to more than the cycle's amount=%d", amount)
+	validator := AllocationValidator{LegAmount: amount}
+	for _, allocation := range leg.Allocations {
+		if err := validator.AddAllocation(allocation.GetObligationId(), allocation.GetAmount()); err != nil {
+			return err
 		}
 	}
-	if unallocated > 0 {
+	return validator.ValidateSum()
+}
+
+// AllocationValidator checks that the allocations of one leg pay distinct obligations and sum to LegAmount.
+type AllocationValidator struct {
+	LegAmount, sum int64
+	obligationIDs  [MaxAllocations]string
+	count          int
+}
+
+// AddAllocation checks the next allocation.
+func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *pb.Error {
+	if v.count == MaxAllocations {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "allocations has more than %d entries", MaxAllocations)
+	}
+	err := ValidateID("obligation_id", obligationID)
+	if err == nil && slices.Contains(v.obligationIDs[:v.count], obligationID) {
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "obligation_id=%q is repeated", obligationID)
+	}
+	if err == nil {
+		err = ValidateAmount("amount", amount)
+	}
+	if err != nil {
+		return addContext(err, "allocations[%d]", v.count)
+	}
+	v.obligationIDs[v.count] = obligationID
+	if v.count, v.sum = v.count+1, v.sum+amount; v.sum > v.LegAmount {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
-			"allocations sum to %d, expected the cycle's amount=%d", amount-unallocated, amount)
+			"allocations sum to more than the cycle's amount=%d", v.LegAmount)
 	}
 	return nil
 }
 
-func validateAllocation(allocation *pb.Allocation, preceding []*pb.Allocation) *pb.Error {
-	if err := ValidateID("obligation_id", allocation.GetObligationId()); err != nil {
-		return err
+// ValidateSum follows the last allocation.
+func (v *AllocationValidator) ValidateSum() *pb.Error {
+	if v.sum < v.LegAmount {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+			"allocations sum to %d, expected the cycle's amount=%d", v.sum, v.LegAmount)
 	}
-	for _, other := range preceding {
-		if other.ObligationId == allocation.ObligationId {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				"obligation_id=%q is repeated", allocation.ObligationId)
-		}
-	}
-	return ValidateAmount("amount", allocation.Amount)
+	return nil
 }
 
 // ValidateLedger checks that ledger is from 1 to ledgerCount.
@@ -143,7 +163,7 @@ func ValidateSubmission(submission *pb.CycleSubmission, currencies []string) *pb
 	if err := ValidateID("submission_id", submission.GetSubmissionId()); err != nil {
 		return err
 	}
-	if err := validateHopCount(len(submission.Legs)); err != nil {
+	if err := ValidateHopCount(len(submission.Legs)); err != nil {
 		return err
 	}
 	if err := ValidateAmount("amount", submission.Amount); err != nil {
@@ -186,38 +206,13 @@ func validateChainLeg(submission *pb.CycleSubmission, index int, currencies []st
 	return nil
 }
 
-func validateHopCount(hopCount int) *pb.Error {
+// ValidateHopCount checks that hopCount is from MinHops to MaxHops.
+func ValidateHopCount(hopCount int) *pb.Error {
 	if hopCount < MinHops || hopCount > MaxHops {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
 			"cycle has %d legs, expected %d to %d", hopCount, MinHops, MaxHops)
 	}
 	return nil
-}
-
-// maxScheduleMS bounds times and intervals so that the schedule cannot overflow.
-const maxScheduleMS = 1 << 56
-
-// ValidateTerms checks that terms describe a well-formed, strictly staggered swap.
-func ValidateTerms(terms *pb.SwapTerms) *pb.Error {
-	if len(terms.GetHashlock()) != SecretSize {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"hashlock has %d bytes, expected %d", len(terms.GetHashlock()), SecretSize)
-	}
-	if err := ValidateID("submission_id", terms.SubmissionId); err != nil {
-		return err
-	}
-	if err := validateHopCount(len(terms.Ledgers)); err != nil {
-		return err
-	}
-	if terms.StaggerMs < 1 || terms.StaggerMs > maxScheduleMS {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"stagger_ms=%d, expected 1 to %d", terms.StaggerMs, int64(maxScheduleMS))
-	}
-	if terms.FirstTimeoutMs < terms.LeaseUntilMs || terms.FirstTimeoutMs > maxScheduleMS {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"first_timeout_ms=%d, expected lease_until_ms=%d to %d", terms.FirstTimeoutMs, terms.LeaseUntilMs, int64(maxScheduleMS))
-	}
-	return ValidateAmount("amount", terms.Amount)
 }
 
 func addContext(err *pb.Error, format string, index int) *pb.Error {

@@ -69,10 +69,13 @@ func (x *LedgerRequest) GetCommands() []*LedgerCommand {
 
 type LedgerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One result for each command.
-	Results       []*LedgerResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	TimeMs        int64           `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Cursor        uint64          `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// One result for each command of a LedgerRequest. For a flat batch of writes, the empty results are left out.
+	Results []*LedgerResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	TimeMs  int64           `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Cursor  uint64          `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For a flat batch: the position in it of each of results, and the number of writes that were executed.
+	ResultIndexes []uint32 `protobuf:"varint,4,rep,packed,name=result_indexes,json=resultIndexes,proto3" json:"result_indexes,omitempty"`
+	WriteCount    uint32   `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +127,20 @@ func (x *LedgerResponse) GetTimeMs() int64 {
 func (x *LedgerResponse) GetCursor() uint64 {
 	if x != nil {
 		return x.Cursor
+	}
+	return 0
+}
+
+func (x *LedgerResponse) GetResultIndexes() []uint32 {
+	if x != nil {
+		return x.ResultIndexes
+	}
+	return nil
+}
+
+func (x *LedgerResponse) GetWriteCount() uint32 {
+	if x != nil {
+		return x.WriteCount
 	}
 	return 0
 }
@@ -1423,76 +1440,14 @@ func (x *CancelSwapCommand) GetSuperseded() bool {
 	return false
 }
 
-type Reveal struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Secret []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	// On the source ledger's clock.
-	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// If true, secret is the hashlock of a swap that reached its first timeout on the source with every leg there
-	// locked and no refusal marker.
-	IsLockReport  bool `protobuf:"varint,3,opt,name=is_lock_report,json=isLockReport,proto3" json:"is_lock_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Reveal) Reset() {
-	*x = Reveal{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Reveal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Reveal) ProtoMessage() {}
-
-func (x *Reveal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Reveal.ProtoReflect.Descriptor instead.
-func (*Reveal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Reveal) GetSecret() []byte {
-	if x != nil {
-		return x.Secret
-	}
-	return nil
-}
-
-func (x *Reveal) GetTimeMs() int64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *Reveal) GetIsLockReport() bool {
-	if x != nil {
-		return x.IsLockReport
-	}
-	return false
-}
-
 // RelayCommand carries every reveal on source_ledger, for the receiving ledger, with from_ms <= time_ms < to_ms.
 type RelayCommand struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SourceLedger uint32                 `protobuf:"varint,1,opt,name=source_ledger,json=sourceLedger,proto3" json:"source_ledger,omitempty"`
-	Reveals      []*Reveal              `protobuf:"bytes,2,rep,name=reveals,proto3" json:"reveals,omitempty"`
-	FromMs       int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ToMs         int64                  `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// Encoded by wire.EncodeReveals.
+	Reveals []byte `protobuf:"bytes,2,opt,name=reveals,proto3" json:"reveals,omitempty"`
+	FromMs  int64  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs    int64  `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// The source's committed watermark of the receiving ledger, which may discard its own earlier reveals.
 	AcknowledgedMs int64 `protobuf:"varint,5,opt,name=acknowledged_ms,json=acknowledgedMs,proto3" json:"acknowledged_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1501,7 +1456,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1468,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1481,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1536,7 +1491,7 @@ func (x *RelayCommand) GetSourceLedger() uint32 {
 	return 0
 }
 
-func (x *RelayCommand) GetReveals() []*Reveal {
+func (x *RelayCommand) GetReveals() []byte {
 	if x != nil {
 		return x.Reveals
 	}
@@ -1564,103 +1519,6 @@ func (x *RelayCommand) GetAcknowledgedMs() int64 {
 	return 0
 }
 
-// NoticeBatch is a record of the notice stream: leg transitions that no coordinator command was answered with.
-type NoticeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Notices       []*LegNotice           `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NoticeBatch) Reset() {
-	*x = NoticeBatch{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NoticeBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NoticeBatch) ProtoMessage() {}
-
-func (x *NoticeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NoticeBatch.ProtoReflect.Descriptor instead.
-func (*NoticeBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *NoticeBatch) GetNotices() []*LegNotice {
-	if x != nil {
-		return x.Notices
-	}
-	return nil
-}
-
-type LegNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashlock      []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
-	Status        *LegStatus             `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LegNotice) Reset() {
-	*x = LegNotice{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LegNotice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LegNotice) ProtoMessage() {}
-
-func (x *LegNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LegNotice.ProtoReflect.Descriptor instead.
-func (*LegNotice) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *LegNotice) GetHashlock() []byte {
-	if x != nil {
-		return x.Hashlock
-	}
-	return nil
-}
-
-func (x *LegNotice) GetStatus() *LegStatus {
-	if x != nil {
-		return x.Status
-	}
-	return nil
-}
-
 type LedgerQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1683,7 +1541,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1553,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1566,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -1905,7 +1763,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1775,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,18 +1788,20 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 type OpenStateQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer with debt_graph instead of accounts and obligations.
+	AsDebtGraph   bool `protobuf:"varint,1,opt,name=as_debt_graph,json=asDebtGraph,proto3" json:"as_debt_graph,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1813,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +1826,14 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OpenStateQuery) GetAsDebtGraph() bool {
+	if x != nil {
+		return x.AsDebtGraph
+	}
+	return false
 }
 
 type AccountsQuery struct {
@@ -1981,7 +1848,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +1860,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +1873,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2048,7 +1915,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +1927,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +1940,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2129,7 +1996,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2008,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2021,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2184,7 +2051,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2063,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2076,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2252,7 +2119,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2131,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2144,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2315,7 +2182,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2194,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2207,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2381,7 +2248,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2260,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2273,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2454,7 +2321,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2333,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2346,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2503,7 +2370,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2382,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2395,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2566,16 +2433,18 @@ type LedgerQueryResult struct {
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Empty on the last page.
-	NextPageToken []byte               `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Status        *LedgerStatus        `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
-	Accounts      []*Account           `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Obligations   []*Obligation        `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Submissions   []*SubmissionRecord  `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Relay         *RelayCommand        `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	EventBatches  []*LedgerEventBatch  `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
-	Statement     *Statement           `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
-	AccountNames  []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
-	Payments      []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
+	NextPageToken []byte              `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Status        *LedgerStatus       `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	Accounts      []*Account          `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Obligations   []*Obligation       `protobuf:"bytes,7,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	Submissions   []*SubmissionRecord `protobuf:"bytes,8,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Relay         *RelayCommand       `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
+	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
+	// A journal batch with every account, the nettable amount of every pair that has one, and the pause.
+	DebtGraph    []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
+	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
+	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2584,7 +2453,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2465,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2478,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -2689,6 +2558,13 @@ func (x *LedgerQueryResult) GetStatement() *Statement {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetDebtGraph() []byte {
+	if x != nil {
+		return x.DebtGraph
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetAccountNames() []string {
 	if x != nil {
 		return x.AccountNames
@@ -2744,7 +2620,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2632,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2645,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -2932,7 +2808,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +2820,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +2833,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -2996,7 +2872,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +2884,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +2897,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3067,13 +2943,15 @@ type LegRecord struct {
 	LockOnGrant bool                   `protobuf:"varint,4,opt,name=lock_on_grant,json=lockOnGrant,proto3" json:"lock_on_grant,omitempty"`
 	// Orders the QUEUED legs of one payer.
 	QueueSequence uint64 `protobuf:"varint,5,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
+	// True if the ledger chooses the leg's allocations, which it has only once it is granted.
+	IsPairLeg     bool `protobuf:"varint,6,opt,name=is_pair_leg,json=isPairLeg,proto3" json:"is_pair_leg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +2963,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +2976,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3136,6 +3014,13 @@ func (x *LegRecord) GetQueueSequence() uint64 {
 	return 0
 }
 
+func (x *LegRecord) GetIsPairLeg() bool {
+	if x != nil {
+		return x.IsPairLeg
+	}
+	return false
+}
+
 var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_ledger_proto_rawDesc = "" +
@@ -3143,11 +3028,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
 	"cervane.v1\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
-	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"u\n" +
+	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.cervane.v1.LedgerResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\xd3\x06\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
+	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
+	"\vwrite_count\x18\x05 \x01(\rR\n" +
+	"writeCount\"\xd3\x06\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3257,22 +3145,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"_\n" +
-	"\x06Reveal\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12$\n" +
-	"\x0eis_lock_report\x18\x03 \x01(\bR\fisLockReport\"\xb8\x01\n" +
+	"superseded\"\xa4\x01\n" +
 	"\fRelayCommand\x12#\n" +
-	"\rsource_ledger\x18\x01 \x01(\rR\fsourceLedger\x12,\n" +
-	"\areveals\x18\x02 \x03(\v2\x12.cervane.v1.RevealR\areveals\x12\x17\n" +
+	"\rsource_ledger\x18\x01 \x01(\rR\fsourceLedger\x12\x18\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\">\n" +
-	"\vNoticeBatch\x12/\n" +
-	"\anotices\x18\x01 \x03(\v2\x15.cervane.v1.LegNoticeR\anotices\"V\n" +
-	"\tLegNotice\x12\x1a\n" +
-	"\bhashlock\x18\x01 \x01(\fR\bhashlock\x12-\n" +
-	"\x06status\x18\x02 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\"\xcb\x05\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xcb\x05\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3288,8 +3167,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpaymentsB\x06\n" +
 	"\x04kind\"\x13\n" +
-	"\x11LedgerStatusQuery\"\x10\n" +
-	"\x0eOpenStateQuery\"f\n" +
+	"\x11LedgerStatusQuery\"4\n" +
+	"\x0eOpenStateQuery\x12\"\n" +
+	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"f\n" +
 	"\rAccountsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -3335,7 +3215,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa4\x05\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc3\x05\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3348,7 +3228,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\v2\x18.cervane.v1.RelayCommandR\x05relay\x12A\n" +
 	"\revent_batches\x18\n" +
 	" \x03(\v2\x1c.cervane.v1.LedgerEventBatchR\feventBatches\x123\n" +
-	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12#\n" +
+	"\tstatement\x18\v \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12\x1d\n" +
+	"\n" +
+	"debt_graph\x18\f \x01(\fR\tdebtGraph\x12#\n" +
 	"\raccount_names\x18\x14 \x03(\tR\faccountNames\x129\n" +
 	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +
@@ -3389,13 +3271,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12\x1f\n" +
 	"\vlocked_legs\x18\x04 \x01(\rR\n" +
 	"lockedLegs\x12/\n" +
-	"\x14has_all_lock_reports\x18\x05 \x01(\bR\x11hasAllLockReports\"\xcc\x01\n" +
+	"\x14has_all_lock_reports\x18\x05 \x01(\bR\x11hasAllLockReports\"\xec\x01\n" +
 	"\tLegRecord\x12!\n" +
 	"\x03leg\x18\x01 \x01(\v2\x0f.cervane.v1.LegR\x03leg\x12-\n" +
 	"\x06status\x18\x02 \x01(\v2\x15.cervane.v1.LegStatusR\x06status\x12\"\n" +
 	"\rwait_until_ms\x18\x03 \x01(\x03R\vwaitUntilMs\x12\"\n" +
 	"\rlock_on_grant\x18\x04 \x01(\bR\vlockOnGrant\x12%\n" +
-	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequenceB\x9d\x01\n" +
+	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12\x1e\n" +
+	"\vis_pair_leg\x18\x06 \x01(\bR\tisPairLegB\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vLedgerProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -3412,7 +3295,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3431,39 +3314,36 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LockCommand)(nil),             // 14: cervane.v1.LockCommand
 	(*ClaimCommand)(nil),            // 15: cervane.v1.ClaimCommand
 	(*CancelSwapCommand)(nil),       // 16: cervane.v1.CancelSwapCommand
-	(*Reveal)(nil),                  // 17: cervane.v1.Reveal
-	(*RelayCommand)(nil),            // 18: cervane.v1.RelayCommand
-	(*NoticeBatch)(nil),             // 19: cervane.v1.NoticeBatch
-	(*LegNotice)(nil),               // 20: cervane.v1.LegNotice
-	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
-	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 26: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 27: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 28: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 29: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 30: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 31: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 32: cervane.v1.PaymentsQuery
-	(*LedgerQueryResult)(nil),       // 33: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 34: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 35: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 36: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 37: cervane.v1.LegRecord
-	nil,                             // 38: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 39: cervane.v1.Error
-	(*Obligation)(nil),              // 40: cervane.v1.Obligation
-	(*Account)(nil),                 // 41: cervane.v1.Account
-	(*LegStatus)(nil),               // 42: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 43: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 44: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 45: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 46: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 47: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 48: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 49: cervane.v1.ObligationPayment
+	(*RelayCommand)(nil),            // 17: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 18: cervane.v1.LedgerQuery
+	(*LedgerStatusQuery)(nil),       // 19: cervane.v1.LedgerStatusQuery
+	(*OpenStateQuery)(nil),          // 20: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 21: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 22: cervane.v1.ObligationsQuery
+	(*SubmissionsQuery)(nil),        // 23: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 24: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 25: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 26: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 27: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 28: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 29: cervane.v1.PaymentsQuery
+	(*LedgerQueryResult)(nil),       // 30: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 31: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 32: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 33: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 34: cervane.v1.LegRecord
+	nil,                             // 35: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 36: cervane.v1.Error
+	(*Obligation)(nil),              // 37: cervane.v1.Obligation
+	(*Account)(nil),                 // 38: cervane.v1.Account
+	(*LegStatus)(nil),               // 39: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 40: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 41: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 42: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 43: cervane.v1.Leg
+	(*LedgerEventBatch)(nil),        // 44: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 45: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 46: cervane.v1.ObligationPayment
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3480,57 +3360,54 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	14, // 11: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
 	15, // 12: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	16, // 13: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	18, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	17, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	12, // 15: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	39, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	40, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	41, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	42, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	43, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	44, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	39, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	43, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	45, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	46, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	45, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	43, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	17, // 28: cervane.v1.RelayCommand.reveals:type_name -> cervane.v1.Reveal
-	20, // 29: cervane.v1.NoticeBatch.notices:type_name -> cervane.v1.LegNotice
-	42, // 30: cervane.v1.LegNotice.status:type_name -> cervane.v1.LegStatus
-	22, // 31: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	24, // 32: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	25, // 33: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	26, // 34: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	27, // 35: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	28, // 36: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	23, // 37: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	29, // 38: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	30, // 39: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	31, // 40: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	32, // 41: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	44, // 42: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	39, // 43: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	34, // 44: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	41, // 45: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	40, // 46: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	35, // 47: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	18, // 48: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	47, // 49: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	48, // 50: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	49, // 51: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	38, // 52: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	10, // 53: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	36, // 54: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	43, // 55: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	45, // 56: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	37, // 57: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	46, // 58: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	42, // 59: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	36, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	37, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	38, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	39, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	40, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	41, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	36, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	40, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	42, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	43, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	42, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	40, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	19, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	21, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	22, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	23, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	24, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	25, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	20, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	26, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	27, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	28, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	29, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	41, // 39: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	36, // 40: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	31, // 41: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	38, // 42: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	37, // 43: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	32, // 44: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	17, // 45: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	44, // 46: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	45, // 47: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	46, // 48: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	35, // 49: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	10, // 50: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	33, // 51: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	40, // 52: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	42, // 53: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	34, // 54: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	43, // 55: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	39, // 56: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3558,7 +3435,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -3577,7 +3454,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,13 +25,15 @@ const (
 
 // LedgerSnapshot is the in-memory state. Its fields are written in ascending order.
 type LedgerSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *LedgerSnapshotHeader  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Accounts      []*AccountSnapshot     `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Obligations   []*Obligation          `protobuf:"bytes,3,rep,name=obligations,proto3" json:"obligations,omitempty"`
-	Submissions   []*SubmissionRecord    `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Header   *LedgerSnapshotHeader  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Accounts []*AccountSnapshot     `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// Blocks of the open obligations in a flat encoding, in sequence order.
+	ObligationBlocks [][]byte            `protobuf:"bytes,3,rep,name=obligation_blocks,json=obligationBlocks,proto3" json:"obligation_blocks,omitempty"`
+	Submissions      []*SubmissionRecord `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	TombstoneBuckets []*TombstoneBucket  `protobuf:"bytes,5,rep,name=tombstone_buckets,json=tombstoneBuckets,proto3" json:"tombstone_buckets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
@@ -78,9 +80,9 @@ func (x *LedgerSnapshot) GetAccounts() []*AccountSnapshot {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetObligations() []*Obligation {
+func (x *LedgerSnapshot) GetObligationBlocks() [][]byte {
 	if x != nil {
-		return x.Obligations
+		return x.ObligationBlocks
 	}
 	return nil
 }
@@ -92,14 +94,20 @@ func (x *LedgerSnapshot) GetSubmissions() []*SubmissionRecord {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetTombstoneBuckets() []*TombstoneBucket {
+	if x != nil {
+		return x.TombstoneBuckets
+	}
+	return nil
+}
+
 type LedgerSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Status        *LedgerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	EventTimeMs   int64                  `protobuf:"varint,3,opt,name=event_time_ms,json=eventTimeMs,proto3" json:"event_time_ms,omitempty"`
 	QueueSequence uint64                 `protobuf:"varint,4,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
-	// Indexed by ledger ID.
-	Peers []*PeerSnapshot `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers         []*PeerSnapshot        `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The end of a leased pause, or 0. It applies only in the cluster with cluster_id.
 	ResumeAtMs int64  `protobuf:"varint,6,opt,name=resume_at_ms,json=resumeAtMs,proto3" json:"resume_at_ms,omitempty"`
 	ClusterId  string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -208,7 +216,8 @@ type PeerSnapshot struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WatermarkMs int64                  `protobuf:"varint,1,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
 	// The reveals that the peer has not acknowledged.
-	Reveals       []*Reveal `protobuf:"bytes,2,rep,name=reveals,proto3" json:"reveals,omitempty"`
+	Reveals       []byte `protobuf:"bytes,2,opt,name=reveals,proto3" json:"reveals,omitempty"`
+	Ledger        uint32 `protobuf:"varint,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,9 +259,77 @@ func (x *PeerSnapshot) GetWatermarkMs() int64 {
 	return 0
 }
 
-func (x *PeerSnapshot) GetReveals() []*Reveal {
+func (x *PeerSnapshot) GetReveals() []byte {
 	if x != nil {
 		return x.Reveals
+	}
+	return nil
+}
+
+func (x *PeerSnapshot) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+// TombstoneBucket holds the swaps that have ended and whose first timeouts are close.
+type TombstoneBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Tombstones    []byte                 `protobuf:"bytes,3,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneBucket) Reset() {
+	*x = TombstoneBucket{}
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneBucket) ProtoMessage() {}
+
+func (x *TombstoneBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneBucket.ProtoReflect.Descriptor instead.
+func (*TombstoneBucket) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TombstoneBucket) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *TombstoneBucket) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *TombstoneBucket) GetTombstones() []byte {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -261,15 +338,14 @@ type AccountSnapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account *Account               `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// The cursors of the account's latest event batches, as uvarint differences.
-	Activity           []byte `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
-	OpenedAccountCount uint32 `protobuf:"varint,3,opt,name=opened_account_count,json=openedAccountCount,proto3" json:"opened_account_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Activity      []byte `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountSnapshot) Reset() {
 	*x = AccountSnapshot{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +357,7 @@ func (x *AccountSnapshot) String() string {
 func (*AccountSnapshot) ProtoMessage() {}
 
 func (x *AccountSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +370,7 @@ func (x *AccountSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountSnapshot.ProtoReflect.Descriptor instead.
 func (*AccountSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccountSnapshot) GetAccount() *Account {
@@ -311,13 +387,6 @@ func (x *AccountSnapshot) GetActivity() []byte {
 	return nil
 }
 
-func (x *AccountSnapshot) GetOpenedAccountCount() uint32 {
-	if x != nil {
-		return x.OpenedAccountCount
-	}
-	return 0
-}
-
 // RequestRecord is the history value with the whole first result of a command that has a request_id.
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -328,7 +397,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +409,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +422,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -376,7 +445,7 @@ type TimeIndexRecord struct {
 
 func (x *TimeIndexRecord) Reset() {
 	*x = TimeIndexRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +457,7 @@ func (x *TimeIndexRecord) String() string {
 func (*TimeIndexRecord) ProtoMessage() {}
 
 func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +470,7 @@ func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeIndexRecord.ProtoReflect.Descriptor instead.
 func (*TimeIndexRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimeIndexRecord) GetPreviousCursor() uint64 {
@@ -423,12 +492,13 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xfd\x01\n" +
+	"cervane.v1\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xba\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x127\n" +
-	"\baccounts\x18\x02 \x03(\v2\x1b.cervane.v1.AccountSnapshotR\baccounts\x128\n" +
-	"\vobligations\x18\x03 \x03(\v2\x16.cervane.v1.ObligationR\vobligations\x12>\n" +
-	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\"\x88\x03\n" +
+	"\baccounts\x18\x02 \x03(\v2\x1b.cervane.v1.AccountSnapshotR\baccounts\x12+\n" +
+	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
+	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
+	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\"\x88\x03\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12\"\n" +
@@ -440,14 +510,20 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12;\n" +
 	"\x1aretained_first_timeouts_ms\x18( \x03(\x03R\x17retainedFirstTimeoutsMs\x12\x1e\n" +
-	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\"_\n" +
+	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\"c\n" +
 	"\fPeerSnapshot\x12!\n" +
-	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12,\n" +
-	"\areveals\x18\x02 \x03(\v2\x12.cervane.v1.RevealR\areveals\"\x8e\x01\n" +
+	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +
+	"\x06ledger\x18\x03 \x01(\rR\x06ledger\"m\n" +
+	"\x0fTombstoneBucket\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\"\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x03 \x01(\fR\n" +
+	"tombstones\"\\\n" +
 	"\x0fAccountSnapshot\x12-\n" +
 	"\aaccount\x18\x01 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12\x1a\n" +
-	"\bactivity\x18\x02 \x01(\fR\bactivity\x120\n" +
-	"\x14opened_account_count\x18\x03 \x01(\rR\x12openedAccountCount\"G\n" +
+	"\bactivity\x18\x02 \x01(\fR\bactivity\"G\n" +
 	"\rRequestRecord\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.cervane.v1.LedgerResultR\x06resultJ\x04\b\x01\x10\x02\"}\n" +
 	"\x0fTimeIndexRecord\x12,\n" +
@@ -470,36 +546,34 @@ func file_cervane_v1_ledger_state_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_state_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),       // 0: cervane.v1.LedgerSnapshot
 	(*LedgerSnapshotHeader)(nil), // 1: cervane.v1.LedgerSnapshotHeader
 	(*PeerSnapshot)(nil),         // 2: cervane.v1.PeerSnapshot
-	(*AccountSnapshot)(nil),      // 3: cervane.v1.AccountSnapshot
-	(*RequestRecord)(nil),        // 4: cervane.v1.RequestRecord
-	(*TimeIndexRecord)(nil),      // 5: cervane.v1.TimeIndexRecord
-	(*Obligation)(nil),           // 6: cervane.v1.Obligation
+	(*TombstoneBucket)(nil),      // 3: cervane.v1.TombstoneBucket
+	(*AccountSnapshot)(nil),      // 4: cervane.v1.AccountSnapshot
+	(*RequestRecord)(nil),        // 5: cervane.v1.RequestRecord
+	(*TimeIndexRecord)(nil),      // 6: cervane.v1.TimeIndexRecord
 	(*SubmissionRecord)(nil),     // 7: cervane.v1.SubmissionRecord
 	(*LedgerStatus)(nil),         // 8: cervane.v1.LedgerStatus
-	(*Reveal)(nil),               // 9: cervane.v1.Reveal
-	(*Account)(nil),              // 10: cervane.v1.Account
-	(*LedgerResult)(nil),         // 11: cervane.v1.LedgerResult
+	(*Account)(nil),              // 9: cervane.v1.Account
+	(*LedgerResult)(nil),         // 10: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
-	3,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.AccountSnapshot
-	6,  // 2: cervane.v1.LedgerSnapshot.obligations:type_name -> cervane.v1.Obligation
-	7,  // 3: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	4,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.AccountSnapshot
+	7,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	3,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
 	8,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
 	2,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
-	9,  // 6: cervane.v1.PeerSnapshot.reveals:type_name -> cervane.v1.Reveal
-	10, // 7: cervane.v1.AccountSnapshot.account:type_name -> cervane.v1.Account
-	11, // 8: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 6: cervane.v1.AccountSnapshot.account:type_name -> cervane.v1.Account
+	10, // 7: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -509,14 +583,14 @@ func file_cervane_v1_ledger_state_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cervane_v1_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_state_proto_rawDesc), len(file_cervane_v1_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,249 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Loader builds a ledger's state from its parts: the header, the accounts in opening
+// order, the open obligations in sequence order, and then the submissions.
+type Loader struct {
+	target, loaded *Ledger
+	lastSequence   uint64
+}
+
+// NewLoader returns a loader whose FinishLoading replaces the state of target.
+func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error) {
+	l, status := newEmpty(target.config), header.Status
+	if status.GetLedger() != l.config.ID {
+		return nil, fmt.Errorf("ledger=%d, expected %d", status.GetLedger(), l.config.ID)
+	}
+	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
+	l.output.eventCursor, l.output.eventTimeMS = status.EventCursor, header.EventTimeMs
+	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
+	// A cluster that is restored from a backup stays paused until an operator resumes it.
+	if header.ClusterId == l.config.ClusterID {
+		l.resumeAtMS = header.ResumeAtMs
+	}
+	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}
+	l.obligations.lastSequence = status.PostedObligationCount
+	l.totals.dischargedObligationCount = status.DischargedObligationCount
+	l.totals.legCounts[pb.LegClaimed], l.totals.legCounts[pb.LegRefunded] = status.ClaimedLegCount, status.RefundedLegCount
+	for _, source := range header.Peers {
+		if err := l.validatePeer(source.Ledger); err != nil {
+			return nil, err
+		}
+		reveals, err := wire.DecodeReveals(nil, source.Reveals)
+		if err != nil {
+			return nil, fmt.Errorf("decode the reveals for ledger=%d: %w", source.Ledger, err)
+		}
+		l.peers[source.Ledger] = peer{watermarkMS: source.WatermarkMs, reveals: reveals}
+	}
+	return &Loader{target: target, loaded: l}, nil
+}
+
+// LoadAccount adds the next account.
+func (d *Loader) LoadAccount(message *pb.AccountSnapshot) error {
+	l, source := d.loaded, message.Account
+	if err := swap.ValidateID("participant", source.GetParticipant()); err != nil {
+		return err
+	}
+	if l.accounts.findNumber(source.Participant) != compact.None {
+		return fmt.Errorf("participant=%q has two accounts", source.Participant)
+	}
+	number := l.accounts.addAccount(source.Participant)
+	l.changeFunds(number, fundsChange{balance: source.Balance, reserved: source.Reserved, escrowed: source.Escrowed})
+	target, record := l.getAccount(number), source.LockRecord
+	target.selfLocking, target.suspended, target.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
+	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
+	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
+	l.restoreActivity(message.Activity)
+	return nil
+}
+
+// LoadObligation adds the next open obligation.
+func (d *Loader) LoadObligation(message *pb.Obligation) error {
+	loaded := obligation{
+		debtor: d.loaded.accounts.findNumber(message.Debtor), creditor: d.loaded.accounts.findNumber(message.Creditor),
+		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
+		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
+	}
+	if message.CancelRequested {
+		loaded.flags = flagCancelRequested
+	}
+	return d.addObligation(&loaded, message.Id)
+}
+
+func (d *Loader) addObligation(loaded *obligation, id string) error {
+	l := d.loaded
+	switch accountCount := uint32(l.accounts.getCount()); {
+	case uint32(loaded.debtor) >= accountCount || uint32(loaded.creditor) >= accountCount || loaded.debtor == loaded.creditor:
+		return fmt.Errorf("obligation id=%q has debtor=%d and creditor=%d, expected two of %d accounts",
+			id, loaded.debtor, loaded.creditor, accountCount)
+	case len(id) == 0 || len(id) > swap.MaxIDBytes || loaded.sequence <= d.lastSequence:
+		return fmt.Errorf("obligation id=%.32q has sequence=%d, expected 1 to %d bytes and more than %d",
+			id, loaded.sequence, swap.MaxIDBytes, d.lastSequence)
+	}
+	d.lastSequence = loaded.sequence
+	l.storeObligation(loaded, machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), id), id)
+	return nil
+}
+
+// loadObligations adds a block that appendObligation has encoded.
+func (d *Loader) loadObligations(block []byte) error {
+	isTruncated := false
+	readNumber := func() int64 {
+		value, size := binary.Uvarint(block)
+		block, isTruncated = block[max(size, 0):], isTruncated || size <= 0
+		return int64(value)
+	}
+	for previous := (obligation{}); len(block) > 0; {
+		flags := readNumber()
+		loaded := obligation{
+			flags:    obligationFlags(flags >> 1),
+			sequence: previous.sequence + uint64(readNumber()), postedAtMS: previous.postedAtMS + readNumber(),
+			debtor: int32(readNumber()), creditor: int32(readNumber()), postedAmount: readNumber(),
+		}
+		idLength, detailsLength := int(uint8(readNumber())), int(uint16(readNumber()))
+		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
+			loaded.amount, loaded.pending, loaded.settled = readNumber(), readNumber(), readNumber()
+			loaded.cancelled, loaded.lastPaymentCursor = readNumber(), uint64(readNumber())
+		}
+		if isTruncated || idLength+detailsLength > len(block) {
+			return errors.New("a block ends within an obligation")
+		}
+		if err := d.addObligation(&loaded, compact.AliasString(block[:idLength])); err != nil {
+			return err
+		}
+		block, previous = block[idLength+detailsLength:], loaded
+	}
+	return nil
+}
+
+// LoadOpenSubmission adds a submission that has an open leg.
+func (d *Loader) LoadOpenSubmission(record *pb.SubmissionRecord) error {
+	l := d.loaded
+	loaded, err := l.addSubmissionRecord(record)
+	if err != nil {
+		return fmt.Errorf("submission_id=%q: %w", record.SubmissionId, err)
+	}
+	loaded.isChanged = true
+	for state := range l.swaps.listSwaps(loaded) {
+		for target := range l.swaps.listLegs(state) {
+			if !swap.IsOpen(target.getState()) {
+				continue
+			}
+			loaded.openLegCount++
+			l.totals.legCounts[target.state]++
+			if target.awaitedLedgers != 0 {
+				l.totals.overdueLegCount++
+			}
+			if target.getState() == pb.LegQueued {
+				l.enqueueLeg(state, target)
+			}
+		}
+		l.updateTimer(state)
+	}
+	return nil
+}
+
+// LoadEndedSubmission keeps a submission that is in history from being taken for a new one.
+func (d *Loader) LoadEndedSubmission(record *pb.SubmissionRecord) {
+	for _, ended := range record.Swaps {
+		if terms := ended.Terms; terms.GetLeaseUntilMs() > d.loaded.timeMS {
+			d.loaded.tombstones.addEnded(record.SubmissionId, terms.FirstTimeoutMs, terms.LeaseUntilMs)
+		}
+	}
+}
+
+func (d *Loader) loadTombstones(message *pb.TombstoneBucket) error {
+	if len(message.Tombstones)%tombstoneBytes != 0 {
+		return fmt.Errorf("tombstones have %d bytes, expected a multiple of %d", len(message.Tombstones), tombstoneBytes)
+	}
+	bucket := d.loaded.tombstones.openBucket(message.Number<<tombstoneBucketBits, message.ExpiresAtMs)
+	for tombstone := range slices.Chunk(message.Tombstones, tombstoneBytes) {
+		bucket.addTombstone((*tombstoneKey)(tombstone), tombstone[tombstoneKeyBytes])
+	}
+	return nil
+}
+
+// FinishLoading checks the loaded state, and replaces that of the target with it.
+func (d *Loader) FinishLoading() error {
+	l := d.loaded
+	if total := l.totals.balance + l.totals.escrow; total != swap.Supply {
+		return fmt.Errorf("ledger state has balances plus escrows=%d, expected %d", total, swap.Supply)
+	}
+	getSequence := func(queued queuedLeg) uint64 {
+		_, source := l.getQueuedLeg(queued)
+		return source.queueSequence
+	}
+	for _, queue := range l.queues {
+		slices.SortFunc(queue.legs, func(left, right queuedLeg) int { return cmp.Compare(getSequence(left), getSequence(right)) })
+	}
+	*d.target = *l
+	return nil
+}
+
+// Restore replaces the state with a snapshot. After an error the state is unchanged.
+func (l *Ledger) Restore(reader io.Reader) error {
+	encoded, err := io.ReadAll(reader)
+	if err != nil {
+		return fmt.Errorf("read ledger snapshot: %w", err)
+	}
+	var loader *Loader
+	// The fields are decoded one at a time, so that the lists are never in memory as messages.
+	err = pb.VisitFields(encoded, func(field protowire.Number, value []byte) error {
+		if field != fieldSnapshotHeader || loader != nil {
+			return loader.loadField(field, value)
+		}
+		return loadEncoded(value, func(header *pb.LedgerSnapshotHeader) (err error) {
+			if header.FormatVersion != formatVersion {
+				return fmt.Errorf("format_version=%d, expected %d", header.FormatVersion, formatVersion)
+			}
+			loader, err = NewLoader(l, header)
+			return err
+		})
+	})
+	if err != nil || loader == nil {
+		return fmt.Errorf("decode ledger snapshot: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+	return loader.FinishLoading()
+}
+
+func (d *Loader) loadField(field protowire.Number, value []byte) error {
+	switch {
+	case d == nil:
+	case field == fieldSnapshotAccounts:
+		return loadEncoded(value, d.LoadAccount)
+	case field == fieldSnapshotObligations:
+		return d.loadObligations(value)
+	case field == fieldSnapshotSubmissions:
+		return loadEncoded(value, d.LoadOpenSubmission)
+	case field == fieldSnapshotTombstones:
+		return loadEncoded(value, d.loadTombstones)
+	}
+	return fmt.Errorf("unexpected field=%d", field)
+}
+
+func loadEncoded[T any, Message interface {
+	*T
+	UnmarshalVT([]byte) error
+}](encoded []byte, load func(Message) error) error {
+	message := Message(new(T))
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	return load(message)
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import "github.com/cervane/cervane/internal/base/compact"
+
+// A pair's obligations form treaps, ordered by sequence. A list would be cheaper
+// to append to, but a refund or a released hold inserts at any position. The
+// priorities differ between processes; nothing depends on a tree's shape.
+
+// The indexes of obligation.children.
+const (
+	childOlder = iota
+	childNewer
+)
+
+func (o *obligation) getPriority() uint64 { return compact.HashPair(o.sequence, 0) }
+
+// getChildLink returns the link to the subtree that would hold sequence.
+func (o *obligation) getChildLink(sequence uint64) *int32 {
+	if sequence < o.sequence {
+		return &o.children[childOlder]
+	}
+	return &o.children[childNewer]
+}
+
+func (t *obligationTable) insertIntoTree(link *int32, index int32) {
+	added := t.records.Modify(index)
+	for priority := added.getPriority(); *link != compact.None; {
+		parent := t.records.Modify(*link)
+		if parent.getPriority() < priority {
+			break
+		}
+		link = parent.getChildLink(added.sequence)
+	}
+	// Split the displaced subtree into the older and the newer obligations.
+	rest, ends := *link, [2]*int32{&added.children[childOlder], &added.children[childNewer]}
+	*link = index
+	for rest != compact.None {
+		node, side := t.records.Modify(rest), childOlder
+		if node.sequence > added.sequence {
+			side = childNewer
+		}
+		*ends[side], ends[side] = rest, &node.children[1-side]
+		rest = *ends[side]
+	}
+	*ends[childOlder], *ends[childNewer] = compact.None, compact.None
+}
+
+func (t *obligationTable) removeFromTree(link *int32, index int32) {
+	sequence, subtrees := t.records.Get(index).sequence, t.records.Get(index).children
+	for *link != index {
+		link = t.records.Modify(*link).getChildLink(sequence)
+	}
+	// Merge the two subtrees.
+	for subtrees[childOlder] != compact.None && subtrees[childNewer] != compact.None {
+		side := childOlder
+		if t.records.Get(subtrees[childOlder]).getPriority() < t.records.Get(subtrees[childNewer]).getPriority() {
+			side = childNewer
+		}
+		*link = subtrees[side]
+		link = &t.records.Modify(subtrees[side]).children[1-side]
+		subtrees[side] = *link
+	}
+	*link = max(subtrees[childOlder], subtrees[childNewer])
+}
+
+// findNext returns the oldest obligation in the tree at root that is newer than
+// the one at index, or compact.None. With index = compact.None it returns the oldest.
+func (t *obligationTable) findNext(root, index int32) int32 {
+	return t.findNeighbor(root, index, childNewer)
+}
+
+// findPrevious is findNext in the other direction.
+func (t *obligationTable) findPrevious(root, index int32) int32 {
+	return t.findNeighbor(root, index, childOlder)
+}
+
+func (t *obligationTable) findNeighbor(root, index int32, side int) int32 {
+	found := compact.None
+	for root != compact.None {
+		node := t.records.Get(root)
+		if index == compact.None || root != index && (node.sequence > t.records.Get(index).sequence) == (side == childNewer) {
+			found, root = root, node.children[1-side]
+		} else {
+			root = node.children[side]
+		}
+	}
+	return found
+}

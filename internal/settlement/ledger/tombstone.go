@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/wire"
+)
+
+const (
+	tombstoneKeyBytes = 15
+	// A tombstone is its key, and then a bit for the index of each claimed leg.
+	tombstoneBytes = tombstoneKeyBytes + 1
+	// tombstoneBucketBits makes a bucket cover about a second of first timeouts.
+	tombstoneBucketBits = 10
+)
+
+// tombstoneKey is the start of the hashlock of a swap whose legs were claimed at once, or
+// the hash of the ID of a found cycle that ended otherwise. History has the details of both.
+type tombstoneKey [tombstoneKeyBytes]byte
+
+func buildEndedKey(submissionID string) (key tombstoneKey) {
+	binary.LittleEndian.PutUint64(key[:], xxhash.Sum64String(submissionID))
+	return key
+}
+
+func (k *tombstoneKey) getHash() uint64 { return binary.LittleEndian.Uint64(k[:]) }
+
+// tombstoneSet remembers the swaps that have ended until their leases end, so that
+// a new swap needs no look-up in history, and neither does a shard's repeated
+// command. Buckets by first timeout keep the part in use small, and expire whole.
+type tombstoneSet struct {
+	// buckets is in ascending order of number.
+	buckets []*tombstoneBucket
+}
+
+type tombstoneBucket struct {
+	number, expiresAtMS int64
+	// tombstones only grows, so a snapshot may share it.
+	tombstones []byte
+	index      compact.HashIndex
+	// hasEndedKey is true if a tombstone has no claimed leg.
+	hasEndedKey bool
+}
+
+func (s *tombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
+	for _, bucket := range slices.Backward(s.buckets) {
+		if bucket.number == firstTimeoutMS>>tombstoneBucketBits {
+			return bucket
+		}
+	}
+	return nil
+}
+
+func (s *tombstoneSet) openBucket(firstTimeoutMS, leaseUntilMS int64) *tombstoneBucket {
+	bucket := s.findBucket(firstTimeoutMS)
+	if bucket == nil {
+		bucket = &tombstoneBucket{number: firstTimeoutMS >> tombstoneBucketBits}
+		position := len(s.buckets)
+		for position > 0 && s.buckets[position-1].number > bucket.number {
+			position--
+		}
+		if position > 0 && position == len(s.buckets) {
+			// The previous second predicts the size.
+			previous := s.buckets[position-1].tombstones
+			bucket.tombstones = make([]byte, 0, len(previous)+len(previous)/2)
+			bucket.index.Reserve(len(previous) / tombstoneBytes)
+		}
+		s.buckets = slices.Insert(s.buckets, position, bucket)
+	}
+	bucket.expiresAtMS = max(bucket.expiresAtMS, leaseUntilMS)
+	return bucket
+}
+
+func (b *tombstoneBucket) addTombstone(key *tombstoneKey, claimedLegs uint8) {
+	b.index.Insert(key.getHash(), int32(len(b.tombstones)/tombstoneBytes))
+	b.tombstones = append(append(b.tombstones, key[:]...), claimedLegs)
+	b.hasEndedKey = b.hasEndedKey || claimedLegs == 0
+}
+
+func (b *tombstoneBucket) findTombstone(key *tombstoneKey) (claimedLegs uint8, isFound bool) {
+	for index := range b.index.Find(key.getHash()) {
+		if tombstone := b.tombstones[int(index)*tombstoneBytes:]; tombstoneKey(tombstone) == *key {
+			return tombstone[tombstoneKeyBytes], true
+		}
+	}
+	return 0, false
+}
+
+func (s *tombstoneSet) addClaimed(terms *swapTerms, claimedLegs uint8) {
+	s.openBucket(terms.firstTimeoutMS, terms.leaseUntilMS).addTombstone((*tombstoneKey)(terms.hashlock[:]), claimedLegs)
+}
+
+// addEnded does nothing for a client's submission, which is always looked up in history.
+func (s *tombstoneSet) addEnded(submissionID string, firstTimeoutMS, leaseUntilMS int64) {
+	if !isFinderID(submissionID) {
+		return
+	}
+	bucket, key := s.openBucket(firstTimeoutMS, leaseUntilMS), buildEndedKey(submissionID)
+	if _, isFound := bucket.findTombstone(&key); !isFound {
+		bucket.addTombstone(&key, 0)
+	}
+}
+
+// mayContain is false only if the found cycle of terms has not ended here, or its lease has.
+func (s *tombstoneSet) mayContain(terms *wire.Terms) bool {
+	bucket := s.findBucket(terms.FirstTimeoutMS)
+	if bucket == nil {
+		return false
+	}
+	_, isFound := bucket.findTombstone((*tombstoneKey)(terms.Hashlock[:]))
+	if !isFound && bucket.hasEndedKey {
+		key := buildEndedKey(terms.SubmissionID)
+		_, isFound = bucket.findTombstone(&key)
+	}
+	return isFound
+}
+
+// findClaimedLegs returns a bit for the index of each leg of the swap of terms that
+// was claimed, or 0 without a tombstone. terms.FirstTimeoutMS is 0 if it is unknown.
+func (s *tombstoneSet) findClaimedLegs(terms *wire.Terms) uint8 {
+	key := (*tombstoneKey)(terms.Hashlock[:])
+	for _, bucket := range slices.Backward(s.buckets) {
+		if terms.FirstTimeoutMS != 0 && bucket.number != terms.FirstTimeoutMS>>tombstoneBucketBits {
+			continue
+		}
+		if claimedLegs, isFound := bucket.findTombstone(key); isFound || terms.FirstTimeoutMS != 0 {
+			return claimedLegs
+		}
+	}
+	return 0
+}
+
+func (s *tombstoneSet) removeExpired(timeMS int64) {
+	s.buckets = slices.DeleteFunc(s.buckets, func(bucket *tombstoneBucket) bool { return bucket.expiresAtMS <= timeMS })
+}

@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"fmt"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// formatWrites starts a gateway's batch of writes to one ledger.
+const formatWrites = 2
+
+// Post is the flat form of a pb.PostCommand without a rejection.
+type Post struct {
+	Debtor, ID, Creditor string
+	Amount               int64
+	Attempt              uint32
+}
+
+// ConvertPost returns the flat form of message.
+func ConvertPost(message *pb.PostCommand) Post {
+	return Post{
+		Debtor: message.Debtor, ID: message.Id, Creditor: message.Creditor, Amount: message.Amount,
+		Attempt: message.Attempt,
+	}
+}
+
+// BuildMessage returns a message whose strings alias those of p.
+func (p *Post) BuildMessage() *pb.PostCommand {
+	return &pb.PostCommand{Debtor: p.Debtor, Id: p.ID, Creditor: p.Creditor, Amount: p.Amount, Attempt: p.Attempt}
+}
+
+// Write is one item of a batch of writes.
+type Write struct {
+	Post Post
+	// Command is an encoded pb.LedgerCommand, or nil if the write is Post.
+	Command []byte
+}
+
+// The first byte of a write. The values are stored in Raft logs.
+const (
+	writePost = iota + 1
+	writeCommand
+)
+
+// IsWriteBatch tells a batch of writes from a ledger's other requests.
+func IsWriteBatch(payload []byte) bool { return len(payload) > 0 && payload[0] == formatWrites }
+
+// AppendPost adds post to batch, which is empty or a batch of writes.
+func AppendPost(batch []byte, post *Post) []byte {
+	batch = appendBytes(appendBytes(append(startBatch(batch, formatWrites), writePost), post.Debtor), post.ID)
+	return appendInt(appendInt(appendBytes(batch, post.Creditor), post.Amount), int64(post.Attempt))
+}
+
+// AppendLedgerCommand is AppendPost for any other write.
+func AppendLedgerCommand(batch []byte, command *pb.LedgerCommand) []byte {
+	batch = appendInt(append(startBatch(batch, formatWrites), writeCommand), int64(command.SizeVT()))
+	batch, _ = pb.AppendMessage(batch, command)
+	return batch
+}
+
+// WriteReader decodes a batch of writes. It checks the structure, not the values.
+type WriteReader struct{ decoder }
+
+// NewWriteReader returns a reader at the first write of batch.
+func NewWriteReader(batch []byte) WriteReader { return WriteReader{newDecoder(batch, formatWrites)} }
+
+// ReadWrite overwrites write with the next one. It returns false at the end or after an error.
+func (r *WriteReader) ReadWrite(write *Write) bool {
+	if !r.hasItem() {
+		return false
+	}
+	*write = Write{}
+	switch kind, post := r.readByte(), &write.Post; kind {
+	case writePost:
+		post.Debtor, post.ID, post.Creditor = r.readString(), r.readString(), r.readString()
+		post.Amount, post.Attempt = r.readInt(), uint32(r.readUint())
+	case writeCommand:
+		write.Command = r.readBytes()
+	default:
+		r.setError(fmt.Errorf("write has kind=%d, expected %d or %d", kind, writePost, writeCommand))
+	}
+	return r.err == nil
+}
