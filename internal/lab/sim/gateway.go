@@ -8,7 +8,6 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/outcome"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -35,10 +34,11 @@ type task struct {
 
 func (w *world) startGateway(name string) {
 	g := &gateway{caller: caller{w.newProcess(name), machine.RoleGateway}, liveTasks: map[*task]struct{}{}}
-	g.resolver = outcome.NewResolver(g, len(w.ledgers), len(w.shards))
+	g.resolver = outcome.NewResolver(g, len(w.ledgers), w.settings.GetShards())
 	for index, shard := range w.shards {
 		tracker := g.resolver.NewTracker(outcome.TrackerConfig{
 			Shard: index + 1, GetSettings: w.settings.BuildOutcomeSettings,
+			GetTracker:   func(shard int) *outcome.Tracker { return g.trackers[shard-1] },
 			OnRegistered: func(int) {}, OnAnswered: func(time.Duration) {},
 			OnDerived: func() { w.statistics["derived outcomes"]++ },
 		})
@@ -207,7 +207,7 @@ func (g *gateway) submitCycle(submission *pb.CycleSubmission, done func(result *
 			done(result)
 		})
 	}
-	tracker := g.trackers[swap.GetShard(submission.GetSubmissionId(), len(g.trackers))-1]
+	tracker := g.trackers[w.settings.GetShards().GetFirst(submission.GetSubmissionId())-1]
 	tracker.TrackSubmissions([]*outcome.Waiter{{Submission: submission, Receiver: resultHandler(receive)}})
 }
 

@@ -8,6 +8,7 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterInitCommand(),
 		newClusterStatusCommand(),
 		newClusterSetCommand(),
+		newClusterAddCommand(),
 		newClusterRestartCommand(),
 		newClusterRotateCommand(),
 		newClusterBackupCommand(),

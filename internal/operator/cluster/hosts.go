@@ -68,16 +68,9 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 
 // validateHosts returns the normalized hosts.
 func (d Deployment) validateHosts(settings config.Settings) (hosts []string, err error) {
-	for _, host := range d.Hosts {
-		if host, err = normalizeHost(host); err != nil {
-			return nil, err
-		}
-		if slices.Contains(hosts, host) {
-			return nil, fmt.Errorf("host %q is listed twice", host)
-		}
-		hosts = append(hosts, host)
-	}
-	switch {
+	switch hosts, err = normalizeHosts(d.Hosts); {
+	case err != nil:
+		return nil, err
 	case len(hosts) < settings.ReplicaCount:
 		return nil, fmt.Errorf("%d hosts are listed; replica_count=%d needs at least as many, so that one machine holds one replica of a group",
 			len(hosts), settings.ReplicaCount)
@@ -85,6 +78,19 @@ func (d Deployment) validateHosts(settings config.Settings) (hosts []string, err
 		return nil, errors.New("base port 0: expected 1 to 65535")
 	case !filepath.IsAbs(d.DataDirectory) || strings.ContainsAny(d.DataDirectory, " \t\n%\"'\\"):
 		return nil, fmt.Errorf("data directory %q: expected an absolute path without spaces, quotes, backslashes or %%", d.DataDirectory)
+	}
+	return hosts, nil
+}
+
+func normalizeHosts(listed []string) (hosts []string, err error) {
+	for _, host := range listed {
+		if host, err = normalizeHost(host); err != nil {
+			return nil, err
+		}
+		if slices.Contains(hosts, host) {
+			return nil, fmt.Errorf("host %q is listed twice", host)
+		}
+		hosts = append(hosts, host)
 	}
 	return hosts, nil
 }

@@ -19,7 +19,8 @@ import (
 
 const (
 	// startTimeout covers a restart with a large state on a small machine.
-	startTimeout = 3 * time.Minute
+	startTimeout         = 3 * time.Minute
+	additionPollInterval = 500 * time.Millisecond
 	// maxRecordedCrashes bounds the memory that a crash loop takes.
 	maxRecordedCrashes = 100
 )
@@ -61,24 +62,25 @@ func (c Crash) Error() string {
 type Local struct {
 	*Access
 
-	options     Options
-	lockFile    *os.File
-	ports       portReservations
-	processes   map[config.NodeID]*process
-	supervisors sync.WaitGroup
-	server      *grpc.Server
-	failStart   context.CancelCauseFunc
-	stopOnce    sync.Once
+	options       Options
+	lockFile      *os.File
+	ports         portReservations
+	supervisors   sync.WaitGroup
+	server        *grpc.Server
+	failStart     context.CancelCauseFunc
+	stopOnce      sync.Once
+	stopAdditions func()
 
-	mutex   sync.Mutex
-	crashes []Crash
+	mutex     sync.Mutex
+	processes map[config.NodeID]*process
+	crashes   []Crash
 }
 
 // Start returns when every node is ready. ctx bounds only the start.
 func Start(ctx context.Context, options Options) (*Local, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	local := &Local{options: options, processes: map[config.NodeID]*process{}}
+	local := &Local{options: options, processes: map[config.NodeID]*process{}, stopAdditions: func() {}}
 	ctx, local.failStart = context.WithCancelCause(ctx)
 	err := local.launchNodes()
 	if err == nil {
@@ -111,9 +113,7 @@ func (l *Local) launchNodes() (err error) {
 		return err
 	}
 	for _, node := range l.Config.Nodes {
-		l.processes[node.ID] = newProcess(l.buildArguments(node.ID), l.GetLogPath(node.ID), func(cause error, logOutput string) {
-			l.recordCrash(Crash{Node: node.ID, Cause: cause, LogOutput: logOutput})
-		})
+		l.addProcess(node.ID)
 	}
 	if l.options.EnableFaults {
 		if err := l.serveFaults(); err != nil {
@@ -123,7 +123,30 @@ func (l *Local) launchNodes() (err error) {
 	for _, process := range l.processes {
 		l.supervisors.Go(process.superviseChild)
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var additions sync.WaitGroup
+	additions.Go(func() { l.superviseAdditions(ctx) })
+	l.stopAdditions = func() {
+		cancel()
+		additions.Wait()
+	}
 	return nil
+}
+
+func (l *Local) addProcess(id config.NodeID) *process {
+	added := newProcess(l.buildArguments(id), l.GetLogPath(id), func(cause error, logOutput string) {
+		l.recordCrash(Crash{Node: id, Cause: cause, LogOutput: logOutput})
+	})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.processes[id] = added
+	return added
+}
+
+func (l *Local) getProcess(id config.NodeID) *process {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.processes[id]
 }
 
 func (l *Local) buildArguments(id config.NodeID) []string {
@@ -178,16 +201,16 @@ func (l *Local) GetDataDirectory(id config.NodeID) string {
 
 // StopProcess ends a node, and keeps it down until release is called.
 func (l *Local) StopProcess(id config.NodeID, graceful bool) (release func()) {
-	return l.processes[id].stopChild(graceful)
+	return l.getProcess(id).stopChild(graceful)
 }
 
 // PauseProcess suspends a node until release is called.
-func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.processes[id].pauseChild() }
+func (l *Local) PauseProcess(id config.NodeID) (release func()) { return l.getProcess(id).pauseChild() }
 
 // SetFaultState replaces the faults inside a node. A node that is down starts with the
 // state, and one that is paused or starting gets it as soon as it answers.
 func (l *Local) SetFaultState(ctx context.Context, id config.NodeID, state *pb.FaultState) error {
-	process := l.processes[id]
+	process := l.getProcess(id)
 	process.setFaultState(state)
 	isDelivered := func(ctx context.Context) bool {
 		return !process.needsFaultState(state) || l.Access.SetFaultState(ctx, id, state) == nil
@@ -211,6 +234,7 @@ func (l *Local) Stop() { l.stopOnce.Do(func() { l.terminateNodes(true) }) }
 func (l *Local) Kill() { l.stopOnce.Do(func() { l.terminateNodes(false) }) }
 
 func (l *Local) terminateNodes(graceful bool) {
+	l.stopAdditions()
 	if l.server != nil {
 		l.server.Stop()
 	}

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -59,10 +57,7 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 			return fmt.Errorf("host %s already holds %s, a replica of the same group", host, member.ID)
 		}
 	}
-	// The cluster file has been validated, so the address has a numeric port.
-	_, portText, _ := net.SplitHostPort(predecessor.Address)
-	port, _ := strconv.Atoi(portText)
-	return assignAddresses(cluster, successor, host, port)
+	return assignAddresses(cluster, successor, host, predecessor.GetPort())
 }
 
 // writeSuccessors removes the predecessors' files last, so that an interrupted

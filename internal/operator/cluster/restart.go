@@ -12,18 +12,32 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// RestartNodes calls StoreSettings, restarts every node, one at a time, and stops at
+// RestartNodes calls StoreSettings or completes an interrupted AddNodes, restarts every node, one at a time, and stops at
 // the first that is not ready again within nodeTimeout.
 //
 // It asks each node to exit, and relies
 // on systemd or the local supervisor to start it. observe follows each restart.
 func (a *Access) RestartNodes(ctx context.Context, nodeTimeout time.Duration, observe func(config.NodeID)) error {
-	storeContext, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	if err := a.StoreSettings(storeContext); err != nil {
+	stored, err := a.readStoredSettings(ctx)
+	if err != nil {
 		return err
 	}
-	for _, id := range a.orderLeadersLast(ctx) {
+	if len(listAddedIDs(stored, a.Config.Settings)) > 0 {
+		err = a.completeGrowth(ctx, stored,
+			Addition{StartTimeout: nodeTimeout, NodeTimeout: nodeTimeout, OnRestarted: func(config.NodeID) {}})
+	} else {
+		err = a.storeSettingsWithin(ctx, nodeTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	return a.restartInOrder(ctx, a.orderLeadersLast(ctx), nodeTimeout, observe)
+}
+
+func (a *Access) restartInOrder(
+	ctx context.Context, ids []config.NodeID, nodeTimeout time.Duration, observe func(config.NodeID),
+) error {
+	for _, id := range ids {
 		nodeContext, cancel := context.WithTimeout(ctx, nodeTimeout)
 		err := a.restartNode(nodeContext, id)
 		cancel()

@@ -1,6 +1,10 @@
 package cluster
 
-import "github.com/cervane/cervane/internal/server/config"
+import (
+	"fmt"
+
+	"github.com/cervane/cervane/internal/server/config"
+)
 
 // ChangeSettings applies "KEY=VALUE" overrides to every copy of the cluster
 // file. They take effect with StoreSettings, or for a local key with a restart.
@@ -23,6 +27,9 @@ func changeSettings(cluster config.Cluster, overrides []string) (*config.Cluster
 		return nil, err
 	}
 	if err := cluster.Settings.ValidateChange(settings); err != nil {
+		if len(settings.ListNodeIDs()) > len(cluster.Nodes) && settings.ReplicaCount == cluster.Settings.ReplicaCount {
+			err = fmt.Errorf(`%w; use "cervane cluster add"`, err)
+		}
 		return nil, err
 	}
 	cluster.Settings = settings

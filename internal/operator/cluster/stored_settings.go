@@ -61,6 +61,21 @@ func (a *Access) StoreSettings(ctx context.Context) error {
 // GetStoredSettings returns the settings in force, with the local keys of the
 // operator's file. It fails if that file differs from them in a fixed key.
 func (a *Access) GetStoredSettings(ctx context.Context) (config.Settings, error) {
+	stored, err := a.readStoredSettings(ctx)
+	if addedIDs := listAddedIDs(stored, a.Config.Settings); err == nil && len(addedIDs) > 0 {
+		err = fmt.Errorf(`the addition of %s is incomplete; complete it with "cervane cluster restart"`, addedIDs[0])
+	}
+	return stored, err
+}
+
+func (a *Access) storeSettingsWithin(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return a.StoreSettings(ctx)
+}
+
+// readStoredSettings accepts a file that adds nodes.
+func (a *Access) readStoredSettings(ctx context.Context) (config.Settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, settingsReadTimeout)
 	defer cancel()
 	group, err := a.waitForGroupSettings(ctx, config.NodeID{Role: config.RoleLedger, Group: 1})
@@ -91,7 +106,7 @@ func (a *Access) decodeSettings(group *pb.GroupSettings) (config.Settings, error
 	if err != nil {
 		return config.Settings{}, err
 	}
-	if err := stored.ValidateChange(a.Config.Settings); err != nil {
+	if err := stored.ValidateGrowth(a.Config.Settings); err != nil {
 		return config.Settings{}, fmt.Errorf("%s contradicts the stored settings: %w", a.ClusterFile, err)
 	}
 	return stored, nil

@@ -44,6 +44,13 @@ func (n Node) GetHost() string {
 	return host
 }
 
+// GetPort returns the port of a validated node's address.
+func (n Node) GetPort() int {
+	_, portText, _ := net.SplitHostPort(n.Address)
+	port, _ := strconv.Atoi(portText)
+	return port
+}
+
 // GetNode returns the node with the given ID.
 func (c *Cluster) GetNode(id NodeID) (Node, error) {
 	for _, node := range c.Nodes {

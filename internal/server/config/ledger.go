@@ -33,8 +33,9 @@ type ledgerOverride struct {
 // GetLedger returns the ledger with an ID in 1..LedgerCount.
 func (s Settings) GetLedger(id uint32) Ledger {
 	// Commit delays ascend with the ID. Skews and drifts alternate between the
-	// two ends of their range, so that even a small cluster has the extremes.
-	index, lastIndex := int64(id)-1, int64(max(s.LedgerCount-1, 1))
+	// two ends of their range, so that even a small cluster has the extremes. An added
+	// ledger is outside these ranges, so that it changes no other.
+	index, lastIndex := int64(id)-1, int64(max(s.GetInitialLedgerCount()-1, 1))
 	clockIndex := index / 2
 	if index%2 == 1 {
 		clockIndex = lastIndex - index/2
@@ -49,6 +50,9 @@ func (s Settings) GetLedger(id uint32) Ledger {
 		CommitDelay:   time.Duration(delayMS) * time.Millisecond,
 		ClockSkew:     time.Duration(interpolate(-skewMS, skewMS, clockIndex)) * time.Millisecond,
 		ClockDriftPPM: int(interpolate(-driftPPM, driftPPM, clockIndex)),
+	}
+	if int(id) > s.GetInitialLedgerCount() {
+		ledger.CommitDelay, ledger.ClockSkew, ledger.ClockDriftPPM = s.MinCommitDelay, 0, 0
 	}
 	for _, override := range s.ledgerOverrides {
 		if override.ledgerID != id {

@@ -25,6 +25,8 @@ var reservationStrategies = map[string]pb.ReservationStrategy{
 func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 	result := coordinator.Config{
 		FirstTimeout:       s.FirstTimeout,
+		ShardCount:         s.ShardCount,
+		AddedShardCount:    s.AddedShardCount,
 		MinStagger:         s.Stagger,
 		MaxStagger:         s.MaxStagger,
 		ClockSkewMargin:    s.GetClockSkewMargin(),

@@ -13,14 +13,18 @@ import (
 //
 // The tags drive parsing: key is the name in files and in `--set`; default is
 // the value in the standard profile; min, max, oneof and pattern restrict the
-// value; fixed marks a key that cannot change once the cluster has data; local
-// marks one that decides no result, which each node takes from its own file.
+// value; fixed marks a key that no override can change once the cluster has data;
+// local marks one that decides no result, which each node takes from its own file.
 type Settings struct {
 	LedgerCount  int `key:"ledger_count" default:"14" min:"1" max:"64" fixed:"true"`
 	ReplicaCount int `key:"replica_count" default:"3" oneof:"1,3,5" fixed:"true"`
 	ShardCount   int `key:"shard_count" default:"1" min:"1" max:"64" fixed:"true"`
 	FinderCount  int `key:"finder_count" default:"2" min:"0" max:"8" fixed:"true"`
 	GatewayCount int `key:"gateway_count" default:"1" min:"1" max:"64" fixed:"true"`
+	// These are the parts of LedgerCount and ShardCount that WithAddedNodes has added. The ledgers' defaults and the
+	// first shard of a submission depend on the other part only.
+	AddedLedgerCount int `key:"added_ledger_count" default:"0" min:"0" fixed:"true"`
+	AddedShardCount  int `key:"added_shard_count" default:"0" min:"0" fixed:"true"`
 
 	// The defaults of every ledger. Read them through GetLedger, which spreads
 	// the ranges over the ledgers and applies the "ledger.N." overrides.
@@ -92,5 +96,5 @@ func (s Settings) validateKeys() error {
 		problems = append(problems, fmt.Errorf("min_commit_delay=%s exceeds max_commit_delay=%s",
 			s.MinCommitDelay, s.MaxCommitDelay))
 	}
-	return errors.Join(append(problems, s.validateLedgers())...)
+	return errors.Join(append(problems, s.validateAddedCounts(), s.validateLedgers())...)
 }

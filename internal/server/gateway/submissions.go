@@ -71,12 +71,16 @@ func (r resultReceiver) AddResult(result *pb.SubmitResult) { r.queue.addResults(
 type submissionPlan struct {
 	gateway *Gateway
 	queue   *resultQueue[*pb.SubmitResult]
+	shards  swap.Shards
 	// waiters is indexed by shard - 1.
 	waiters [][]*outcome.Waiter
 }
 
 func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submissionPlan {
-	return submissionPlan{gateway: g, queue: queue, waiters: make([][]*outcome.Waiter, len(g.shards))}
+	return submissionPlan{
+		gateway: g, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
+		waiters: make([][]*outcome.Waiter, len(g.shards)),
+	}
 }
 
 func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
@@ -91,7 +95,7 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
 		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
 	}
-	shardIndex := swap.GetShard(submission.SubmissionId, len(p.waiters)) - 1
+	shardIndex := p.shards.GetFirst(submission.SubmissionId) - 1
 	waiter := &outcome.Waiter{Submission: submission, Index: index, Receiver: resultReceiver{p.queue}}
 	p.waiters[shardIndex] = append(p.waiters[shardIndex], waiter)
 	return nil

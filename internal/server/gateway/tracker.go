@@ -21,13 +21,14 @@ type outcomeTracker struct {
 }
 
 func (g *Gateway) newResolver() *outcome.Resolver {
-	return outcome.NewResolver(outcomeEnvironment{g}, len(g.config.Ledgers), len(g.config.Shards))
+	return outcome.NewResolver(outcomeEnvironment{g}, len(g.config.Ledgers), g.config.Cluster.Settings.GetShards())
 }
 
 func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
 	return &outcomeTracker{gateway: g, shard: shard, Tracker: g.newResolver().NewTracker(outcome.TrackerConfig{
 		Shard:        int(shard.number),
 		GetSettings:  func() outcome.Settings { return g.config.GetSettings().BuildOutcomeSettings() },
+		GetTracker:   func(shard int) *outcome.Tracker { return g.trackers[shard-1].Tracker },
 		OnRegistered: func(waiterCount int) { g.metrics.awaitedSubmissions.Add(float64(waiterCount)) },
 		OnAnswered: func(duration time.Duration) {
 			g.metrics.awaitedSubmissions.Dec()

@@ -29,7 +29,7 @@ type coordinatorRole struct {
 }
 
 func startCoordinator(environment *Environment) error {
-	shard, shardCount := int(environment.ID.Group), environment.GetSettings().ShardCount
+	shard, shardCount := int(environment.ID.Group), environment.Cluster.Settings.GetInitialShardCount()
 	role := &coordinatorRole{
 		environment: environment,
 		state:       coordinator.NewMachine(shard),
@@ -73,7 +73,6 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 	term := &driverTerm{role: r, settings: r.environment.GetSettings()}
 	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
 	driverConfig := term.settings.BuildCoordinatorConfig()
-	driverConfig.ShardCount = term.settings.ShardCount
 	term.driver = coordinator.NewDriver(driverConfig, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
 	r.term = term
 	for ledger := range uint32(len(driverConfig.Ledgers)) {

@@ -37,9 +37,7 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	nowMS := t.role.getNowMS()
 	if settings := t.role.environment.GetSettings(); settings != t.settings {
 		t.settings = settings
-		driverConfig := settings.BuildCoordinatorConfig()
-		driverConfig.ShardCount = settings.ShardCount
-		t.driver.SetConfig(driverConfig)
+		t.driver.SetConfig(settings.BuildCoordinatorConfig())
 	}
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)

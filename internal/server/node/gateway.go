@@ -3,18 +3,20 @@ package node
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/console"
 	"github.com/cervane/cervane/internal/server/gateway"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func startGateway(e *Environment) error {
+	// The cluster file lists an added shard before the stored settings send submissions there.
 	gatewayConfig := gateway.Config{
 		Cluster:       e.Cluster,
 		GetSettings:   e.GetSettings,
 		CheckSettings: e.settings.getMismatch,
 		Ledgers:       e.GetLedgerClients(),
-		Shards:        e.GetShardClients(),
+		Shards:        listClients(e.Cluster.Settings.ShardCount, e.GetShardClient),
 		FaultInjector: e.GetFaultInjector(),
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,
@@ -35,9 +37,24 @@ func startGateway(e *Environment) error {
 	if err != nil {
 		return err
 	}
+	e.Go("follow an addition", func(ctx context.Context) error {
+		stopWhenLedgerIsAdded(ctx, e, len(gatewayConfig.Ledgers))
+		return nil
+	})
 	e.SetReadinessCheck(service.CheckReadiness)
 	e.Go("serve the API", func(ctx context.Context) error {
 		return service.Serve(ctx, listener, e.Credentials.NewAPIServerConfig())
 	})
 	return nil
+}
+
+// stopWhenLedgerIsAdded restarts a gateway that has started while a ledger was being added, and so serves fewer ledgers
+// than its cluster file lists. The operator's command restarts the other gateways, one at a time.
+func stopWhenLedgerIsAdded(ctx context.Context, e *Environment, servedCount int) {
+	for servedCount < e.Cluster.Settings.LedgerCount && wait.SleepUnlessDone(ctx, firstSettingsPollInterval) {
+		if e.GetSettings().LedgerCount > servedCount {
+			e.Logger.Info("restarting to serve an added ledger")
+			e.cancel(errStopRequested)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/migration"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/watcher"
 )
@@ -28,13 +29,15 @@ type ledgerRole struct {
 }
 
 func startLedger(environment *Environment) error {
-	id, ledgerCount := environment.ID.Group, environment.GetSettings().LedgerCount
-	ledgerConfig := ledger.Config{ID: id, LedgerCount: ledgerCount, ClusterID: environment.Cluster.ID}
+	// The state has room for every ledger that can be added. Gateways and shards refuse one that does not exist.
+	ledgerConfig := ledger.Config{ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID}
 	role := &ledgerRole{
 		environment: environment,
 		state:       ledger.New(ledgerConfig),
-		watcher:     watcher.New(id, ledgerCount),
+		watcher:     watcher.New(ledgerConfig.ID, config.MaxLedgerCount),
 	}
+	// Format 1 predates every added ledger.
+	ledgerConfig.LedgerCount = environment.Cluster.Settings.GetInitialLedgerCount()
 	var err error
 	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state),
 		replica.Hooks{OnLeadership: role.isLeader.Store})
@@ -51,13 +54,13 @@ func startLedger(environment *Environment) error {
 func (r *ledgerRole) runWatcher(ctx context.Context) error {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	isPolling := make([]atomic.Bool, r.environment.GetSettings().LedgerCount+1)
+	isPolling := make([]atomic.Bool, config.MaxLedgerCount+1)
 	for {
 		interval := watcher.GetPollInterval(r.environment.GetSettings().Stagger)
 		if !wait.SleepUnlessDone(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
 			return nil
 		}
-		for source := uint32(1); int(source) < len(isPolling) && r.isLeader.Load(); source++ {
+		for source := uint32(1); int(source) <= r.environment.GetSettings().LedgerCount && r.isLeader.Load(); source++ {
 			if source == r.environment.ID.Group || isPolling[source].Swap(true) {
 				continue
 			}

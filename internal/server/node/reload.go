@@ -73,7 +73,7 @@ func (e *Environment) reloadCluster() error {
 	if cluster.ID != e.Cluster.ID {
 		return fmt.Errorf("%s has cluster_id=%s, expected %s", e.file.ClusterFile, cluster.ID, e.Cluster.ID)
 	}
-	if err := e.GetSettings().ValidateChange(cluster.Settings); err != nil {
+	if err := e.GetSettings().ValidateGrowth(cluster.Settings); err != nil {
 		return err
 	}
 	e.network.SetCluster(cluster)

@@ -148,9 +148,9 @@ func identifyCaller(ctx context.Context) (replica.Caller, error) {
 // was written under settings that give it another meaning. Raft alone would
 // accept such a log, and could elect it.
 func (e *Environment) claimDataDirectory() error {
-	settings := e.GetSettings()
-	expected := fmt.Sprintf("cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d",
-		e.Cluster.ID, e.ID.GetGroupName(), settings.LedgerCount, settings.ShardCount, settings.ReplicaCount)
+	settings := e.Cluster.Settings
+	expected := fmt.Sprintf("cluster_id=%s group=%s ledger_count=%d shard_count=%d replica_count=%d", e.Cluster.ID,
+		e.ID.GetGroupName(), settings.GetInitialLedgerCount(), settings.GetInitialShardCount(), settings.ReplicaCount)
 	if e.ID.Role == config.RoleLedger {
 		ledger := settings.GetLedger(e.ID.Group)
 		expected += fmt.Sprintf(" currency=%s decimals=%d", ledger.Currency, ledger.Decimals)

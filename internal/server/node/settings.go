@@ -51,7 +51,7 @@ func newSettingsTracker(file config.Settings) *settingsTracker {
 }
 
 // observeStored takes any group's settings, or nil. It fails if they differ from
-// the node's in a fixed key, on which the node's wiring depends.
+// the file's in a fixed key, on which the node's wiring depends, or have a node that the file lacks.
 func (t *settingsTracker) observeStored(group *pb.GroupSettings) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -62,7 +62,7 @@ func (t *settingsTracker) observeStored(group *pb.GroupSettings) error {
 	if err != nil {
 		return err
 	}
-	if err := stored.ValidateChange(*t.current.Load()); err != nil {
+	if err := stored.ValidateGrowth(t.file); err != nil {
 		return fmt.Errorf("the cluster file contradicts the stored settings: %w", err)
 	}
 	if group.Revision > t.revision {
@@ -83,7 +83,8 @@ func (t *settingsTracker) observeFile(file config.Settings) {
 }
 
 func (t *settingsTracker) compareFile() error {
-	if err := t.file.CompareWithStored(*t.current.Load()); err != nil {
+	stored := *t.current.Load()
+	if err := t.file.WithoutGrowthSince(stored).CompareWithStored(stored); err != nil {
 		return fmt.Errorf(`%w; correct the file, or store the change with "cervane cluster restart"`, err)
 	}
 	return nil
@@ -114,7 +115,9 @@ func (e *Environment) GetSettings() *config.Settings { return e.settings.current
 // followSettings is for a role without a replica. It returns when a group has
 // reported the stored settings, and then polls the groups for later revisions.
 func (e *Environment) followSettings() error {
-	groups := slices.Concat(e.GetShardClients(), e.GetLedgerClients())
+	// An added group starts with settings that the others have yet to store.
+	groups := slices.Concat(listClients(e.Cluster.Settings.GetInitialShardCount(), e.GetShardClient),
+		listClients(e.Cluster.Settings.GetInitialLedgerCount(), e.GetLedgerClient))
 	for _, group := range groups {
 		// Every group is checked once, in case the groups began with different files.
 		e.Go("check the stored settings", func(ctx context.Context) error {
@@ -184,7 +187,7 @@ func (s *adminServer) ProposeSettings(
 	}
 	next, err := e.GetSettings().WithStoredValues(request.Values)
 	if err == nil {
-		err = errors.Join(next.Validate(), e.GetSettings().ValidateChange(next))
+		err = errors.Join(next.Validate(), e.GetSettings().ValidateGrowth(next))
 	}
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -9,8 +9,9 @@ import (
 // Config holds the settings of a shard's leader.
 type Config struct {
 	// Ledgers is indexed by ledger - 1.
-	Ledgers    []LedgerConfig
-	ShardCount int
+	Ledgers []LedgerConfig
+	// ShardCount includes AddedShardCount.
+	ShardCount, AddedShardCount int
 	// FirstTimeout is the interval from admission to the timeout of the last leg.
 	FirstTimeout time.Duration
 	// MinStagger and MaxStagger clamp the interval between consecutive timeouts.
@@ -52,15 +53,16 @@ func (d *Driver) SetConfig(config Config) {
 
 func (c *Config) buildPolicy() *pb.CoordinatorPolicy {
 	policy := &pb.CoordinatorPolicy{
-		FirstTimeoutMs: c.FirstTimeout.Milliseconds(),
-		MinStaggerMs:   c.MinStagger.Milliseconds(),
-		MaxStaggerMs:   c.MaxStagger.Milliseconds(),
-		MaxClockSkewMs: c.ClockSkewMargin.Milliseconds(),
-		RefundGuard:    c.RefundGuard,
-		SetOff:         c.SetOff,
-		MaxInFlight:    uint64(c.MaxInFlight),
-		Reservation:    c.Reservation,
-		ShardCount:     uint32(c.ShardCount),
+		FirstTimeoutMs:  c.FirstTimeout.Milliseconds(),
+		MinStaggerMs:    c.MinStagger.Milliseconds(),
+		MaxStaggerMs:    c.MaxStagger.Milliseconds(),
+		MaxClockSkewMs:  c.ClockSkewMargin.Milliseconds(),
+		RefundGuard:     c.RefundGuard,
+		SetOff:          c.SetOff,
+		MaxInFlight:     uint64(c.MaxInFlight),
+		Reservation:     c.Reservation,
+		ShardCount:      uint32(c.ShardCount),
+		AddedShardCount: uint32(c.AddedShardCount),
 	}
 	for _, ledger := range c.Ledgers {
 		policy.Currencies = append(policy.Currencies, ledger.Currency)

@@ -106,7 +106,9 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 		response.FinderLease = m.finderLease
 	}
 	for _, refusal := range request.Refusals {
-		m.applyRefusal(refusal, encoded.Caller)
+		if m.applyRefusal(refusal, encoded.Caller) {
+			response.WrongShardRefusalIds = append(response.WrongShardRefusalIds, refusal.Submission.SubmissionId)
+		}
 	}
 	response.Results = m.applyBatch(request.SubmissionBatch, encoded.Caller)
 	return nil

@@ -61,12 +61,13 @@ func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.S
 
 // applyRefusal logs a refusal that a gateway has reported without the shard, so that
 // it outlives the ledgers' markers. A cycle in flight finds those markers itself.
-func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) {
+func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) (isWrongShard bool) {
 	message := refusal.Submission
 	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops && refusal.Reason != reasonNone {
 		m.submission.SetMessage(message, nil)
-		m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason)
+		return m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason).GetWrongShard()
 	}
+	return false
 }
 
 // applySubmission returns nil if it admits a new cycle. idKey is nil for a finder's
@@ -84,9 +85,9 @@ func (m *Machine) applySubmission(
 		if used, isUsed := m.history.GetID(*idKey); isUsed {
 			return m.answerFinishedRepetition(submission, used)
 		}
-		if shard := swap.GetShard(submission.ID, max(int(m.policy.ShardCount), 1)); shard != m.shard {
-			return &pb.SubmissionResult{WrongShard: true, Error: pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				"submission_id=%q belongs to shard %d, not to shard %d", submission.ID, shard, m.shard)}
+		shards := swap.Shards{Count: max(int(m.policy.ShardCount), 1), AddedCount: int(m.policy.AddedShardCount)}
+		if shards.GetLast(submission.ID) != m.shard {
+			return &pb.SubmissionResult{WrongShard: true}
 		}
 	}
 	var record Record

@@ -15,7 +15,7 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 	// The finder submits to any shard.
 	shards := r.shards
 	if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		shards = []int{swap.GetShard(submissionID, len(r.shards))}
+		shards = r.layout.ListVisited(submissionID, nil)
 	}
 	cycle, hasShardAnswered := r.findInShards(ctx, shards, &pb.CyclesQuery{SubmissionIds: []string{submissionID}})
 	if cycle != nil {

@@ -20,10 +20,15 @@ func (t *Tracker) rememberRefusal(submission *pb.CycleSubmission, cycle *pb.Cycl
 	if cycle.Status != pb.CycleStatus_CYCLE_STATUS_REFUSED || !matchesSubmission(cycle, submission) {
 		return
 	}
+	t.addRefusal(&pb.DerivedRefusal{Submission: submission, Reason: cycle.Reason})
+}
+
+func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.unloggedRefusals[submission.SubmissionId] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals {
-		t.unloggedRefusals[submission.SubmissionId] = &pb.DerivedRefusal{Submission: submission, Reason: cycle.Reason}
+	id := refusal.Submission.SubmissionId
+	if t.unloggedRefusals[id] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals {
+		t.unloggedRefusals[id] = refusal
 	}
 }
 
@@ -58,6 +63,9 @@ func (t *Tracker) logRefusals() {
 			}
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
+			for _, id := range response.WrongShardRefusalIds {
+				t.forwardRefusalLocked(id)
+			}
 			for _, refusal := range chunk {
 				delete(t.unloggedRefusals, refusal.Submission.SubmissionId)
 			}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -40,15 +41,16 @@ type Resolver struct {
 	// ledgers and shards hold every group's number.
 	ledgers []uint32
 	shards  []int
+	layout  swap.Shards
 }
 
 // NewResolver returns the Resolver of a cluster.
-func NewResolver(environment Environment, ledgerCount, shardCount int) *Resolver {
-	r := &Resolver{environment: environment}
+func NewResolver(environment Environment, ledgerCount int, shards swap.Shards) *Resolver {
+	r := &Resolver{environment: environment, layout: shards}
 	for index := range ledgerCount {
 		r.ledgers = append(r.ledgers, uint32(index+1))
 	}
-	for index := range shardCount {
+	for index := range shards.Count {
 		r.shards = append(r.shards, index+1)
 	}
 	return r

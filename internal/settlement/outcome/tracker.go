@@ -61,7 +61,10 @@ type Settings struct {
 type TrackerConfig struct {
 	Shard       int
 	GetSettings func() Settings
-	// OnRegistered takes the number of new waiters, and OnAnswered the time for which one has waited.
+	// GetTracker returns the gateway's Tracker of another shard.
+	GetTracker func(shard int) *Tracker
+	// OnRegistered takes the number of new waiters, or -1 for one that moves to another shard. OnAnswered takes the
+	// time for which one has waited.
 	OnRegistered func(waiterCount int)
 	OnAnswered   func(duration time.Duration)
 	// OnDerived is called for each outcome that comes from the ledgers.
@@ -144,12 +147,14 @@ func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
 		waiters = waiters[count:]
 		request := &pb.CoordinatorRequest{SubmissionBatch: batch, Refusals: t.listRefusals(chunk)}
 		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
-			t.handleReply(chunk, response.Results, response.Error, isFirstAttempt)
+			t.submitForwarded(t.handleReply(chunk, response.Results, response.Error, isFirstAttempt))
 		})
 	}
 }
 
-func (t *Tracker) handleReply(waiters []*Waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool) {
+func (t *Tracker) handleReply(
+	waiters []*Waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool,
+) (forwarded forwarding) {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -164,6 +169,8 @@ func (t *Tracker) handleReply(waiters []*Waiter, results []*pb.SubmissionResult,
 			waiter.needsCheck = true
 		case err != nil:
 			t.answerLocked(waiter, nil, err, now)
+		case result.GetWrongShard():
+			t.forwardWaiterLocked(waiter, &forwarded, now)
 		case result.GetError().GetCode() == codeUnavailable:
 			waiter.needsCheck = true
 		case result.GetError() != nil || result.GetCycle() != nil:
@@ -172,6 +179,7 @@ func (t *Tracker) handleReply(waiters []*Waiter, results []*pb.SubmissionResult,
 			waiter.isAccepted = true
 		}
 	}
+	return forwarded
 }
 
 // RestartStream precedes each subscription to the tip of the shard's event stream.
@@ -239,8 +247,16 @@ func (t *Tracker) answerCycleLocked(waiter *Waiter, cycle *pb.Cycle, now time.Ti
 
 // answerLocked delivers a waiter's first answer and removes the waiter.
 func (t *Tracker) answerLocked(waiter *Waiter, cycle *pb.Cycle, err *pb.Error, now time.Time) {
+	if t.removeWaiterLocked(waiter) {
+		t.config.OnAnswered(now.Sub(waiter.startedAt))
+		waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err, Cycle: cycle})
+	}
+}
+
+// removeWaiterLocked reports whether waiter was still registered.
+func (t *Tracker) removeWaiterLocked(waiter *Waiter) bool {
 	if waiter.isAnswered {
-		return
+		return false
 	}
 	waiter.isAnswered = true
 	id := waiter.Submission.SubmissionId
@@ -256,6 +272,5 @@ func (t *Tracker) answerLocked(waiter *Waiter, cycle *pb.Cycle, err *pb.Error, n
 		delete(t.waiters, id)
 	}
 	t.waiterCount--
-	t.config.OnAnswered(now.Sub(waiter.startedAt))
-	waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err, Cycle: cycle})
+	return true
 }

@@ -269,9 +269,11 @@ type CoordinatorResponse struct {
 	// The outcome of an accepted submission has a greater cursor in the shard's streams.
 	Cursor uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set if the whole request was rejected.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The submission IDs of the refusals that were not logged because of wrong_shard.
+	WrongShardRefusalIds []string `protobuf:"bytes,20,rep,name=wrong_shard_refusal_ids,json=wrongShardRefusalIds,proto3" json:"wrong_shard_refusal_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CoordinatorResponse) Reset() {
@@ -339,6 +341,13 @@ func (x *CoordinatorResponse) GetError() *Error {
 	return nil
 }
 
+func (x *CoordinatorResponse) GetWrongShardRefusalIds() []string {
+	if x != nil {
+		return x.WrongShardRefusalIds
+	}
+	return nil
+}
+
 // SubmissionResult has neither error nor cycle if the submission is in flight.
 type SubmissionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -351,7 +360,7 @@ type SubmissionResult struct {
 	Duplicate bool `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// The submission's position in its batch.
 	Index uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// With error: the shard does not know the ID, which belongs to another shard under its logged shard count.
+	// The shard does not know the ID, which belongs to another shard under its logged shard count.
 	WrongShard    bool `protobuf:"varint,5,opt,name=wrong_shard,json=wrongShard,proto3" json:"wrong_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -907,6 +916,8 @@ type CoordinatorPolicy struct {
 	MaxInFlight    uint64              `protobuf:"varint,9,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
 	Reservation    ReservationStrategy `protobuf:"varint,10,opt,name=reservation,proto3,enum=cervane.v1.ReservationStrategy" json:"reservation,omitempty"`
 	ShardCount     uint32              `protobuf:"varint,11,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The part of shard_count that was added to the running cluster.
+	AddedShardCount uint32 `protobuf:"varint,20,opt,name=added_shard_count,json=addedShardCount,proto3" json:"added_shard_count,omitempty"`
 	// The business date of new cycles, in days from 1970-01-01, or 0.
 	BusinessDate  uint32 `protobuf:"varint,12,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1016,6 +1027,13 @@ func (x *CoordinatorPolicy) GetReservation() ReservationStrategy {
 func (x *CoordinatorPolicy) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *CoordinatorPolicy) GetAddedShardCount() uint32 {
+	if x != nil {
+		return x.AddedShardCount
 	}
 	return 0
 }
@@ -2344,13 +2362,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
 	"submission\x121\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"\xe3\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"\x9a\x02\n" +
 	"\x13CoordinatorResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.cervane.v1.SubmissionResultR\aresults\x12:\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12'\n" +
-	"\x05error\x18\x05 \x01(\v2\x11.cervane.v1.ErrorR\x05error\"\xb9\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x125\n" +
+	"\x17wrong_shard_refusal_ids\x18\x14 \x03(\tR\x14wrongShardRefusalIds\"\xb9\x01\n" +
 	"\x10SubmissionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12'\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\x12\x1c\n" +
@@ -2392,7 +2411,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xe7\x03\n" +
+	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\x93\x04\n" +
 	"\x11CoordinatorPolicy\x12\x1e\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\tR\n" +
@@ -2408,7 +2427,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\vreservation\x18\n" +
 	" \x01(\x0e2\x1f.cervane.v1.ReservationStrategyR\vreservation\x12\x1f\n" +
 	"\vshard_count\x18\v \x01(\rR\n" +
-	"shardCount\x12#\n" +
+	"shardCount\x12*\n" +
+	"\x11added_shard_count\x18\x14 \x01(\rR\x0faddedShardCount\x12#\n" +
 	"\rbusiness_date\x18\f \x01(\rR\fbusinessDate\"L\n" +
 	"\x13AdmissionConditions\x125\n" +
 	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerConditionR\aledgers\"\x81\x01\n" +

@@ -170,6 +170,17 @@ func (m *CoordinatorResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WrongShardRefusalIds) > 0 {
+		for iNdEx := len(m.WrongShardRefusalIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WrongShardRefusalIds[iNdEx])
+			copy(dAtA[i:], m.WrongShardRefusalIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WrongShardRefusalIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -787,6 +798,13 @@ func (m *CoordinatorPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedShardCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BusinessDate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
@@ -2119,6 +2137,12 @@ func (m *CoordinatorResponse) SizeVT() (n int) {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.WrongShardRefusalIds) > 0 {
+		for _, s := range m.WrongShardRefusalIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2376,6 +2400,9 @@ func (m *CoordinatorPolicy) SizeVT() (n int) {
 	}
 	if m.BusinessDate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
+	}
+	if m.AddedShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3361,6 +3388,38 @@ func (m *CoordinatorResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Error.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongShardRefusalIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WrongShardRefusalIds = append(m.WrongShardRefusalIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5088,6 +5147,25 @@ func (m *CoordinatorPolicy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusinessDate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedShardCount", wireType)
+			}
+			m.AddedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

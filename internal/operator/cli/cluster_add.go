@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+var addableRoles = map[string]config.Role{
+	"ledger": config.RoleLedger, "shard": config.RoleCoordinator, "gateway": config.RoleGateway, "finder": config.RoleFinder,
+}
+
+func newClusterAddCommand() *cobra.Command {
+	var addition cluster.Addition
+	command := &cobra.Command{
+		Use:   "add ledger|shard|gateway|finder",
+		Short: "Add a ledger, a shard, a gateway or a finder to a running cluster",
+		Long: `Write the files of the new nodes, wait until they run, and put them into service.
+
+"cluster up" starts the new nodes by itself. On separate machines, copy each
+hosts/HOST again and start the new nodes while this command waits.
+
+Gateways restart one at a time, and for a ledger so do the coordinators. If the
+command is interrupted, "cluster restart" completes the addition.`,
+		Example:   "  cervane cluster add ledger --set currency=EUR --set commit_delay=50ms",
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: []string{"ledger", "shard", "gateway", "finder"},
+	}
+	flag, flags := addClusterFlag(command), command.Flags()
+	flags.StringArrayVar(&addition.LedgerValues, "set", nil, "`KEY=VALUE` for a new ledger, such as currency=EUR; repeatable")
+	flags.StringSliceVar(&addition.Hosts, "hosts", nil, "one machine `name` for each new node (default: those with the fewest nodes)")
+	flags.DurationVar(&addition.StartTimeout, "start-timeout", 30*time.Minute, "time to wait for the new nodes")
+	flags.DurationVar(&addition.NodeTimeout, "node-timeout", 5*time.Minute, "time that one restart may take")
+	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
+		progress := command.ErrOrStderr()
+		addition.Role = addableRoles[arguments[0]]
+		addition.OnRestarted = func(id config.NodeID) { fmt.Fprintf(progress, "%s has restarted\n", id) }
+		addition.OnWritten = func(nodes []config.Node) {
+			for _, node := range nodes {
+				fmt.Fprintf(progress, "Waiting for %s on %s\n", node.ID, node.GetHost())
+			}
+			if !access.IsLocal() {
+				fmt.Fprintln(progress, `Copy each hosts/HOST to /etc/cervane on its machine again. On the machines above, `+
+					`install systemd/*, then run "systemctl daemon-reload && systemctl start cervane.target".`)
+			}
+		}
+		added, err := access.AddNodes(command.Context(), addition)
+		if err != nil {
+			return err
+		}
+		return printAddedNodes(command, added)
+	})
+	return command
+}
+
+func printAddedNodes(command *cobra.Command, nodes []config.Node) error {
+	type addedNode struct {
+		Name       config.NodeID `json:"name"`
+		Address    string        `json:"address"`
+		APIAddress string        `json:"api_address,omitempty"`
+	}
+	var result []addedNode
+	for _, node := range nodes {
+		result = append(result, addedNode{node.ID, node.Address, node.APIAddress})
+	}
+	return printResult(command, result, func(writer io.Writer) {
+		for _, node := range result {
+			fmt.Fprintf(writer, "Added %s at %s\n", node.Name, node.Address)
+			if node.APIAddress != "" {
+				fmt.Fprintf(writer, "API and console\thttps://%s\n", node.APIAddress)
+			}
+		}
+	})
+}

@@ -1,0 +1,241 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// Addition describes one more ledger, shard, finder or gateway.
+type Addition struct {
+	Role config.Role
+	// LedgerValues are KEY=VALUE pairs for a new ledger.
+	LedgerValues []string
+	// Hosts lists a machine for each new node. The default is those with the fewest nodes.
+	Hosts []string
+	// StartTimeout bounds the wait for the new nodes and for every node's new cluster file.
+	StartTimeout time.Duration
+	// NodeTimeout bounds each later step.
+	NodeTimeout time.Duration
+	// OnWritten is called when the files of the new nodes exist, and OnRestarted after each restart of a node.
+	OnWritten   func(nodes []config.Node)
+	OnRestarted func(id config.NodeID)
+}
+
+// IsLocal reports whether a supervisor on this machine runs the nodes.
+func (a *Access) IsLocal() bool { return !a.layout.hasHosts() }
+
+// AddNodes writes the files of the new nodes, waits until they run, and puts them into service. After a failure that
+// follows OnWritten, RestartNodes completes the addition.
+func (a *Access) AddNodes(ctx context.Context, addition Addition) ([]config.Node, error) {
+	stored, err := a.GetStoredSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.Config.Settings.CompareWithStored(stored); err != nil {
+		return nil, fmt.Errorf(`%w; first store that change with "cervane cluster restart"`, err)
+	}
+	if err := a.checkAllReady(ctx); err != nil {
+		return nil, err
+	}
+	// In a local cluster, the reservations keep the ports until the supervisor has its own.
+	var ports portReservations
+	defer ports.releaseAll()
+	added, err := a.writeAddition(addition, &ports)
+	if err != nil {
+		return nil, err
+	}
+	addition.OnWritten(added)
+	if err := a.completeGrowth(ctx, stored, addition); err != nil {
+		return nil, fmt.Errorf(`%w; when the new nodes run, complete the addition with "cervane cluster restart"`, err)
+	}
+	return added, nil
+}
+
+// checkAllReady keeps an addition from starting if it could not finish.
+func (a *Access) checkAllReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fileReloadTimeout)
+	defer cancel()
+	if err := a.WaitUntilReady(ctx); err != nil {
+		return fmt.Errorf("nothing was added: %w", err)
+	}
+	return nil
+}
+
+// writeAddition saves the cluster file last, so that an earlier failure changes nothing.
+func (a *Access) writeAddition(addition Addition, ports *portReservations) ([]config.Node, error) {
+	settings, err := a.Config.Settings.WithAddedNodes(addition.Role, addition.LedgerValues)
+	if err != nil {
+		return nil, err
+	}
+	grown := *a.Config
+	grown.Settings, grown.Nodes = settings, slices.Clone(grown.Nodes)
+	for _, id := range listAddedIDs(a.Config.Settings, settings) {
+		node := config.Node{ID: id}
+		if id.Role == config.RoleGateway {
+			node.APINames = grown.ListNodes(config.RoleGateway, 0)[0].APINames
+		}
+		grown.Nodes = append(grown.Nodes, node)
+	}
+	added := grown.Nodes[len(a.Config.Nodes):]
+	if a.IsLocal() {
+		err = a.writeLocalAddition(&grown, added, addition.Hosts, ports)
+	} else {
+		err = a.writeHostAddition(&grown, added, addition.Hosts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.Config = &grown
+	a.network.SetCluster(&grown)
+	return added, nil
+}
+
+func listAddedIDs(earlier, later config.Settings) []config.NodeID {
+	earlierIDs := earlier.ListNodeIDs()
+	return slices.DeleteFunc(later.ListNodeIDs(), func(id config.NodeID) bool { return slices.Contains(earlierIDs, id) })
+}
+
+func (a *Access) writeLocalAddition(grown *config.Cluster, added []config.Node, hosts []string, ports *portReservations) (err error) {
+	if len(hosts) > 0 {
+		return fmt.Errorf("hosts=%v: a local cluster runs on this machine only", hosts)
+	}
+	for index := range added {
+		node := &added[index]
+		for _, address := range listAddressFields(node) {
+			if *address, err = ports.reserveAddress("", false); err != nil {
+				return err
+			}
+		}
+		if err := a.writeAddedNode(*node, config.NodeFile{DataDirectory: dataDirectoryName}); err != nil {
+			return err
+		}
+	}
+	return a.layout.saveCluster(grown)
+}
+
+// writeHostAddition gives the new nodes the base port, the data directory and the bind host of the existing ones.
+func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, hosts []string) error {
+	first := a.Config.Nodes[0]
+	existing, err := config.LoadNodeFile(a.layout.getHostLayout(first).getNodePath(first.ID, nodeFileName))
+	if err != nil {
+		return err
+	}
+	if hosts, err = chooseHosts(a.Config, hosts, len(added)); err != nil {
+		return err
+	}
+	dataDirectory := filepath.Dir(existing.DataDirectory)
+	for index := range added {
+		node := &added[index]
+		if err := assignAddresses(grown, node, hosts[index], findBasePort(a.Config)); err != nil {
+			return err
+		}
+		file := config.NodeFile{DataDirectory: filepath.Join(dataDirectory, node.ID.String()), BindHost: existing.BindHost}
+		if err := a.writeAddedNode(*node, file); err != nil {
+			return err
+		}
+	}
+	return a.layout.savePlacement(grown, dataDirectory)
+}
+
+func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
+	authority, err := auth.LoadAuthority(a.layout.getOperatorCredentials())
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node))
+}
+
+// chooseHosts returns nodeCount distinct hosts: the requested ones, or else those with the fewest nodes.
+func chooseHosts(cluster *config.Cluster, requested []string, nodeCount int) ([]string, error) {
+	if len(requested) == 0 {
+		hosts, nodesByHost := GroupByHost(cluster)
+		slices.SortStableFunc(hosts, func(left, right string) int { return len(nodesByHost[left]) - len(nodesByHost[right]) })
+		return hosts[:nodeCount], nil
+	}
+	if len(requested) != nodeCount {
+		return nil, fmt.Errorf("%d hosts are listed, expected %d, one for each new node", len(requested), nodeCount)
+	}
+	return normalizeHosts(requested)
+}
+
+func findBasePort(cluster *config.Cluster) int {
+	var ports []int
+	for _, node := range cluster.Nodes {
+		ports = append(ports, node.GetPort())
+	}
+	return slices.Min(ports)
+}
+
+// completeGrowth puts the nodes that the cluster file adds to stored into service. A gateway takes its shards and
+// finders from the file at its start, and must know a shard before the stored settings send submissions there. It takes
+// its ledgers from the stored settings, and must not offer one before the coordinators follow it.
+func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, addition Addition) error {
+	grown := a.Config.Settings
+	if err := a.waitForAddedNodes(ctx, listAddedIDs(stored, grown), addition.StartTimeout); err != nil {
+		return err
+	}
+	restartRole := func(role config.Role) error {
+		ids := slices.DeleteFunc(a.orderLeadersLast(ctx), func(id config.NodeID) bool { return id.Role != role })
+		return a.restartInOrder(ctx, ids, addition.NodeTimeout, addition.OnRestarted)
+	}
+	if grown.ShardCount > stored.ShardCount || grown.FinderCount > stored.FinderCount {
+		if err := restartRole(config.RoleGateway); err != nil {
+			return err
+		}
+	}
+	if err := a.storeSettingsWithin(ctx, addition.NodeTimeout); err != nil || grown.LedgerCount == stored.LedgerCount {
+		return err
+	}
+	if err := restartRole(config.RoleCoordinator); err != nil {
+		return err
+	}
+	return restartRole(config.RoleGateway)
+}
+
+// waitForAddedNodes returns when every node has loaded the operator's cluster file, and the nodes of ids are ready.
+func (a *Access) waitForAddedNodes(ctx context.Context, ids []config.NodeID, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := a.WaitUntilReady(ctx, ids...); err != nil {
+		return err
+	}
+	for err := a.compareClusterFiles(ctx); err != nil; err = a.compareClusterFiles(ctx) {
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// superviseAdditions starts the nodes that AddNodes writes into the cluster file, until ctx ends.
+func (l *Local) superviseAdditions(ctx context.Context) {
+	for wait.SleepUnlessDone(ctx, additionPollInterval) {
+		// The nodes report a file that is invalid.
+		cluster, err := config.LoadCluster(l.ClusterFile)
+		if err != nil {
+			continue
+		}
+		for _, node := range cluster.Nodes {
+			if l.getProcess(node.ID) != nil {
+				continue
+			}
+			for _, address := range listAddressFields(&node) {
+				// Without a reservation the node still starts, unless the port is taken, which it then reports.
+				if parsed, err := netip.ParseAddrPort(*address); err == nil {
+					_, _ = l.ports.reservePort(int(parsed.Port()), true)
+				}
+			}
+			l.network.SetCluster(cluster)
+			l.supervisors.Go(l.addProcess(node.ID).superviseChild)
+		}
+	}
+}

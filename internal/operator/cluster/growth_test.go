@@ -1,0 +1,221 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func newAddition(role config.Role, ledgerValues ...string) cluster.Addition {
+	return cluster.Addition{
+		Role: role, LedgerValues: ledgerValues, StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
+		OnWritten: func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
+	}
+}
+
+func addNodes(t *testing.T, access *cluster.Access, addition cluster.Addition) {
+	t.Helper()
+	_, err := access.AddNodes(t.Context(), addition)
+	requireNoError(t, err)
+}
+
+// postMutualDebts posts a cycle of two debts of 5 with the given ID, on two ledgers.
+func postMutualDebts(t *testing.T, api *client.Client, id string, ledgers [2]uint32) (legs []*pb.Leg) {
+	t.Helper()
+	for index, names := range [][2]string{{"alice", "bob"}, {"bob", "alice"}} {
+		ledger, payer, payee := ledgers[index], names[0], names[1]
+		_, err := api.Deposit(t.Context(), &pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: 5, RequestId: id})
+		requireNoError(t, err)
+		_, err = api.PostObligation(t.Context(),
+			&pb.PostObligationRequest{Ledger: ledger, Debtor: payer, Creditor: payee, Id: id, Amount: 5})
+		requireNoError(t, err)
+		legs = append(legs, &pb.Leg{
+			Ledger: ledger, Payer: payer, Payee: payee, Allocations: []*pb.Allocation{{ObligationId: id, Amount: 5}},
+		})
+	}
+	return legs
+}
+
+func requireSettlement(t *testing.T, api *client.Client, id string, ledgers [2]uint32) {
+	t.Helper()
+	submission := &pb.CycleSubmission{SubmissionId: id, Amount: 5, Legs: postMutualDebts(t, api, id, ledgers)}
+	if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		t.Fatalf("SubmitCycle on ledgers %v = %v, %v; expected SETTLED", ledgers, cycle, err)
+	}
+}
+
+// requireRepetitionsFindOutcomes looks up and repeats every cycle of the stopped load, which settles none again.
+func (l *load) requireRepetitionsFindOutcomes(api *client.Client) {
+	l.t.Helper()
+	var submissions []*pb.CycleSubmission
+	for worker, settledCount := range l.getSettledCounts() {
+		for sequence := range settledCount {
+			id := fmt.Sprintf("cycle-%d-%d", worker, sequence)
+			submissions = append(submissions, &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: buildRing(worker)})
+		}
+	}
+	for chunk := range slices.Chunk(submissions, 500) {
+		response, err := api.SubmitCycles(l.t.Context(), &pb.SubmitCyclesRequest{Submissions: chunk})
+		requireNoError(l.t, err)
+		for index, result := range response.Results {
+			if result.GetCycle().GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+				l.t.Fatalf("the repetition of %s has result %v, expected SETTLED", chunk[index].SubmissionId, result)
+			}
+		}
+		for _, submission := range chunk[:min(len(chunk), 20)] {
+			cycle, err := api.GetCycle(l.t.Context(), &pb.GetCycleRequest{SubmissionId: submission.SubmissionId})
+			if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+				l.t.Fatalf("GetCycle(%s) = %v, %v; expected SETTLED", submission.SubmissionId, cycle, err)
+			}
+		}
+	}
+	l.requireLedgersAgree(api)
+}
+
+func waitForCyclesOnEachShard(t *testing.T, api *client.Client, shardCount int) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
+		isIdle := func(shard *pb.ShardInfo) bool { return shard.GetStatus().GetSubmittedCount() == 0 }
+		if err != nil || len(status.Shards) != shardCount || slices.ContainsFunc(status.Shards, isIdle) {
+			return fmt.Errorf("shards = %v, %w; expected %d that have admitted a cycle", status.GetShards(), err, shardCount)
+		}
+		return nil
+	})
+}
+
+func TestGrowthUnderLoadThenRestore(t *testing.T) {
+	started := clustertest.Start(t, "finder_count=0")
+	api := started.NewOperatorClient()
+	running := startLoad(t, api)
+	ledgersBefore := started.Config.Settings.GetLedgers()
+	for _, addition := range []cluster.Addition{
+		newAddition(config.RoleCoordinator), newAddition(config.RoleLedger, "commit_delay=5ms"),
+		newAddition(config.RoleGateway), newAddition(config.RoleCoordinator),
+	} {
+		addNodes(t, started.Access, addition)
+		running.waitForProgress()
+	}
+	if actual := started.Config.Settings.GetLedgers(); !slices.Equal(actual[:3], ledgersBefore) ||
+		actual[3].CommitDelay != 5*time.Millisecond {
+		t.Errorf("ledgers = %v, expected %v and one with commit_delay=5ms", actual, ledgersBefore)
+	}
+	requireSettlement(t, api, "across", [2]uint32{1, 4})
+	waitForCyclesOnEachShard(t, api, 3)
+	running.requireNoFailure()
+
+	// The added gateway is the only one left.
+	release := started.StopProcess(config.NodeID{Role: config.RoleGateway, Member: 1}, true)
+	running.requireRepetitionsFindOutcomes(started.NewOperatorClient())
+	release()
+	if crashes := started.GetCrashes(); len(crashes) > 0 {
+		t.Errorf("crashes = %v, expected none", crashes)
+	}
+
+	backup, _ := createBackup(t, started)
+	started.Kill()
+	_, api = restoreBackup(t, backup, []string{"ledger_count=4", "finder_count=0"})
+	running.requireRepetitionsFindOutcomes(api)
+}
+
+func TestAddedFinderNetsOnAnAddedLedger(t *testing.T) {
+	started := clustertest.Start(t, "ledger_count=1", "replica_count=1", "finder_count=0")
+	api := started.NewOperatorClient()
+	for _, role := range []config.Role{config.RoleFinder, config.RoleLedger, config.RoleCoordinator} {
+		addNodes(t, started.Access, newAddition(role))
+	}
+	postMutualDebts(t, api, "found", [2]uint32{1, 2})
+	clustertest.WaitUntil(t, func() error {
+		obligation, err := api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 2, Debtor: "bob", Id: "found"})
+		if obligation.GetSettled() != 5 {
+			return fmt.Errorf("obligation = %v, %w; expected settled=5", obligation, err)
+		}
+		return nil
+	})
+}
+
+func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	api := started.NewOperatorClient()
+	_, err := started.AddNodes(t.Context(), newAddition(config.RoleLedger, "decimals=3"))
+	requireErrorContaining(t, err, "currency USD has decimals=2 on ledger 1 but decimals=3 on ledger 2")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	addition := newAddition(config.RoleLedger)
+	addition.OnWritten = func([]config.Node) { cancel() }
+	_, err = started.AddNodes(ctx, addition)
+	requireErrorContaining(t, err, `complete the addition with "cervane cluster restart"`)
+	_, err = started.AddNodes(t.Context(), newAddition(config.RoleLedger))
+	requireErrorContaining(t, err, "the addition of ledger-2-1 is incomplete")
+
+	// A gateway that starts meanwhile does not offer the ledger.
+	started.StopProcess(config.NodeID{Role: config.RoleGateway, Member: 1}, false)()
+	started.RequireReady()
+	_, err = api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 1, RequestId: "early"})
+	requireErrorContaining(t, err, "ledger=2")
+
+	requireNoError(t, started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}))
+	requireSettlement(t, api, "across", [2]uint32{1, 2})
+}
+
+func TestGrowthOnSeparateHosts(t *testing.T) {
+	network := drawLoopbackNetwork(t)
+	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
+	deployment.DataDirectory = t.TempDir()
+	created, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
+	requireNoError(t, err)
+	superviseNodes := func(nodes []config.Node) {
+		for _, node := range nodes {
+			superviseNode(t, directory, node)
+		}
+	}
+	superviseNodes(created.Nodes)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	access, api := connectWhenReady(ctx, t, directory)
+	running := startLoad(t, api)
+
+	shard := newAddition(config.RoleCoordinator)
+	shard.Hosts = []string{network + "1", network + "4", network + "4"}
+	_, err = access.AddNodes(t.Context(), shard)
+	requireErrorContaining(t, err, "is listed twice")
+	shard.Hosts[2] = network + "5"
+	for _, addition := range []cluster.Addition{shard, newAddition(config.RoleLedger), newAddition(config.RoleGateway)} {
+		addition.OnWritten = superviseNodes
+		addNodes(t, access, addition)
+	}
+	requireSettlement(t, api, "across", [2]uint32{4, 2})
+	waitForCyclesOnEachShard(t, api, 2)
+	running.requireNoFailure()
+	running.requireRepetitionsFindOutcomes(api)
+}
+
+// superviseNode runs a node from its host's directory, and restarts it after a clean exit, as systemd would.
+func superviseNode(t *testing.T, directory string, node config.Node) {
+	nodeFile := filepath.Join(directory, "hosts", node.GetHost(), "nodes", node.ID.String(), "node.toml")
+	var supervisor sync.WaitGroup
+	t.Cleanup(supervisor.Wait)
+	supervisor.Go(func() {
+		for t.Context().Err() == nil {
+			command := exec.CommandContext(t.Context(), os.Args[0], "node", "--config", nodeFile, "--supervised")
+			_, err := command.StdinPipe()
+			if err = errors.Join(err, command.Run()); err != nil && t.Context().Err() == nil {
+				t.Errorf("node %s failed: %v", node.ID, err)
+				return
+			}
+		}
+	})
+}
