@@ -51,7 +51,11 @@ func encodeFoundCycles(batchIndex uint64) []byte {
 // grantCall answers as a ledger that grants everything.
 func grantCall(call *coordinator.Call, timeMS int64) []byte {
 	if !wire.IsCommandBatch(call.Payload) {
-		return pb.Encode(&pb.LedgerQueryResult{TimeMs: timeMS})
+		status := &pb.LedgerStatus{WatermarksMs: map[uint32]int64{}}
+		for source := range uint32(benchmarkLedgerCount) {
+			status.WatermarksMs[source+1] = timeMS
+		}
+		return pb.Encode(&pb.LedgerQueryResult{TimeMs: timeMS, Status: status})
 	}
 	var command wire.Command
 	allocations, response := wire.AppendAllocation(nil, "invoice-1234567", 100_000), wire.StartResults(nil, timeMS)

@@ -23,7 +23,10 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 			m.applyAbort(record, abort)
 		}
 	}
-	for _, sequence := range update.Settled {
+	for index, sequence := range update.Settled {
+		if index%prefetchCount == 0 {
+			m.records.prefetchDecided(update.Settled[index:min(index+prefetchCount, len(update.Settled))], 1, true)
+		}
 		if record := m.records.findBySequence(sequence); record != nil && record.phase == phaseRevealed {
 			m.finishCycle(record, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
 		}
@@ -51,7 +54,10 @@ func (m *Machine) applyUpdate(update *pb.DriverUpdate) {
 
 // applyReveals retains allocations.
 func (m *Machine) applyReveals(reveals []uint64, allocations []byte) {
-	for _, packed := range reveals {
+	for index, packed := range reveals {
+		if index%prefetchCount == 0 {
+			m.records.prefetchDecided(reveals[index:min(index+prefetchCount, len(reveals))], attemptsPerCycle, false)
+		}
 		var revealed []byte
 		revealed, allocations = cutRevealAllocations(allocations)
 		if record := m.findUndecided(packed/attemptsPerCycle, uint32(packed%attemptsPerCycle)); record != nil {

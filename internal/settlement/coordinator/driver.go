@@ -111,22 +111,11 @@ func (d *Driver) HandleChanges(changes Changes, nowMS int64) {
 	d.committed = changes
 	d.committed.Records = nil
 	for records := range slices.Chunk(changes.Records, prefetchCount) {
-		for index := range records {
-			d.prefetchCycle(d.slots.Extend(records[index].slot))
-		}
-		d.prefetcher.Flush()
+		d.prefetchChanges(records)
 		for index := range records {
 			d.handleRecord(&records[index])
 		}
 	}
-}
-
-// prefetchCycle queues the cache lines of a cycle's progress and terms.
-func (d *Driver) prefetchCycle(c *cycle) {
-	compact.Prefetch(&d.prefetcher, c)
-	compact.Prefetch(&d.prefetcher, &c.pollDeadline)
-	compact.Prefetch(&d.prefetcher, &c.record)
-	compact.Prefetch(&d.prefetcher, &c.record.terms.HopCount)
 }
 
 func (d *Driver) handleRecord(record *Record) {

@@ -100,6 +100,9 @@ func (d *Driver) takeCall(q *taskQueue, kind CallKind) *Call {
 	// The result reuses the array of the tasks that it has passed.
 	taken, visitedCount, payload := q.tasks[:0], 0, d.payload[:0]
 	for ; visitedCount < len(q.tasks) && len(taken) < maxTasks && len(payload) < maxCallBytes; visitedCount++ {
+		if visitedCount%prefetchCount == 0 {
+			d.prefetchCommands(q.tasks[visitedCount:min(visitedCount+prefetchCount, len(q.tasks))])
+		}
 		switch next := q.tasks[visitedCount]; {
 		case !next.isNeeded():
 			next.finish()
@@ -199,10 +202,7 @@ func (d *Driver) applyResults(source *link, tasks []task, response []byte) error
 	results.Reset(response)
 	source.health.observeTime(results.TimeMS, d.nowMS)
 	for chunk := range slices.Chunk(tasks, prefetchCount) {
-		for _, answered := range chunk {
-			d.prefetchCycle(answered.cycle)
-		}
-		d.prefetcher.Flush()
+		d.prefetchAnswered(chunk)
 		for _, answered := range chunk {
 			result, legs, _ := results.ReadResult()
 			if answered.finish(); answered.isCurrent() {

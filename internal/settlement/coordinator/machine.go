@@ -62,6 +62,7 @@ type application struct {
 	outcome    wire.Outcome
 	renderer   wire.Renderer
 	idKeys     []machine.IDKey
+	idHashes   []uint32
 	repeats    repeatReader
 }
 

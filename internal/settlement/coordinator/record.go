@@ -34,8 +34,10 @@ type Record struct {
 	setOffLegs, pairLegs legSet
 	noWait, isOrdered    bool
 	reason               pb.RefusalReason
-	terms                wire.Terms
-	secret               wire.Hash
+	// idHash is the hash of the submission ID in this process.
+	idHash uint32
+	terms  wire.Terms
+	secret wire.Hash
 	// submission is an encoded wire.Submission with the legs in leg index order.
 	submission []byte
 	// revealedAllocations is this cycle's part of pb.DriverUpdate.RevealAllocations, without the number of legs.

@@ -13,26 +13,28 @@ type recordTable struct {
 	bySequence compact.HashIndex
 	// bySubmissionID has the records without an outcome.
 	bySubmissionID compact.HashIndex
+	prefetcher     compact.Prefetcher
 }
 
 // hashSequence spreads consecutive sequences evenly, by Fibonacci hashing.
 func hashSequence(sequence uint64) uint64 { return sequence * 0x9e3779b97f4a7c15 >> 32 }
 
+func hashSubmissionID(submissionID string) uint32 { return uint32(compact.HashString(submissionID)) }
+
 // addRecord stores a copy of record, and returns it for modification.
 func (t *recordTable) addRecord(record *Record) *Record {
 	slot := t.slab.Add(*record)
 	t.bySequence.Insert(hashSequence(record.sequence), slot)
-	if !record.hasOutcome() {
-		t.bySubmissionID.Insert(compact.HashString(record.terms.SubmissionID), slot)
-	}
 	stored := t.slab.Modify(slot)
-	stored.slot = slot
+	if stored.slot, stored.idHash = slot, hashSubmissionID(record.terms.SubmissionID); !record.hasOutcome() {
+		t.bySubmissionID.Insert(uint64(stored.idHash), slot)
+	}
 	return stored
 }
 
 // releaseSubmissionID follows the outcome of record.
 func (t *recordTable) releaseSubmissionID(record *Record) {
-	t.bySubmissionID.Remove(compact.HashString(record.terms.SubmissionID), record.slot)
+	t.bySubmissionID.Remove(uint64(record.idHash), record.slot)
 }
 
 func (t *recordTable) removeRecord(record *Record) {
@@ -52,7 +54,7 @@ func (t *recordTable) findBySequence(sequence uint64) *Record {
 
 // findBySubmissionID returns a record without an outcome for reading, or nil.
 func (t *recordTable) findBySubmissionID(submissionID string) *Record {
-	for slot := range t.bySubmissionID.Find(compact.HashString(submissionID)) {
+	for slot := range t.bySubmissionID.Find(uint64(hashSubmissionID(submissionID))) {
 		if record := t.slab.Get(slot); record.terms.SubmissionID == submissionID {
 			return record
 		}

@@ -16,20 +16,18 @@ const (
 	arenaBytes = 16 << 10
 	// arenaMarginBytes is the free space below which a block is replaced. A larger submission may get its own.
 	arenaMarginBytes = 512
-	// prefetchCount is the number of used IDs or records that are loaded together.
-	prefetchCount = 32
 )
 
-// inspectBatch rejects a malformed batch before any of it is applied, and sets idKeys for that of a gateway.
+// inspectBatch rejects a malformed batch before any of it is applied, and sets idHashes and a gateway's idKeys.
 func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
-	m.idKeys = m.idKeys[:0]
+	m.idKeys, m.idHashes = m.idKeys[:0], m.idHashes[:0]
 	reader, submissionCount := wire.NewSubmissionReader(batch), 0
 	for ; reader.ReadSubmission(&m.submission); submissionCount++ {
 		if submissionCount == MaxSubmissions {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
 				"submission_batch has more than %d submissions", MaxSubmissions)
 		}
-		if caller != machine.RoleFinder {
+		if m.idHashes = append(m.idHashes, hashSubmissionID(m.submission.ID)); caller != machine.RoleFinder {
 			m.idKeys = append(m.idKeys, getIDKey(m.submission.ID))
 		}
 	}
@@ -43,10 +41,14 @@ func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
 func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.SubmissionResult) {
 	reader := wire.NewSubmissionReader(batch)
 	for index := 0; reader.ReadSubmission(&m.submission); index++ {
+		prefetchEnd := min(index+prefetchCount, len(m.idHashes))
+		if index%prefetchCount == 0 {
+			m.records.prefetchNew(m.idHashes[index:prefetchEnd], m.submittedCount)
+		}
 		var idKey *machine.IDKey
 		if caller != machine.RoleFinder {
 			if idKey = &m.idKeys[index]; index%prefetchCount == 0 {
-				m.history.PrefetchIDs(m.idKeys[index:min(index+prefetchCount, len(m.idKeys))])
+				m.history.PrefetchIDs(m.idKeys[index:prefetchEnd])
 			}
 		} else if index == 0 && m.policy != nil && !m.registerFinderBatch(m.submission.ID) {
 			return nil

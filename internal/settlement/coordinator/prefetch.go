@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+)
+
+// A cycle is untouched for a commit delay between its steps, so each step misses the cache. These
+// functions load the memory of prefetchCount cycles at once. See journal/coordinator-data-path.md.
+const prefetchCount = 32
+
+func prefetchRecord(prefetcher *compact.Prefetcher, record *Record) {
+	compact.Prefetch(prefetcher, &record.sequence)
+	compact.Prefetch(prefetcher, &record.terms.SubmissionID)
+	compact.Prefetch(prefetcher, &record.secret)
+	compact.Prefetch(prefetcher, &record.revealedAllocations)
+}
+
+// prefetchDecided loads the records of sequences, each of which is multiplied by
+// factor. With isFinishing, it also loads what their outcomes need.
+func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinishing bool) {
+	prefetcher := &t.prefetcher
+	for _, sequence := range sequences {
+		t.bySequence.Prefetch(prefetcher, hashSequence(sequence/factor))
+	}
+	prefetcher.Flush()
+	records := make([]*Record, 0, prefetchCount)
+	for _, sequence := range sequences {
+		if slot := t.bySequence.FindFirst(hashSequence(sequence / factor)); slot != compact.None {
+			records = append(records, t.slab.Get(slot))
+			prefetchRecord(prefetcher, t.slab.Get(slot))
+		}
+	}
+	if prefetcher.Flush(); !isFinishing {
+		return
+	}
+	for _, record := range records {
+		compact.PrefetchEnds(prefetcher, record.submission)
+		compact.PrefetchEnds(prefetcher, record.revealedAllocations)
+		t.bySubmissionID.Prefetch(prefetcher, uint64(record.idHash))
+	}
+	prefetcher.Flush()
+}
+
+// prefetchNew loads the index entries of submissions with idHashes, whose sequences follow lastSequence.
+func (t *recordTable) prefetchNew(idHashes []uint32, lastSequence uint64) {
+	for index, idHash := range idHashes {
+		t.bySubmissionID.Prefetch(&t.prefetcher, uint64(idHash))
+		t.bySequence.Prefetch(&t.prefetcher, hashSequence(lastSequence+1+uint64(index)))
+	}
+	t.prefetcher.Flush()
+}
+
+// prefetchProgress queues what a decision about a cycle reads.
+func (d *Driver) prefetchProgress(c *cycle) {
+	compact.Prefetch(&d.prefetcher, &c.taskCount)
+	compact.Prefetch(&d.prefetcher, &c.pollDeadline)
+	compact.Prefetch(&d.prefetcher, &c.record.sequence)
+	compact.Prefetch(&d.prefetcher, &c.record.terms.HopCount)
+}
+
+// prefetchChanges loads the cycles that records replace.
+func (d *Driver) prefetchChanges(records []Record) {
+	for index := range records {
+		record := &records[index]
+		tracked := d.slots.Extend(record.slot)
+		compact.Prefetch(&d.prefetcher, &tracked.taskCount)
+		compact.Prefetch(&d.prefetcher, &tracked.pollDeadline)
+		prefetchRecord(&d.prefetcher, &tracked.record)
+		if record.phase != phaseRevealed {
+			d.byHashlock.Prefetch(&d.prefetcher, hashHashlock(&record.terms.Hashlock))
+		}
+	}
+	d.prefetcher.Flush()
+}
+
+// prefetchAnswered loads what the answers to tasks change.
+func (d *Driver) prefetchAnswered(tasks []task) {
+	for _, answered := range tasks {
+		if d.prefetchProgress(answered.cycle); answered.kind == taskReserve {
+			compact.Prefetch(&d.prefetcher, &answered.cycle.allocations[answered.legs.getFirst()])
+		}
+	}
+	d.prefetcher.Flush()
+}
+
+// prefetchCommands loads what the commands of tasks contain.
+func (d *Driver) prefetchCommands(tasks []task) {
+	for _, next := range tasks {
+		prefetchRecord(&d.prefetcher, &next.cycle.record)
+	}
+	d.prefetcher.Flush()
+	for _, next := range tasks {
+		compact.PrefetchEnds(&d.prefetcher, next.cycle.record.submission)
+	}
+	d.prefetcher.Flush()
+}
