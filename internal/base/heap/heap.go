@@ -16,6 +16,9 @@ const (
 	// within these limits. It would otherwise be collected many times a second under load.
 	collectionInterval                 = 2 * time.Second
 	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
+	// peakDecay applies at each sample. A target that followed every dip of the rate
+	// would return memory to the kernel and fault it in again.
+	peakDecay = 0.95
 	// minBaseBytes is Go's minimum heap size, which it also scales by the percentage.
 	minBaseBytes = 4 << 20
 )
@@ -34,8 +37,10 @@ type Pacer struct {
 	samples        []metrics.Sample
 	sampledAt      time.Time
 	allocatedBytes uint64
-	percent        int
-	isDisabled     bool
+	// peakBytesPerSecond is the highest recent allocation rate.
+	peakBytesPerSecond float64
+	percent            int
+	isDisabled         bool
 }
 
 // NewPacer leaves precedence to the GOGC variable.
@@ -58,7 +63,9 @@ func (p *Pacer) Adjust() {
 	now, allocatedBytes := time.Now(), p.samples[2].Value.Uint64()
 	bytesPerSecond := float64(allocatedBytes-p.allocatedBytes) / max(now.Sub(p.sampledAt), 1).Seconds()
 	p.sampledAt, p.allocatedBytes = now, allocatedBytes
-	percent := computeGrowthPercent(float64(p.samples[0].Value.Uint64()), float64(p.samples[1].Value.Uint64()), bytesPerSecond)
+	p.peakBytesPerSecond = max(bytesPerSecond, p.peakBytesPerSecond*peakDecay)
+	liveBytes, scannedBytes := float64(p.samples[0].Value.Uint64()), float64(p.samples[1].Value.Uint64())
+	percent := computeGrowthPercent(liveBytes, scannedBytes, p.peakBytesPerSecond)
 	// Each change stops the world, so small ones are skipped.
 	if 4*percent < 3*p.percent || 3*percent > 4*p.percent {
 		p.percent = percent
