@@ -66,6 +66,14 @@ func TestPartlyExpiredCycleHasNoOtherOutcome(t *testing.T) {
 	})
 }
 
+func TestSubmissionDuringALongShardOutageIsRefusedWithoutAnotherTimeout(t *testing.T) {
+	runPair(t, nil, func(p *pairRun) {
+		p.loseCoordinators()
+		p.runFor(6 * time.Second)
+		p.requireOutcome(p.submitPair(p.gateways[0]), 4*time.Second, refused, swap.ReasonAbandoned)
+	})
+}
+
 func TestDerivedRefusalKeepsItsReason(t *testing.T) {
 	runPair(t, nil, func(p *pairRun) {
 		restartShard := p.killMembers(p.listCoordinators(), false)

@@ -30,7 +30,7 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	if t.environment.QueryShard(ctx, t.config.Shard, probe, probeTimeout) != nil {
 		t.logRefusals()
 		due = t.checkWithShard(ctx, due)
-	} else {
+	} else if !t.hasOutageTimedOut() {
 		due = slices.DeleteFunc(due, func(waiter *Waiter) bool { return t.getAge(waiter) < shardTimeout })
 	}
 	if len(due) == 0 {
@@ -44,6 +44,16 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 
 func (t *Tracker) getAge(waiter *Waiter) time.Duration {
 	return t.environment.GetTime().Sub(waiter.startedAt)
+}
+
+// hasOutageTimedOut reports whether the shard's clock has advanced, but not within
+// shardTimeout. A new waiter then does not wait for the timeout again, which would
+// limit the gateway to one full set of waiters in each such period.
+func (t *Tracker) hasOutageTimedOut() bool {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.lastProgressAt.IsZero() && now.Sub(t.lastProgressAt) > shardTimeout
 }
 
 // listDueWaiters returns the waiters in ID order, and whether a refusal is unlogged.
