@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -35,7 +34,6 @@ type finderRole struct {
 }
 
 func startFinder(environment *Environment) error {
-	heap.LimitGrowth()
 	role := &finderRole{environment: environment, explainSlot: make(chan struct{}, 1)}
 	role.view.Store(newFinderView(role))
 	pb.RegisterFinderServiceServer(environment.Server, role)

@@ -135,9 +135,10 @@ func (c *Core) isRedundant(receiver *peer, message *raftpb.Message) bool {
 		receiver.lastAppendAt = now
 		return false
 	case raftpb.MsgHeartbeat:
-		// A follower with a stalled disk answers only heartbeats.
+		// Two ticks span the interval of idle entries, which are appends too. A
+		// follower with a stalled disk answers only heartbeats.
 		tick := c.getTickInterval()
-		return len(message.GetContext()) == 0 && now-receiver.lastAppendAt < tick && now-receiver.lastHeardAt < 2*tick
+		return len(message.GetContext()) == 0 && now-receiver.lastAppendAt < 2*tick && now-receiver.lastHeardAt < 2*tick
 	default:
 		return false
 	}
