@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,7 +55,7 @@ type Client struct {
 	transport    *failoverTransport
 	retryTimeout time.Duration
 	// These are the arguments of ClearingServiceClient's constructor.
-	httpClient connect.HTTPClient
+	httpClient *authorizingClient
 	baseURL    string
 	options    connect.ClientOption
 }
@@ -78,7 +79,8 @@ func New(config Config) (*Client, error) {
 }
 
 func newClient(transport *failoverTransport, token string, retryTimeout time.Duration) *Client {
-	httpClient := &authorizingClient{transport: transport, authorization: "Bearer " + token}
+	httpClient := &authorizingClient{transport: transport}
+	httpClient.token.Store(&token)
 	baseURL := "https://" + transport.addresses[0]
 	options := connect.WithClientOptions(
 		connect.WithGRPC(),
@@ -112,11 +114,11 @@ func GetError(err error) *pb.Error {
 
 // authorizingClient adds the bearer token to each request.
 type authorizingClient struct {
-	transport     *failoverTransport
-	authorization string
+	transport *failoverTransport
+	token     atomic.Pointer[string]
 }
 
 func (c *authorizingClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", c.authorization)
+	request.Header.Set("Authorization", "Bearer "+*c.token.Load())
 	return c.transport.sendRequest(request)
 }

@@ -16,7 +16,7 @@ import (
 func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.LedgerEvent]{}
-	return followStream(ctx, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
+	return followStream(ctx, c, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursor, request.FromTip = batch.Cursor, false
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
@@ -29,7 +29,7 @@ func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEvent
 func (c *Client) FollowCycles(ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
-	return followStream(ctx, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
+	return followStream(ctx, c, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
 		request.AfterCursor, request.FromTip = batch.Cursor, false
 		if !parts.addPart(batch.Shard, batch.Cursor, &batch.Cycles) {
 			return nil
@@ -46,7 +46,7 @@ func (c *Client) FollowParticipant(ctx context.Context, request *pb.StreamPartic
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	parts := partJoiner[*pb.LedgerEvent]{}
-	return followStream(ctx, c.StreamParticipantEvents, request, func(batch *pb.LedgerEventBatch) error {
+	return followStream(ctx, c, c.StreamParticipantEvents, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursors[batch.Ledger] = batch.Cursor
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil
@@ -74,6 +74,7 @@ func (j partJoiner[Item]) addPart(group uint32, cursor uint64, items *[]Item) bo
 // followStream reopens an endless stream with request, which handle advances.
 func followStream[Request, Message any](
 	ctx context.Context,
+	c *Client,
 	open func(context.Context, *Request) (*connect.ServerStreamForClient[Message], error),
 	request *Request,
 	handle func(*Message) error,
@@ -82,6 +83,7 @@ func followStream[Request, Message any](
 	for {
 		var handleError error
 		streamCtx, cancel := context.WithCancel(ctx)
+		openingToken := *c.httpClient.token.Load()
 		stream, err := open(streamCtx, request)
 		if err == nil {
 			for handleError == nil && stream.Receive() {
@@ -97,7 +99,9 @@ func followStream[Request, Message any](
 			return handleError
 		}
 		if err != nil && ctx.Err() == nil {
-			if apiError := classifyError(err); !apiError.Retryable {
+			apiError := classifyError(err)
+			isRenewed := apiError.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED && *c.httpClient.token.Load() != openingToken
+			if !apiError.Retryable && !isRenewed {
 				return apiError
 			}
 		}

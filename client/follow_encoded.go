@@ -53,7 +53,7 @@ func followEncoded[Request, Batch any, BatchPointer interface {
 		return method.CallServerStream(ctx, connect.NewRequest(request))
 	}
 	parts := partJoiner[[]byte]{}
-	return followStream(ctx, open, request, func(message *encodedMessage) error {
+	return followStream(ctx, c, open, request, func(message *encodedMessage) error {
 		batch := BatchPointer(new(Batch))
 		items, err := message.splitItems(itemField, batch)
 		if err != nil {

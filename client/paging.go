@@ -39,6 +39,26 @@ func (c *Client) IterateCycles(ctx context.Context, request *pb.ListCyclesReques
 	})
 }
 
+// IterateMembers yields the members of every page of request. An error is the last element.
+func (c *Client) IterateMembers(ctx context.Context, request *pb.ListMembersRequest) iter.Seq2[*pb.Member, error] {
+	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.Member, string, error) {
+		pageRequest := proto.CloneOf(request)
+		pageRequest.PageToken = pageToken
+		page, err := c.ListMembers(ctx, pageRequest)
+		return page.GetMembers(), page.GetNextPageToken(), err
+	})
+}
+
+// IterateTokens yields the tokens of every page of request. An error is the last element.
+func (c *Client) IterateTokens(ctx context.Context, request *pb.ListTokensRequest) iter.Seq2[*pb.ListedToken, error] {
+	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.ListedToken, string, error) {
+		pageRequest := proto.CloneOf(request)
+		pageRequest.PageToken = pageToken
+		page, err := c.ListTokens(ctx, pageRequest)
+		return page.GetTokens(), page.GetNextPageToken(), err
+	})
+}
+
 func iteratePages[Item any](firstPageToken string, getPage func(pageToken string) ([]*Item, string, error)) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {
 		pageToken := firstPageToken

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -30,6 +31,14 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 	},
 }
 
+// ledgerDescriptionTable is what a participant may know of the ledgers.
+var ledgerDescriptionTable = messageTable[*pb.LedgerDescription]{
+	columns: []tableColumn{{"LEDGER", 0}, {"CURRENCY", 0}, {"DECIMAL PLACES", 0}},
+	getCells: func(_ *session, ledger *pb.LedgerDescription) []any {
+		return []any{ledger.Ledger, ledger.Currency, ledger.DecimalPlaces}
+	},
+}
+
 func newLedgerCommand() *cobra.Command {
 	group := newGroupCommand("ledger", "List ledgers, and stop or resume their new cycles")
 	connection := addConnectionFlags(group)
@@ -45,7 +54,9 @@ func newLedgerListCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "Show each ledger's currency, open work and pause", Args: cobra.NoArgs}
 	command.RunE = connection.withSession(func(s *session) error {
 		status, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
-		if err != nil {
+		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			return ledgerDescriptionTable.printAll(s, s.network.Ledgers)
+		} else if err != nil {
 			return err
 		}
 		return ledgerTable.printAll(s, status.Ledgers)

@@ -26,6 +26,8 @@ func newParticipantCommand() *cobra.Command {
 			newConfigureCommand(connection, "withdraw", "Leave locking to the participant's own agent",
 				&pb.ConfigureParticipantRequest{SelfLocking: new(true)}, nil),
 		),
+		newMemberListCommand(connection),
+		newMemberImportCommand(connection),
 		newParticipantCapCommand(connection),
 		newParticipantAgentCommand(connection),
 	)
@@ -129,6 +131,12 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 		}
 		logger.Info("agent started", "participant", s.arguments[0])
 		agent := client.NewAgent(s.api, client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
+		go func() {
+			// The agent ends by itself when its token does.
+			if err := s.api.KeepTokenRenewed(s.ctx, nil); err != nil && s.ctx.Err() == nil {
+				logger.Warn("the token cannot be renewed", "error", err)
+			}
+		}()
 		return s.ignoreInterrupt(agent.Run(s.ctx))
 	})
 	return command

@@ -90,6 +90,9 @@ func (a *Access) IssueToken(scope auth.Scope, subject string, lifetime time.Dura
 	return a.issuer.IssueToken(scope, subject, lifetime)
 }
 
+// GetTokenIssuer returns the signer of IssueToken.
+func (a *Access) GetTokenIssuer() *auth.TokenIssuer { return a.issuer }
+
 // NewClientConfig returns what the SDK needs to act as an operator.
 func (a *Access) NewClientConfig() (client.Config, error) {
 	token, _, err := a.IssueToken(auth.ScopeOperator, auth.AdminID.String(), toolTokenLifetime)

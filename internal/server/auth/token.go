@@ -28,6 +28,8 @@ const (
 	ScopeParticipant Scope = "participant"
 	// ScopeOperator covers every participant and the cluster itself.
 	ScopeOperator Scope = "operator"
+	// ScopeAuditor reads what ScopeOperator does, and changes nothing.
+	ScopeAuditor Scope = "auditor"
 )
 
 // MaxTokenLifetime bounds how long the ledgers must remember a revocation.
@@ -36,8 +38,7 @@ const MaxTokenLifetime = 366 * 24 * time.Hour
 // tokenIDPattern matches the results of rand.Text, which a later Go version may lengthen.
 var tokenIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,128}$`)
 
-// ValidateTokenID refuses what cannot be a token's ID. Issued IDs are not
-// recorded, so the revocation of a mistyped one would otherwise seem to succeed.
+// ValidateTokenID refuses what cannot be a token's ID.
 func ValidateTokenID(tokenID string) error {
 	if !tokenIDPattern.MatchString(tokenID) {
 		return fmt.Errorf("token_id=%.128q, expected 26 characters from A-Z and 2-7", tokenID)
@@ -53,17 +54,25 @@ type Claims struct {
 	// Subject is the participant's ID or the operator's name.
 	Subject   string    `json:"subject"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// IssuedAtMS is the time of the first issue, which a renewal keeps. It is 0 in a token of release 0.1.0.
+	IssuedAtMS int64 `json:"-"`
+	// A renewal is valid for LifetimeMS, but not beyond RenewableUntilMS.
+	LifetimeMS       int64 `json:"-"`
+	RenewableUntilMS int64 `json:"renewable_until_ms,omitempty"`
 }
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Scope Scope `json:"scope"`
+	Scope            Scope `json:"scope"`
+	IssuedAtMS       int64 `json:"issued_ms"`
+	LifetimeMS       int64 `json:"lifetime_ms"`
+	RenewableUntilMS int64 `json:"renewable_until_ms"`
 }
 
 // Validate is called by the JWT parser after its own checks.
 func (c jwtClaims) Validate() error {
-	if c.Scope != ScopeParticipant && c.Scope != ScopeOperator {
-		return fmt.Errorf("scope=%q: expected %s or %s", c.Scope, ScopeParticipant, ScopeOperator)
+	if c.Scope != ScopeParticipant && c.Scope != ScopeOperator && c.Scope != ScopeAuditor {
+		return fmt.Errorf("scope=%q: expected %s, %s or %s", c.Scope, ScopeParticipant, ScopeOperator, ScopeAuditor)
 	}
 	if c.Subject == "" || c.ID == "" {
 		return errors.New("the subject and the token ID must not be empty")
@@ -72,7 +81,10 @@ func (c jwtClaims) Validate() error {
 }
 
 func (c jwtClaims) convertToClaims() Claims {
-	return Claims{TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC()}
+	return Claims{
+		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(),
+		IssuedAtMS: c.IssuedAtMS, LifetimeMS: c.LifetimeMS, RenewableUntilMS: c.RenewableUntilMS,
+	}
 }
 
 // TokenIssuer signs tokens. It is safe for concurrent use.
@@ -95,16 +107,56 @@ func (i *TokenIssuer) reloadKey() error {
 	return err
 }
 
+// GetDefaultRenewalPeriod returns how long the holder of a new token of scope can keep it valid.
+func GetDefaultRenewalPeriod(scope Scope) time.Duration {
+	if scope == ScopeParticipant {
+		return MaxTokenLifetime
+	}
+	return 0
+}
+
 // IssueToken returns a signed token that expires after lifetime, and its content.
 func (i *TokenIssuer) IssueToken(scope Scope, subject string, lifetime time.Duration) (string, Claims, error) {
+	return i.IssueRenewableToken(scope, subject, lifetime, GetDefaultRenewalPeriod(scope))
+}
+
+// IssueRenewableToken is IssueToken for a token that renewals can keep valid for renewalPeriod from now.
+func (i *TokenIssuer) IssueRenewableToken(
+	scope Scope, subject string, lifetime, renewalPeriod time.Duration,
+) (string, Claims, error) {
 	if lifetime < time.Second || lifetime > MaxTokenLifetime {
 		return "", Claims{}, fmt.Errorf("lifetime=%s: expected 1s to %s", lifetime, MaxTokenLifetime)
 	}
-	claims := jwtClaims{Scope: scope, RegisteredClaims: jwt.RegisteredClaims{
-		ID:        rand.Text(),
-		Subject:   subject,
-		ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
-	}}
+	if renewalPeriod < 0 || renewalPeriod > MaxTokenLifetime {
+		return "", Claims{}, fmt.Errorf("renewal period=%s: expected 0s to %s", renewalPeriod, MaxTokenLifetime)
+	}
+	now := time.Now()
+	claims := Claims{
+		TokenID: rand.Text(), Scope: scope, Subject: subject, ExpiresAt: now.Add(lifetime),
+		IssuedAtMS: now.UnixMilli(), LifetimeMS: lifetime.Milliseconds(),
+	}
+	if renewalPeriod > lifetime {
+		claims.RenewableUntilMS = now.Add(renewalPeriod).Truncate(jwt.TimePrecision).UnixMilli()
+	}
+	return i.signClaims(claims)
+}
+
+// RenewToken signs claims again, with the latest expiry that they allow now. The
+// ID and the time of issue stay, so a revocation covers every renewal.
+func (i *TokenIssuer) RenewToken(claims Claims) (string, Claims, error) {
+	expiresAtMS := min(time.Now().UnixMilli()+claims.LifetimeMS, claims.RenewableUntilMS)
+	claims.ExpiresAt = time.UnixMilli(max(expiresAtMS, claims.ExpiresAt.UnixMilli()))
+	return i.signClaims(claims)
+}
+
+func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
+	claims := jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			ID: content.TokenID, Subject: content.Subject, ExpiresAt: jwt.NewNumericDate(content.ExpiresAt),
+		},
+		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
+		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS,
+	}
 	if err := claims.Validate(); err != nil {
 		return "", Claims{}, err
 	}

@@ -19,7 +19,7 @@ import (
 // caller is the authenticated client of a call.
 type caller struct {
 	claims auth.Claims
-	// quota is nil for an operator.
+	// quota is nil for an operator or an auditor.
 	quota *quota
 }
 
@@ -27,12 +27,15 @@ type callerKey struct{}
 
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
+// seesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes.
+func (c *caller) seesEverything() bool { return c.claims.Scope != auth.ScopeParticipant }
+
 func (c *caller) isOperator() bool { return c.claims.Scope == auth.ScopeOperator }
 
 // resolveFilter checks that the caller may use a field that selects a
 // participant. If it is empty, it becomes the participant that calls.
 func (c *caller) resolveFilter(field string, participant *string) *pb.Error {
-	if !c.isOperator() {
+	if !c.seesEverything() {
 		if *participant != "" && *participant != c.claims.Subject {
 			return pb.NewError(codePermissionDenied, "%s=%.128q, but the token is for participant %q", field, *participant, c.claims.Subject)
 		}
@@ -70,7 +73,7 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 		}
 		defer endCall()
 		responseWriter := writer
-		if !getCaller(ctx).isOperator() {
+		if !getCaller(ctx).seesEverything() {
 			ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
 		}
 		defer interruptIOWhenDone(ctx, writer)()
@@ -90,13 +93,14 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 		return nil, nil, err
 	}
 	client, method := &caller{claims: claims}, path.Base(request.URL.Path)
-	if client.isOperator() {
+	if client.isOperator() || claims.Scope == auth.ScopeAuditor && isReadOnly(method) {
 		return context.WithValue(ctx, callerKey{}, client), endSession, nil
 	}
-	if participantMethods[method] {
+	if claims.Scope == auth.ScopeParticipant && participantMethods[method] {
 		client.quota, err = g.quotas.startCall(claims.Subject, classifyMethod(method))
 	} else {
-		err = pb.NewError(codePermissionDenied, "method=%.64q needs an operator's token", method)
+		err = pb.NewError(codePermissionDenied, "method=%.64q needs an operator's token, not one with scope=%s",
+			method, claims.Scope)
 	}
 	if err != nil {
 		endSession()

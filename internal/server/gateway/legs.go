@@ -17,7 +17,7 @@ func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequ
 	if err := getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
-	if !getCaller(ctx).isOperator() {
+	if !getCaller(ctx).seesEverything() {
 		reportPresenceInBackground(ctx, ledgers, request.Participant)
 	}
 	query := &pb.OpenSwapsQuery{
@@ -100,7 +100,7 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	if client := getCaller(ctx); !client.isOperator() {
+	if client := getCaller(ctx); !client.seesEverything() {
 		return listClaimedLegs(ctx, ledger, request, client.claims.Subject)
 	}
 	return &pb.LegResponse{Legs: result.Legs}, nil

@@ -106,14 +106,22 @@ func newMemberName(name string) *pb.MemberName {
 	return &pb.MemberName{Name: name}
 }
 
+// requireImport fails unless the registry holds the names of every ledger's accounts.
+func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
+	if !d.isImported.Load() {
+		if d.importAccountNames(ctx); !d.isImported.Load() {
+			return pb.NewError(codeUnavailable, "the registry needs %s, and each ledger once, to answer", d.host.name)
+		}
+	}
+	return nil
+}
+
 // matchNames registers newNames and looks up lookupNames. It stores the registry's answers in matches and in the cache.
 func (d *memberDirectory) matchNames(
 	ctx context.Context, newNames, lookupNames []*pb.MemberName, matches map[string]string,
 ) *pb.Error {
-	if !d.isImported.Load() {
-		if d.importAccountNames(ctx); !d.isImported.Load() {
-			return pb.NewError(codeUnavailable, "it needs %s, and each ledger once, to answer", d.host.name)
-		}
+	if err := d.requireImport(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()

@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http"
 	"path"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -28,7 +30,13 @@ var participantMethods = map[string]bool{
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ExplainObligation": true,
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
 	"ListOpenLegs": true, "LockLeg": true, "ClaimLeg": true, "StreamParticipantEvents": true,
-	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true,
+	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true, "RenewToken": true, "ListTokens": true,
+}
+
+// isReadOnly reports whether an auditor's token may call method.
+func isReadOnly(method string) bool {
+	return method == "RenewToken" || slices.ContainsFunc([]string{"Get", "List", "Watch", "Stream", "Explain"},
+		func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
 
 // callClass groups the methods that share limits.
@@ -51,9 +59,9 @@ var maxConcurrentCalls = [classCount]int{classOrdinary: 1024, classBatch: 64, cl
 
 func classifyMethod(method string) callClass {
 	switch method {
-	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream":
+	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream", "AddMembers":
 		return classBatch
-	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation":
+	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens":
 		return classSearch
 	case "LockLeg", "ClaimLeg":
 		return classUrgent

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,6 +46,9 @@ func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, par
 // startPresenceReports reports a participant's presence on one ledger now, and
 // again after each miss among the batches that observe is given, until ctx ends.
 func startPresenceReports(ctx context.Context, ledger *ledgerGroup, participant string) (observe func(*pb.LedgerEventBatch)) {
+	if getCaller(ctx).claims.Scope == auth.ScopeAuditor {
+		return func(*pb.LedgerEventBatch) {}
+	}
 	delays := make(chan time.Duration, 1)
 	go func() {
 		for delay := time.Duration(0); wait.SleepUnlessDone(ctx, delay); {

@@ -30,7 +30,7 @@ func newReadLimits() readLimits {
 func (l readLimits) admitQuery(ctx context.Context, query pb.Marshaler) (release func(), err error) {
 	client, hasCaller := ctx.Value(callerKey{}).(*caller)
 	switch {
-	case !hasCaller || client.isOperator():
+	case !hasCaller || client.seesEverything():
 		return func() {}, nil
 	case isLookup(query):
 		return l.lookups.acquireSlot(ctx, client.claims.Subject)

@@ -12,7 +12,7 @@ import (
 // redactCycle empties the legs that the caller neither pays nor receives, and
 // reports whether the caller may see the cycle at all.
 func (c *caller) redactCycle(cycle *pb.Cycle) bool {
-	if c.isOperator() {
+	if c.seesEverything() {
 		return true
 	}
 	isOwnLeg := func(leg *pb.Leg) bool { return leg.Payer == c.claims.Subject || leg.Payee == c.claims.Subject }
@@ -61,7 +61,7 @@ func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
 
 // redactExplanation keeps what names no third party.
 func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.ObligationExplanation {
-	if c.isOperator() {
+	if c.seesEverything() {
 		return explanation
 	}
 	redacted := &pb.ObligationExplanation{

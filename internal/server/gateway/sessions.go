@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -30,7 +32,10 @@ type tokenRegistry struct {
 
 	mutex    sync.Mutex
 	verified map[string]verifiedToken
-	// revoked maps a token ID to the Unix time in milliseconds at which the token expires.
+	// unrecorded holds the tokens that the registry has yet to confirm, by ID.
+	unrecorded map[string]*pb.TokenRecord
+	// revoked maps a token ID, or a result of getMemberRevocationID, to the Unix time
+	// in milliseconds by which every token that it covers has expired.
 	revoked     map[string]int64
 	refreshedAt time.Time
 	sessions    map[*session]struct{}
@@ -44,17 +49,18 @@ type verifiedToken struct {
 
 // session is one call in progress.
 type session struct {
-	tokenID string
-	cancel  context.CancelCauseFunc
+	claims auth.Claims
+	cancel context.CancelCauseFunc
 }
 
 func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 	return &tokenRegistry{
-		verifier: verifier,
-		loaded:   make(chan struct{}),
-		verified: map[string]verifiedToken{},
-		revoked:  map[string]int64{},
-		sessions: map[*session]struct{}{},
+		verifier:   verifier,
+		loaded:     make(chan struct{}),
+		verified:   map[string]verifiedToken{},
+		unrecorded: map[string]*pb.TokenRecord{},
+		revoked:    map[string]int64{},
+		sessions:   map[*session]struct{}{},
 	}
 }
 
@@ -69,13 +75,13 @@ func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx 
 	if r.refreshedAt.IsZero() {
 		return nil, claims, nil, errRevocationsUnknown
 	}
-	if _, isRevoked := r.revoked[claims.TokenID]; isRevoked {
+	if r.isRevokedLocked(claims) {
 		return nil, claims, nil, errTokenRevoked
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	expiry := time.AfterFunc(time.Until(claims.ExpiresAt), func() { cancel(errTokenExpired) })
 	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(errTokenKeyReplaced) })
-	started := &session{tokenID: claims.TokenID, cancel: cancel}
+	started := &session{claims: claims, cancel: cancel}
 	r.sessions[started] = struct{}{}
 	return ctx, claims, func() {
 		expiry.Stop()
@@ -102,6 +108,7 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	if verified.claims, err = r.verifier.VerifyToken(token); err != nil {
 		return verified, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
 	}
+	r.noteToken(verified.claims)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.verified) >= maxCachedTokens {
@@ -111,19 +118,42 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	return verified, nil
 }
 
+// getMemberRevocationID names the revocation of all of a participant's tokens. No token has such an ID.
+func getMemberRevocationID(participant string) string {
+	return fmt.Sprintf("member/%x", sha256.Sum256([]byte(participant)))
+}
+
+func (r *tokenRegistry) isRevoked(claims auth.Claims) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRevokedLocked(claims)
+}
+
+func (r *tokenRegistry) isRevokedLocked(claims auth.Claims) bool {
+	if _, isRevoked := r.revoked[claims.TokenID]; isRevoked || len(r.revoked) == 0 {
+		return isRevoked
+	}
+	// A member's revocation expires one MaxTokenLifetime after it was made.
+	expiresAtMS, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
+	return isRevoked && claims.Scope == auth.ScopeParticipant &&
+		claims.IssuedAtMS <= expiresAtMS-auth.MaxTokenLifetime.Milliseconds()
+}
+
 // addRevocations records tokens as revoked and ends their calls.
 func (r *tokenRegistry) addRevocations(tokens []*pb.RevokedToken) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	knownCount := len(r.revoked)
+	hasChanged := false
 	for _, token := range tokens {
-		r.revoked[token.TokenId] = max(r.revoked[token.TokenId], token.ExpiresAtMs)
+		if token.ExpiresAtMs > r.revoked[token.TokenId] {
+			r.revoked[token.TokenId], hasChanged = token.ExpiresAtMs, true
+		}
 	}
-	if len(r.revoked) == knownCount {
+	if !hasChanged {
 		return
 	}
 	for open := range r.sessions {
-		if _, isRevoked := r.revoked[open.tokenID]; isRevoked {
+		if r.isRevokedLocked(open.claims) {
 			open.cancel(errTokenRevoked)
 		}
 	}

@@ -27,14 +27,20 @@ const (
 var tokenScopes = map[pb.TokenRole]auth.Scope{
 	pb.TokenRole_TOKEN_ROLE_PARTICIPANT: auth.ScopeParticipant,
 	pb.TokenRole_TOKEN_ROLE_OPERATOR:    auth.ScopeOperator,
+	pb.TokenRole_TOKEN_ROLE_AUDITOR:     auth.ScopeAuditor,
 }
 
 func describeClaims(claims auth.Claims) *pb.Identity {
-	role := pb.TokenRole_TOKEN_ROLE_PARTICIPANT
-	if claims.Scope == auth.ScopeOperator {
-		role = pb.TokenRole_TOKEN_ROLE_OPERATOR
+	identity := &pb.Identity{
+		Subject: claims.Subject, TokenId: claims.TokenID,
+		ExpiresAtMs: claims.ExpiresAt.UnixMilli(), RenewableUntilMs: claims.RenewableUntilMS,
 	}
-	return &pb.Identity{Role: role, Subject: claims.Subject, TokenId: claims.TokenID, ExpiresAtMs: claims.ExpiresAt.UnixMilli()}
+	for role, scope := range tokenScopes {
+		if scope == claims.Scope {
+			identity.Role = role
+		}
+	}
+	return identity
 }
 
 // GetIdentity implements ClearingService.
@@ -46,7 +52,8 @@ func (g *Gateway) GetIdentity(ctx context.Context, _ *pb.GetIdentityRequest) (*p
 func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest) (*pb.IssueTokenResponse, error) {
 	scope, isKnown := tokenScopes[request.Role]
 	if !isKnown {
-		return nil, pb.NewError(codeInvalidArgument, "role=%s, expected TOKEN_ROLE_PARTICIPANT or TOKEN_ROLE_OPERATOR", request.Role)
+		return nil, pb.NewError(codeInvalidArgument,
+			"role=%s, expected TOKEN_ROLE_PARTICIPANT, TOKEN_ROLE_OPERATOR or TOKEN_ROLE_AUDITOR", request.Role)
 	}
 	if err := swap.ValidateParticipant("subject", request.Subject); err != nil {
 		return nil, err
@@ -54,6 +61,12 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	lifetimeMS, maxLifetimeMS := cmp.Or(request.LifetimeMs, defaultTokenLifetime.Milliseconds()), auth.MaxTokenLifetime.Milliseconds()
 	if lifetimeMS < 1000 || lifetimeMS > maxLifetimeMS {
 		return nil, pb.NewError(codeInvalidArgument, "lifetime_ms=%d, expected 1000 to %d", lifetimeMS, maxLifetimeMS)
+	}
+	renewalPeriod := auth.GetDefaultRenewalPeriod(scope)
+	if renewableMS := request.GetRenewableMs(); renewableMS < 0 || renewableMS > maxLifetimeMS {
+		return nil, pb.NewError(codeInvalidArgument, "renewable_ms=%d, expected 0 to %d", renewableMS, maxLifetimeMS)
+	} else if request.RenewableMs != nil {
+		renewalPeriod = time.Duration(renewableMS) * time.Millisecond
 	}
 	if !g.tokens.isFresh(maxRevocationAge) {
 		return nil, errRevocationsUnknown
@@ -63,26 +76,45 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 			return nil, err
 		}
 	}
-	token, claims, err := g.config.TokenIssuer.IssueToken(scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond)
+	token, claims, err := g.config.TokenIssuer.IssueRenewableToken(
+		scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod)
 	if err != nil {
 		return nil, pb.NewError(codeInternal, "sign the token: %v", err)
 	}
+	g.tokens.noteToken(claims)
 	g.logAction(ctx, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
+	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
+}
+
+// RenewToken implements ClearingService.
+func (g *Gateway) RenewToken(ctx context.Context, _ *pb.RenewTokenRequest) (*pb.IssueTokenResponse, error) {
+	token, claims, err := g.config.TokenIssuer.RenewToken(getCaller(ctx).claims)
+	if err != nil {
+		return nil, pb.NewError(codeInternal, "sign the token: %v", err)
+	}
+	g.tokens.noteToken(claims)
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	revocation, err := g.parseRevocation(request)
-	if err != nil {
+	revokedID, err := g.findRevokedID(ctx, request)
+	// A leaked token must be revocable while the registry is down.
+	isUnchecked := err.GetRetryable()
+	if err != nil && !isUnchecked {
 		return nil, err
 	}
+	// No renewal outlasts the longest lifetime.
+	revocation := &pb.RevokedToken{TokenId: revokedID, ExpiresAtMs: time.Now().Add(auth.MaxTokenLifetime).UnixMilli()}
 	// The revocation ends this call if it is of the caller's own token.
 	ctx = context.WithoutCancel(ctx)
 	results := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
 		return ledger.executeCommand(ctx, newRevokeCommand(revocation))
 	})
-	response := &pb.RevokeTokenResponse{TokenId: revocation.TokenId}
+	response := &pb.RevokeTokenResponse{Unchecked: isUnchecked}
+	if request.Participant == "" {
+		response.TokenId = revokedID
+	}
 	for index, result := range results {
 		if result.Error != nil {
 			response.UnreachableLedgers = append(response.UnreachableLedgers, g.ledgers[index].number)
@@ -92,26 +124,38 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return nil, results[0].Error
 	}
 	g.tokens.addRevocations([]*pb.RevokedToken{revocation})
-	g.logAction(ctx, "token revoked", "token_id", revocation.TokenId)
+	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", request.Participant)
 	return response, nil
 }
 
-func (g *Gateway) parseRevocation(request *pb.RevokeTokenRequest) (*pb.RevokedToken, *pb.Error) {
-	if (request.Token == "") == (request.TokenId == "") {
-		return nil, pb.NewError(codeInvalidArgument, "expected exactly one of token and token_id")
-	}
-	if request.Token == "" {
-		if err := auth.ValidateTokenID(request.TokenId); err != nil {
-			return nil, pb.NewError(codeInvalidArgument, "%v", err)
+// findRevokedID returns the ID of the revocation that request asks for, also with a retryable error.
+func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequest) (string, *pb.Error) {
+	switch given := request.Token + request.TokenId + request.Participant; given {
+	case "":
+	case request.Token:
+		claims, err := g.config.TokenVerifier.VerifyToken(given)
+		if err != nil {
+			return "", pb.NewError(codeInvalidArgument, "token: %v", err)
 		}
-		// An ID does not tell when its token expires, so the longest lifetime applies.
-		return &pb.RevokedToken{TokenId: request.TokenId, ExpiresAtMs: time.Now().Add(auth.MaxTokenLifetime).UnixMilli()}, nil
+		return claims.TokenID, nil
+	case request.TokenId:
+		if err := auth.ValidateTokenID(given); err != nil {
+			return "", pb.NewError(codeInvalidArgument, "%v", err)
+		}
+		records, err := g.findTokens(ctx, &pb.TokensQuery{TokenId: given})
+		if err == nil && len(records) == 0 {
+			err = pb.NewError(codeNotFound,
+				"no gateway has issued or seen token_id=%q; revoke an unused token by its text or its participant", given)
+		}
+		return given, err
+	case request.Participant:
+		if err := swap.ValidateParticipant("participant", given); err != nil {
+			return "", err
+		}
+		reference := memberReference{field: "participant", name: given}
+		return getMemberRevocationID(given), g.members.resolveMembers(ctx, []memberReference{reference})(reference)
 	}
-	claims, err := g.config.TokenVerifier.VerifyToken(request.Token)
-	if err != nil {
-		return nil, pb.NewError(codeInvalidArgument, "token: %v", err)
-	}
-	return &pb.RevokedToken{TokenId: claims.TokenID, ExpiresAtMs: claims.ExpiresAt.UnixMilli()}, nil
+	return "", pb.NewError(codeInvalidArgument, "expected exactly one of token, token_id and participant")
 }
 
 func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
@@ -143,7 +187,9 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 func copyRevocations(ledger *ledgerGroup, revoked map[string]int64, recorded []*pb.RevokedToken) {
 	missing := maps.Clone(revoked)
 	for _, token := range recorded {
-		delete(missing, token.TokenId)
+		if token.ExpiresAtMs >= missing[token.TokenId] {
+			delete(missing, token.TokenId)
+		}
 	}
 	var commands []*pb.LedgerCommand
 	for tokenID, expiresAtMS := range missing {

@@ -56,7 +56,7 @@ func (h *Host) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		if !isRegistryRequest(request) {
 			continue
 		}
-		if result := h.registry.applyCommand(request); entry.NeedsResponses {
+		if result := h.registry.applyCommand(request, entry.TimeMS); entry.NeedsResponses {
 			responses = slices.Insert(responses, index, pb.Encode(result))
 		}
 	}

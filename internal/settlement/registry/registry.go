@@ -1,6 +1,6 @@
 // Package registry implements the network-wide state that no single ledger
-// owns: the names of the members. It performs no I/O. Host replicates it in the
-// group of coordinator shard 1.
+// owns: the names of the members, and the tokens in use. It performs no I/O.
+// Host replicates it in the group of coordinator shard 1.
 //
 // Invariants: a member is never removed or renamed, so a cached name stays
 // valid; and only import_members adds a look-alike of a member.
@@ -29,9 +29,10 @@ type state struct {
 	// keyNumbers is indexed by member number, and firstMembers by key number.
 	keyNumbers, firstMembers []int32
 	importedClusterID        string
+	tokens                   tokenTable
 }
 
-func (s *state) applyCommand(request machine.Request) *pb.RegistryResult {
+func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.RegistryResult {
 	command := &pb.RegistryCommand{}
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
@@ -51,6 +52,8 @@ func (s *state) applyCommand(request machine.Request) *pb.RegistryResult {
 		for _, member := range kind.ImportMembers.GetNames() {
 			s.addMember(member)
 		}
+	case *pb.RegistryCommand_RecordTokens:
+		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_FinishImport:
 		s.importedClusterID = kind.FinishImport
 	default:
@@ -72,6 +75,8 @@ func (s *state) executeQuery(request machine.Request) *pb.RegistryResult {
 		for index := kind.MembersFromIndex; index < result.MemberCount && len(result.Members) < pageSize; index++ {
 			result.Members = append(result.Members, s.names.GetString(int32(index)))
 		}
+	case *pb.RegistryQuery_Tokens:
+		result.Tokens = s.tokens.findTokens(kind.Tokens)
 	case *pb.RegistryQuery_FindMembers:
 		for _, member := range kind.FindMembers.GetNames() {
 			result.Matches = append(result.Matches, s.findMember(member))
@@ -127,13 +132,15 @@ func (s *state) addMember(member *pb.MemberName) {
 	s.keyNumbers = append(s.keyNumbers, keyNumber)
 }
 
-// captureSnapshot takes constant time, because the lists are append-only. Its
+// captureSnapshot copies no name, because the lists are append-only. Its
 // result may run concurrently with later commands.
 func (s *state) captureSnapshot() (encode func() []byte) {
 	const membersField = 3
 	names, keys, keyNumbers := s.names.StringList, s.lookalikeKeys.StringList, s.keyNumbers
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
+	header.Tokens, header.TokensPurgedAtMs = s.tokens.listRecords(), s.tokens.purgedAtMS
 	return func() []byte {
+		sortTokens(header.Tokens)
 		encoded, member := pb.Encode(header), &pb.MemberName{}
 		for memberNumber, keyNumber := range keyNumbers {
 			member.Name, member.LookalikeKey = names.GetString(int32(memberNumber)), keys.GetString(keyNumber)
@@ -156,6 +163,8 @@ func decodeSnapshot(encoded []byte) (*state, error) {
 			snapshot.FormatVersion, snapshotFormatVersion)
 	}
 	restored := &state{importedClusterID: snapshot.ImportedClusterId}
+	restored.tokens.recordTokens(snapshot.Tokens, 0)
+	restored.tokens.purgedAtMS = snapshot.TokensPurgedAtMs
 	for _, member := range snapshot.Members {
 		restored.addMember(member)
 	}

@@ -86,6 +86,8 @@ const (
 	TokenRole_TOKEN_ROLE_UNSPECIFIED TokenRole = 0
 	TokenRole_TOKEN_ROLE_PARTICIPANT TokenRole = 1
 	TokenRole_TOKEN_ROLE_OPERATOR    TokenRole = 2
+	// Reads whatever an operator can, and changes nothing.
+	TokenRole_TOKEN_ROLE_AUDITOR TokenRole = 3
 )
 
 // Enum value maps for TokenRole.
@@ -94,11 +96,13 @@ var (
 		0: "TOKEN_ROLE_UNSPECIFIED",
 		1: "TOKEN_ROLE_PARTICIPANT",
 		2: "TOKEN_ROLE_OPERATOR",
+		3: "TOKEN_ROLE_AUDITOR",
 	}
 	TokenRole_value = map[string]int32{
 		"TOKEN_ROLE_UNSPECIFIED": 0,
 		"TOKEN_ROLE_PARTICIPANT": 1,
 		"TOKEN_ROLE_OPERATOR":    2,
+		"TOKEN_ROLE_AUDITOR":     3,
 	}
 )
 
@@ -2623,11 +2627,13 @@ type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  TokenRole              `protobuf:"varint,1,opt,name=role,proto3,enum=cervane.v1.TokenRole" json:"role,omitempty"`
 	// The participant's ID, or the operator's name.
-	Subject       string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	TokenId       string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	ExpiresAtMs   int64  `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subject     string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	TokenId     string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	ExpiresAtMs int64  `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The latest expiry that RenewToken can give, or 0.
+	RenewableUntilMs int64 `protobuf:"varint,5,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -2684,6 +2690,13 @@ func (x *Identity) GetTokenId() string {
 func (x *Identity) GetExpiresAtMs() int64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Identity) GetRenewableUntilMs() int64 {
+	if x != nil {
+		return x.RenewableUntilMs
 	}
 	return 0
 }
@@ -3374,6 +3387,303 @@ func (*AddMemberResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
+type AddMembersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participants  []string               `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMembersRequest) Reset() {
+	*x = AddMembersRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMembersRequest) ProtoMessage() {}
+
+func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
+func (*AddMembersRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *AddMembersRequest) GetParticipants() []string {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+type MemberRejection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberRejection) Reset() {
+	*x = MemberRejection{}
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberRejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberRejection) ProtoMessage() {}
+
+func (x *MemberRejection) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
+func (*MemberRejection) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *MemberRejection) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MemberRejection) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+// AddMembersResponse names the participants that are not members. All others are.
+type AddMembersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rejections    []*MemberRejection     `protobuf:"bytes,1,rep,name=rejections,proto3" json:"rejections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMembersResponse) Reset() {
+	*x = AddMembersResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMembersResponse) ProtoMessage() {}
+
+func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
+func (*AddMembersResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *AddMembersResponse) GetRejections() []*MemberRejection {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
+type ListMembersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMembersRequest) Reset() {
+	*x = ListMembersRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMembersRequest) ProtoMessage() {}
+
+func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
+func (*ListMembersRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ListMembersRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListMembersRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type Member struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Member) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+type ListMembersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	MemberCount   uint32                 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMembersResponse) Reset() {
+	*x = ListMembersResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMembersResponse) ProtoMessage() {}
+
+func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
+func (*ListMembersResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ListMembersResponse) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListMembersResponse) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 // ConfigureParticipantRequest changes the settings that are present. With none, it only opens the accounts.
 type ConfigureParticipantRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3394,7 +3704,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3716,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3729,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -3480,7 +3790,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3802,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3815,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -3531,7 +3841,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3853,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3866,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -3602,7 +3912,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3924,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3937,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type IssueTokenRequest struct {
@@ -3636,14 +3946,17 @@ type IssueTokenRequest struct {
 	// The participant's ID, or the operator's name.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// 0 selects 24 hours.
-	LifetimeMs    int64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	LifetimeMs int64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	// How long from now its holder can keep the token valid by renewing it, at most 366 days. If absent, that is 366
+	// days for a participant and 0 for the other roles.
+	RenewableMs   *int64 `protobuf:"varint,4,opt,name=renewable_ms,json=renewableMs,proto3,oneof" json:"renewable_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3968,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3981,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -3692,6 +4005,13 @@ func (x *IssueTokenRequest) GetLifetimeMs() int64 {
 	return 0
 }
 
+func (x *IssueTokenRequest) GetRenewableMs() int64 {
+	if x != nil && x.RenewableMs != nil {
+		return *x.RenewableMs
+	}
+	return 0
+}
+
 type IssueTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -3702,7 +4022,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +4034,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +4047,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -3744,18 +4064,221 @@ func (x *IssueTokenResponse) GetIdentity() *Identity {
 	return nil
 }
 
-// RevokeTokenRequest names a token by exactly one of token and token_id.
-type RevokeTokenRequest struct {
+type RenewTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	TokenId       string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewTokenRequest) Reset() {
+	*x = RenewTokenRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewTokenRequest) ProtoMessage() {}
+
+func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
+func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+}
+
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ListTokensRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *ListTokensRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListTokensRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListedToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without renewable_until_ms.
+	Identity      *Identity `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Revoked       bool      `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedToken) Reset() {
+	*x = ListedToken{}
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedToken) ProtoMessage() {}
+
+func (x *ListedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
+func (*ListedToken) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ListedToken) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *ListedToken) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*ListedToken         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *ListTokensResponse) GetTokens() []*ListedToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// RevokeTokenRequest has exactly one of its fields. An ID that no gateway has issued or seen is NOT_FOUND.
+type RevokeTokenRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	TokenId string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// Revokes every token that this member has been issued so far.
+	Participant   string `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +4290,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +4303,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -3797,18 +4320,27 @@ func (x *RevokeTokenRequest) GetTokenId() string {
 	return ""
 }
 
+func (x *RevokeTokenRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
 type RevokeTokenResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The ledgers that did not record the revocation. One ledger is enough for every gateway that reaches it.
 	UnreachableLedgers []uint32 `protobuf:"varint,2,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True if the registry did not answer, so that a mistyped ID or name was not noticed.
+	Unchecked     bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +4352,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +4365,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -3848,6 +4380,13 @@ func (x *RevokeTokenResponse) GetUnreachableLedgers() []uint32 {
 		return x.UnreachableLedgers
 	}
 	return nil
+}
+
+func (x *RevokeTokenResponse) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
 }
 
 // InjectFaultRequest has the fields of an entry of faults.json.
@@ -3865,7 +4404,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +4416,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +4429,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -3936,7 +4475,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4487,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4500,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -4161,12 +4700,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	" \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\v \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\f \x01(\x03R\x06timeMs\"\x14\n" +
-	"\x12GetIdentityRequest\"\x8e\x01\n" +
+	"\x12GetIdentityRequest\"\xbc\x01\n" +
 	"\bIdentity\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12\"\n" +
-	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\"\x13\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12,\n" +
+	"\x12renewable_until_ms\x18\x05 \x01(\x03R\x10renewableUntilMs\"\x13\n" +
 	"\x11GetNetworkRequest\"\x96\x01\n" +
 	"\x11LedgerDescription\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x1a\n" +
@@ -4215,7 +4755,26 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\afinders\x18\x04 \x03(\v2\x16.cervane.v1.FinderInfoR\afinders\"4\n" +
 	"\x10AddMemberRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x13\n" +
-	"\x11AddMemberResponse\"\xb1\x02\n" +
+	"\x11AddMemberResponse\"7\n" +
+	"\x11AddMembersRequest\x12\"\n" +
+	"\fparticipants\x18\x01 \x03(\tR\fparticipants\"P\n" +
+	"\x0fMemberRejection\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12'\n" +
+	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\"Q\n" +
+	"\x12AddMembersResponse\x12;\n" +
+	"\n" +
+	"rejections\x18\x01 \x03(\v2\x1b.cervane.v1.MemberRejectionR\n" +
+	"rejections\"I\n" +
+	"\x12ListMembersRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"*\n" +
+	"\x06Member\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x8e\x01\n" +
+	"\x13ListMembersResponse\x12,\n" +
+	"\amembers\x18\x01 \x03(\v2\x12.cervane.v1.MemberR\amembers\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\xb1\x02\n" +
 	"\x1bConfigureParticipantRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -4240,21 +4799,37 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
 	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
 	"\t_lease_ms\"\x15\n" +
-	"\x13PauseLedgerResponse\"y\n" +
+	"\x13PauseLedgerResponse\"\xb2\x01\n" +
 	"\x11IssueTokenRequest\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
 	"\vlifetime_ms\x18\x03 \x01(\x03R\n" +
-	"lifetimeMs\"\\\n" +
+	"lifetimeMs\x12&\n" +
+	"\frenewable_ms\x18\x04 \x01(\x03H\x00R\vrenewableMs\x88\x01\x01B\x0f\n" +
+	"\r_renewable_ms\"\\\n" +
 	"\x12IssueTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x120\n" +
-	"\bidentity\x18\x02 \x01(\v2\x14.cervane.v1.IdentityR\bidentity\"E\n" +
+	"\bidentity\x18\x02 \x01(\v2\x14.cervane.v1.IdentityR\bidentity\"\x13\n" +
+	"\x11RenewTokenRequest\"b\n" +
+	"\x11ListTokensRequest\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"Y\n" +
+	"\vListedToken\x120\n" +
+	"\bidentity\x18\x01 \x01(\v2\x14.cervane.v1.IdentityR\bidentity\x12\x18\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\"m\n" +
+	"\x12ListTokensResponse\x12/\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.ListedTokenR\x06tokens\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"g\n" +
 	"\x12RevokeTokenRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"a\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\tR\vparticipant\"\x7f\n" +
 	"\x13RevokeTokenResponse\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12/\n" +
-	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\"\x9a\x01\n" +
+	"\x13unreachable_ledgers\x18\x02 \x03(\rR\x12unreachableLedgers\x12\x1c\n" +
+	"\tunchecked\x18\x03 \x01(\bR\tunchecked\"\x9a\x01\n" +
 	"\x12InjectFaultRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1f\n" +
@@ -4267,11 +4842,12 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x1bCYCLE_SELECTION_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CYCLE_SELECTION_IN_FLIGHT\x10\x01\x12\x1c\n" +
 	"\x18CYCLE_SELECTION_FINISHED\x10\x02\x12\x1a\n" +
-	"\x16CYCLE_SELECTION_RECENT\x10\x03*\\\n" +
+	"\x16CYCLE_SELECTION_RECENT\x10\x03*t\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
-	"\x13TOKEN_ROLE_OPERATOR\x10\x022\xb6\x18\n" +
+	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x81\x1b\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12S\n" +
@@ -4310,11 +4886,18 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"GetNetwork\x12\x1d.cervane.v1.GetNetworkRequest\x1a\x13.cervane.v1.Network\"\x03\x90\x02\x01\x12W\n" +
 	"\x10GetClusterStatus\x12#.cervane.v1.GetClusterStatusRequest\x1a\x19.cervane.v1.ClusterStatus\"\x03\x90\x02\x01\x12M\n" +
-	"\tAddMember\x12\x1c.cervane.v1.AddMemberRequest\x1a\x1d.cervane.v1.AddMemberResponse\"\x03\x90\x02\x02\x12n\n" +
+	"\tAddMember\x12\x1c.cervane.v1.AddMemberRequest\x1a\x1d.cervane.v1.AddMemberResponse\"\x03\x90\x02\x02\x12P\n" +
+	"\n" +
+	"AddMembers\x12\x1d.cervane.v1.AddMembersRequest\x1a\x1e.cervane.v1.AddMembersResponse\"\x03\x90\x02\x02\x12S\n" +
+	"\vListMembers\x12\x1e.cervane.v1.ListMembersRequest\x1a\x1f.cervane.v1.ListMembersResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x14ConfigureParticipant\x12'.cervane.v1.ConfigureParticipantRequest\x1a(.cervane.v1.ConfigureParticipantResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vPauseLedger\x12\x1e.cervane.v1.PauseLedgerRequest\x1a\x1f.cervane.v1.PauseLedgerResponse\"\x03\x90\x02\x02\x12K\n" +
 	"\n" +
-	"IssueToken\x12\x1d.cervane.v1.IssueTokenRequest\x1a\x1e.cervane.v1.IssueTokenResponse\x12S\n" +
+	"IssueToken\x12\x1d.cervane.v1.IssueTokenRequest\x1a\x1e.cervane.v1.IssueTokenResponse\x12P\n" +
+	"\n" +
+	"RenewToken\x12\x1d.cervane.v1.RenewTokenRequest\x1a\x1e.cervane.v1.IssueTokenResponse\"\x03\x90\x02\x02\x12P\n" +
+	"\n" +
+	"ListTokens\x12\x1d.cervane.v1.ListTokensRequest\x1a\x1e.cervane.v1.ListTokensResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vRevokeToken\x12\x1e.cervane.v1.RevokeTokenRequest\x1a\x1f.cervane.v1.RevokeTokenResponse\"\x03\x90\x02\x02\x12N\n" +
 	"\vInjectFault\x12\x1e.cervane.v1.InjectFaultRequest\x1a\x1f.cervane.v1.InjectFaultResponseB\x9a\x01\n" +
 	"\x0ecom.cervane.v1B\bApiProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
@@ -4334,7 +4917,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -4386,33 +4969,43 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ClusterStatus)(nil),                  // 47: cervane.v1.ClusterStatus
 	(*AddMemberRequest)(nil),               // 48: cervane.v1.AddMemberRequest
 	(*AddMemberResponse)(nil),              // 49: cervane.v1.AddMemberResponse
-	(*ConfigureParticipantRequest)(nil),    // 50: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 51: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 52: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 53: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 54: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 55: cervane.v1.IssueTokenResponse
-	(*RevokeTokenRequest)(nil),             // 56: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 57: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 58: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 59: cervane.v1.InjectFaultResponse
-	nil,                                    // 60: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 61: cervane.v1.Error
-	(*Obligation)(nil),                     // 62: cervane.v1.Obligation
-	(*Account)(nil),                        // 63: cervane.v1.Account
-	(ObligationState)(0),                   // 64: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 65: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 66: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 67: cervane.v1.CycleStatus
-	(*ObligationExplanation)(nil),          // 68: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 69: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 70: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 71: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 72: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 73: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 74: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 75: cervane.v1.FinderStatus
-	(*LedgerEventBatch)(nil),               // 76: cervane.v1.LedgerEventBatch
+	(*AddMembersRequest)(nil),              // 50: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 51: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 52: cervane.v1.AddMembersResponse
+	(*ListMembersRequest)(nil),             // 53: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 54: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 55: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 56: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 57: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 58: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 59: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 60: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 61: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 62: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 63: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 64: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 65: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 66: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 67: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 68: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 69: cervane.v1.InjectFaultResponse
+	nil,                                    // 70: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 71: cervane.v1.Error
+	(*Obligation)(nil),                     // 72: cervane.v1.Obligation
+	(*Account)(nil),                        // 73: cervane.v1.Account
+	(ObligationState)(0),                   // 74: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 75: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 76: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 77: cervane.v1.CycleStatus
+	(*ObligationExplanation)(nil),          // 78: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 79: cervane.v1.Statement
+	(*SwapTerms)(nil),                      // 80: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 81: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 82: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 83: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 84: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 85: cervane.v1.FinderStatus
+	(*LedgerEventBatch)(nil),               // 86: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -4422,127 +5015,140 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	6,  // 4: cervane.v1.Write.transfer:type_name -> cervane.v1.TransferRequest
 	7,  // 5: cervane.v1.Write.deposit:type_name -> cervane.v1.FundsRequest
 	7,  // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
-	61, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	62, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	63, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	64, // 10: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	71, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	72, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	73, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	74, // 10: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	8,  // 11: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	9,  // 12: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	65, // 13: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	61, // 14: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	66, // 15: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	75, // 13: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	71, // 14: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	76, // 15: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	13, // 16: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	67, // 17: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	77, // 17: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,  // 18: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	66, // 19: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	64, // 20: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	62, // 21: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	62, // 22: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	68, // 23: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	63, // 24: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	69, // 25: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	70, // 26: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	71, // 27: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	72, // 28: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	76, // 19: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	74, // 20: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	72, // 21: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	72, // 22: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	78, // 23: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	73, // 24: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	79, // 25: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	80, // 26: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	81, // 27: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	82, // 28: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
 	28, // 29: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	72, // 30: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	60, // 31: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	66, // 32: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	82, // 30: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	70, // 31: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	76, // 32: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,  // 33: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	40, // 34: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
 	40, // 35: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
 	43, // 36: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	73, // 37: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	83, // 37: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
 	43, // 38: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	74, // 39: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	75, // 40: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	84, // 39: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	85, // 40: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
 	44, // 41: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
 	45, // 42: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
 	46, // 43: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	63, // 44: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,  // 45: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	38, // 46: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	2,  // 47: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,  // 48: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,  // 49: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,  // 50: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,  // 51: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	7,  // 52: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	7,  // 53: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	10, // 54: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	10, // 55: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	65, // 56: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	12, // 57: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	12, // 58: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	15, // 59: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	16, // 60: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	15, // 61: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	18, // 62: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	19, // 63: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	18, // 64: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	18, // 65: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	22, // 66: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	23, // 67: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	22, // 68: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	25, // 69: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	27, // 70: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	30, // 71: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	31, // 72: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	33, // 73: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	34, // 74: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	35, // 75: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	37, // 76: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	39, // 77: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	42, // 78: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	48, // 79: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	50, // 80: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	52, // 81: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	54, // 82: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	56, // 83: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	58, // 84: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	9,  // 85: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	11, // 86: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	9,  // 87: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	9,  // 88: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	9,  // 89: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	9,  // 90: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	9,  // 91: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11, // 92: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	11, // 93: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	66, // 94: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	14, // 95: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	14, // 96: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	66, // 97: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	17, // 98: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	66, // 99: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	62, // 100: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	20, // 101: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	62, // 102: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	21, // 103: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	63, // 104: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	24, // 105: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	63, // 106: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	26, // 107: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	29, // 108: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	32, // 109: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	32, // 110: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	76, // 111: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	76, // 112: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	36, // 113: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	38, // 114: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	41, // 115: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	47, // 116: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	49, // 117: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	51, // 118: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	53, // 119: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	55, // 120: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	57, // 121: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	59, // 122: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	85, // [85:123] is the sub-list for method output_type
-	47, // [47:85] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	71, // 44: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	51, // 45: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	54, // 46: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	73, // 47: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,  // 48: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	38, // 49: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	38, // 50: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	64, // 51: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,  // 52: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,  // 53: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,  // 54: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,  // 55: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,  // 56: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	7,  // 57: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	7,  // 58: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	10, // 59: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	10, // 60: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	75, // 61: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	12, // 62: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	12, // 63: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	15, // 64: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	16, // 65: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	15, // 66: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	18, // 67: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	19, // 68: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	18, // 69: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	18, // 70: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	22, // 71: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	23, // 72: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	22, // 73: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	25, // 74: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	27, // 75: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	30, // 76: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	31, // 77: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	33, // 78: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	34, // 79: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	35, // 80: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	37, // 81: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	39, // 82: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	42, // 83: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	48, // 84: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	50, // 85: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	53, // 86: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	56, // 87: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	58, // 88: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	60, // 89: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	62, // 90: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	63, // 91: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	66, // 92: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	68, // 93: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	9,  // 94: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	11, // 95: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	9,  // 96: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	9,  // 97: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	9,  // 98: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	9,  // 99: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	9,  // 100: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	11, // 101: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	11, // 102: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	76, // 103: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	14, // 104: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	14, // 105: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	76, // 106: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	17, // 107: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	76, // 108: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	72, // 109: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	20, // 110: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	72, // 111: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	21, // 112: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	73, // 113: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	24, // 114: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	73, // 115: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	26, // 116: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	29, // 117: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	32, // 118: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	32, // 119: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	86, // 120: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	86, // 121: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	36, // 122: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	38, // 123: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	41, // 124: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	47, // 125: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	49, // 126: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	52, // 127: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	55, // 128: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	57, // 129: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	59, // 130: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	61, // 131: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	61, // 132: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	65, // 133: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	67, // 134: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	69, // 135: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	94, // [94:136] is the sub-list for method output_type
+	52, // [52:94] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -4563,15 +5169,16 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Deposit)(nil),
 		(*Write_Withdraw)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -84,6 +84,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_RegisterMembers
 	//	*RegistryCommand_ImportMembers
 	//	*RegistryCommand_FinishImport
+	//	*RegistryCommand_RecordTokens
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -153,6 +154,15 @@ func (x *RegistryCommand) GetFinishImport() string {
 	return ""
 }
 
+func (x *RegistryCommand) GetRecordTokens() *TokenRecords {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_RecordTokens); ok {
+			return x.RecordTokens
+		}
+	}
+	return nil
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -172,11 +182,17 @@ type RegistryCommand_FinishImport struct {
 	FinishImport string `protobuf:"bytes,3,opt,name=finish_import,json=finishImport,proto3,oneof"`
 }
 
+type RegistryCommand_RecordTokens struct {
+	RecordTokens *TokenRecords `protobuf:"bytes,20,opt,name=record_tokens,json=recordTokens,proto3,oneof"`
+}
+
 func (*RegistryCommand_RegisterMembers) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ImportMembers) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_FinishImport) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
 
 type MemberNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -222,12 +238,210 @@ func (x *MemberNames) GetNames() []*MemberName {
 	return nil
 }
 
+type TokenRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Scope         string                 `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	IssuedAtMs    int64                  `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRecord) Reset() {
+	*x = TokenRecord{}
+	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRecord) ProtoMessage() {}
+
+func (x *TokenRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
+func (*TokenRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenRecord) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *TokenRecord) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *TokenRecord) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *TokenRecord) GetIssuedAtMs() int64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
+func (x *TokenRecord) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+type TokenRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRecords) Reset() {
+	*x = TokenRecords{}
+	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRecords) ProtoMessage() {}
+
+func (x *TokenRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
+func (*TokenRecords) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TokenRecords) GetTokens() []*TokenRecord {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+// TokensQuery selects one token by token_id, or else a page of those that expire after valid_at_ms.
+type TokensQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	AfterTokenId  string                 `protobuf:"bytes,3,opt,name=after_token_id,json=afterTokenId,proto3" json:"after_token_id,omitempty"`
+	ValidAtMs     int64                  `protobuf:"varint,4,opt,name=valid_at_ms,json=validAtMs,proto3" json:"valid_at_ms,omitempty"`
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokensQuery) Reset() {
+	*x = TokensQuery{}
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokensQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokensQuery) ProtoMessage() {}
+
+func (x *TokensQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokensQuery.ProtoReflect.Descriptor instead.
+func (*TokensQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokensQuery) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *TokensQuery) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *TokensQuery) GetAfterTokenId() string {
+	if x != nil {
+		return x.AfterTokenId
+	}
+	return ""
+}
+
+func (x *TokensQuery) GetValidAtMs() int64 {
+	if x != nil {
+		return x.ValidAtMs
+	}
+	return 0
+}
+
+func (x *TokensQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type RegistryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*RegistryQuery_MembersFromIndex
 	//	*RegistryQuery_FindMembers
+	//	*RegistryQuery_Tokens
 	Kind          isRegistryQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -235,7 +449,7 @@ type RegistryQuery struct {
 
 func (x *RegistryQuery) Reset() {
 	*x = RegistryQuery{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +461,7 @@ func (x *RegistryQuery) String() string {
 func (*RegistryQuery) ProtoMessage() {}
 
 func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +474,7 @@ func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryQuery.ProtoReflect.Descriptor instead.
 func (*RegistryQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegistryQuery) GetKind() isRegistryQuery_Kind {
@@ -288,6 +502,15 @@ func (x *RegistryQuery) GetFindMembers() *MemberNames {
 	return nil
 }
 
+func (x *RegistryQuery) GetTokens() *TokensQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryQuery_Tokens); ok {
+			return x.Tokens
+		}
+	}
+	return nil
+}
+
 type isRegistryQuery_Kind interface {
 	isRegistryQuery_Kind()
 }
@@ -302,9 +525,16 @@ type RegistryQuery_FindMembers struct {
 	FindMembers *MemberNames `protobuf:"bytes,2,opt,name=find_members,json=findMembers,proto3,oneof"`
 }
 
+type RegistryQuery_Tokens struct {
+	// Answered with tokens.
+	Tokens *TokensQuery `protobuf:"bytes,20,opt,name=tokens,proto3,oneof"`
+}
+
 func (*RegistryQuery_MembersFromIndex) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_FindMembers) isRegistryQuery_Kind() {}
+
+func (*RegistryQuery_Tokens) isRegistryQuery_Kind() {}
 
 // RegistryResult answers a command or a query.
 type RegistryResult struct {
@@ -316,14 +546,15 @@ type RegistryResult struct {
 	Members     []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	MemberCount uint32   `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// The argument of the latest finish_import.
-	ImportedClusterId string `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
+	ImportedClusterId string         `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
+	Tokens            []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegistryResult) Reset() {
 	*x = RegistryResult{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +566,7 @@ func (x *RegistryResult) String() string {
 func (*RegistryResult) ProtoMessage() {}
 
 func (x *RegistryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +579,7 @@ func (x *RegistryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResult.ProtoReflect.Descriptor instead.
 func (*RegistryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegistryResult) GetError() *Error {
@@ -386,19 +617,29 @@ func (x *RegistryResult) GetImportedClusterId() string {
 	return ""
 }
 
+func (x *RegistryResult) GetTokens() []*TokenRecord {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 type RegistrySnapshot struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion     uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ImportedClusterId string                 `protobuf:"bytes,2,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	// In registration order.
-	Members       []*MemberName `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members []*MemberName `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// In ID order.
+	Tokens           []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	TokensPurgedAtMs int64          `protobuf:"varint,21,opt,name=tokens_purged_at_ms,json=tokensPurgedAtMs,proto3" json:"tokens_purged_at_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegistrySnapshot) Reset() {
 	*x = RegistrySnapshot{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +651,7 @@ func (x *RegistrySnapshot) String() string {
 func (*RegistrySnapshot) ProtoMessage() {}
 
 func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +664,7 @@ func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySnapshot.ProtoReflect.Descriptor instead.
 func (*RegistrySnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistrySnapshot) GetFormatVersion() uint32 {
@@ -447,6 +688,20 @@ func (x *RegistrySnapshot) GetMembers() []*MemberName {
 	return nil
 }
 
+func (x *RegistrySnapshot) GetTokens() []*TokenRecord {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *RegistrySnapshot) GetTokensPurgedAtMs() int64 {
+	if x != nil {
+		return x.TokensPurgedAtMs
+	}
+	return 0
+}
+
 var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_registry_proto_rawDesc = "" +
@@ -456,28 +711,48 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\"\xc8\x01\n" +
+	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\"\x89\x02\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
-	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImportB\x06\n" +
+	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12?\n" +
+	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokensB\x06\n" +
 	"\x04kind\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x85\x01\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x9e\x01\n" +
+	"\vTokenRecord\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
+	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12 \n" +
+	"\fissued_at_ms\x18\x04 \x01(\x03R\n" +
+	"issuedAtMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\"?\n" +
+	"\fTokenRecords\x12/\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\x9e\x01\n" +
+	"\vTokensQuery\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +
+	"\x0eafter_token_id\x18\x03 \x01(\tR\fafterTokenId\x12\x1e\n" +
+	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xb8\x01\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
-	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembersB\x06\n" +
-	"\x04kind\"\xc0\x01\n" +
+	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
+	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokensB\x06\n" +
+	"\x04kind\"\xf1\x01\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12!\n" +
 	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12.\n" +
-	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\"\x9b\x01\n" +
+	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
+	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xfb\x01\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
-	"\amembers\x18\x03 \x03(\v2\x16.cervane.v1.MemberNameR\amembersB\x9f\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x16.cervane.v1.MemberNameR\amembers\x12/\n" +
+	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12-\n" +
+	"\x13tokens_purged_at_ms\x18\x15 \x01(\x03R\x10tokensPurgedAtMsB\x9f\x01\n" +
 	"\x0ecom.cervane.v1B\rRegistryProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -494,28 +769,36 @@ func file_cervane_v1_registry_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_registry_proto_rawDescData
 }
 
-var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_registry_proto_goTypes = []any{
 	(*MemberName)(nil),       // 0: cervane.v1.MemberName
 	(*RegistryCommand)(nil),  // 1: cervane.v1.RegistryCommand
 	(*MemberNames)(nil),      // 2: cervane.v1.MemberNames
-	(*RegistryQuery)(nil),    // 3: cervane.v1.RegistryQuery
-	(*RegistryResult)(nil),   // 4: cervane.v1.RegistryResult
-	(*RegistrySnapshot)(nil), // 5: cervane.v1.RegistrySnapshot
-	(*Error)(nil),            // 6: cervane.v1.Error
+	(*TokenRecord)(nil),      // 3: cervane.v1.TokenRecord
+	(*TokenRecords)(nil),     // 4: cervane.v1.TokenRecords
+	(*TokensQuery)(nil),      // 5: cervane.v1.TokensQuery
+	(*RegistryQuery)(nil),    // 6: cervane.v1.RegistryQuery
+	(*RegistryResult)(nil),   // 7: cervane.v1.RegistryResult
+	(*RegistrySnapshot)(nil), // 8: cervane.v1.RegistrySnapshot
+	(*Error)(nil),            // 9: cervane.v1.Error
 }
 var file_cervane_v1_registry_proto_depIdxs = []int32{
-	2, // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
-	2, // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
-	0, // 2: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
-	2, // 3: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
-	6, // 4: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
-	0, // 5: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
+	2,  // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
+	4,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
+	0,  // 3: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
+	3,  // 4: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
+	2,  // 5: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
+	5,  // 6: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
+	9,  // 7: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
+	3,  // 8: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
+	0,  // 9: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
+	3,  // 10: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_registry_proto_init() }
@@ -528,10 +811,12 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_RegisterMembers)(nil),
 		(*RegistryCommand_ImportMembers)(nil),
 		(*RegistryCommand_FinishImport)(nil),
+		(*RegistryCommand_RecordTokens)(nil),
 	}
-	file_cervane_v1_registry_proto_msgTypes[3].OneofWrappers = []any{
+	file_cervane_v1_registry_proto_msgTypes[6].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
+		(*RegistryQuery_Tokens)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -539,7 +824,7 @@ func file_cervane_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_registry_proto_rawDesc), len(file_cervane_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
 import {createParticipantPage} from './pages/participant.js';
 import {createSearchPage} from './pages/search.js';
-import {isOperator, loadSession, session} from './session.js';
+import {loadSession, seesEverything, session} from './session.js';
 
 /** @import {Child, Page} from './types.js' */
 
@@ -28,7 +28,7 @@ const PAGES = new Map([
 ]);
 
 function createHomePage() {
-  return isOperator() ? createOverviewPage() : createParticipantPage(new URLSearchParams({id: session.identity.subject}));
+  return seesEverything() ? createOverviewPage() : createParticipantPage(new URLSearchParams({id: session.identity.subject}));
 }
 
 function signOut() {
@@ -66,12 +66,12 @@ function createHeader() {
   return createElement('header', {},
     createElement('span', {class: 'brand'}, createElement('img', {src: 'icon.svg', alt: '', width: 24, height: 24}), 'Cervane'),
     createElement('nav', {},
-      createLink('', {}, isOperator() ? 'Overview' : 'Accounts'),
+      createLink('', {}, seesEverything() ? 'Overview' : 'Accounts'),
       createLink('cycles', {}, 'Cycles'),
       createLink('obligations', {}, 'Obligations'),
       createLink('attention', {}, 'Overdue and in doubt')),
     search,
-    createElement('span', {}, `${session.identity.subject} · ${isOperator() ? 'operator' : 'participant'}`),
+    createElement('span', {}, `${session.identity.subject} · ${session.identity.role.replace('TOKEN_ROLE_', '').toLowerCase()}`),
     signOutButton);
 }
 
@@ -140,7 +140,7 @@ async function startConsole() {
     showSignIn(getErrorMessage(error));
     return;
   }
-  if (isOperator()) {
+  if (seesEverything()) {
     runMonitor();
   }
   const main = createElement('main');

@@ -11,6 +11,7 @@ export async function loadSession() {
   [session.identity, session.network] = await Promise.all([callApi('GetIdentity'), callApi('GetNetwork')]);
 }
 
-export function isOperator() {
-  return session.identity.role === 'TOKEN_ROLE_OPERATOR';
+/** Reports whether the token is an operator's or an auditor's. */
+export function seesEverything() {
+  return session.identity.role !== 'TOKEN_ROLE_PARTICIPANT';
 }

@@ -133,6 +133,12 @@ const (
 	// ClearingServiceAddMemberProcedure is the fully-qualified name of the ClearingService's AddMember
 	// RPC.
 	ClearingServiceAddMemberProcedure = "/cervane.v1.ClearingService/AddMember"
+	// ClearingServiceAddMembersProcedure is the fully-qualified name of the ClearingService's
+	// AddMembers RPC.
+	ClearingServiceAddMembersProcedure = "/cervane.v1.ClearingService/AddMembers"
+	// ClearingServiceListMembersProcedure is the fully-qualified name of the ClearingService's
+	// ListMembers RPC.
+	ClearingServiceListMembersProcedure = "/cervane.v1.ClearingService/ListMembers"
 	// ClearingServiceConfigureParticipantProcedure is the fully-qualified name of the ClearingService's
 	// ConfigureParticipant RPC.
 	ClearingServiceConfigureParticipantProcedure = "/cervane.v1.ClearingService/ConfigureParticipant"
@@ -142,6 +148,12 @@ const (
 	// ClearingServiceIssueTokenProcedure is the fully-qualified name of the ClearingService's
 	// IssueToken RPC.
 	ClearingServiceIssueTokenProcedure = "/cervane.v1.ClearingService/IssueToken"
+	// ClearingServiceRenewTokenProcedure is the fully-qualified name of the ClearingService's
+	// RenewToken RPC.
+	ClearingServiceRenewTokenProcedure = "/cervane.v1.ClearingService/RenewToken"
+	// ClearingServiceListTokensProcedure is the fully-qualified name of the ClearingService's
+	// ListTokens RPC.
+	ClearingServiceListTokensProcedure = "/cervane.v1.ClearingService/ListTokens"
 	// ClearingServiceRevokeTokenProcedure is the fully-qualified name of the ClearingService's
 	// RevokeToken RPC.
 	ClearingServiceRevokeTokenProcedure = "/cervane.v1.ClearingService/RevokeToken"
@@ -219,12 +231,20 @@ type ClearingServiceClient interface {
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
 	// Makes a name a member of the network, without opening an account. Operators only.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
+	// Adds up to 10,000 members. Operators only.
+	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
+	// Lists the members in the order in which they joined. Operators only.
+	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
 	// Signs a new token. Operators only.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
+	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
+	RenewToken(context.Context, *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error)
+	// Lists the unexpired tokens that a gateway has issued or seen, by ID. A participant sees its own.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Revokes a token on every gateway, and ends its open streams. Operators only.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// Starts a fault. Operators only, and only on a gateway that has a fault injector, as in the demo.
@@ -465,6 +485,20 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		addMembers: connect.NewClient[v1.AddMembersRequest, v1.AddMembersResponse](
+			httpClient,
+			baseURL+ClearingServiceAddMembersProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("AddMembers")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listMembers: connect.NewClient[v1.ListMembersRequest, v1.ListMembersResponse](
+			httpClient,
+			baseURL+ClearingServiceListMembersProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListMembers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		configureParticipant: connect.NewClient[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse](
 			httpClient,
 			baseURL+ClearingServiceConfigureParticipantProcedure,
@@ -483,6 +517,20 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceIssueTokenProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("IssueToken")),
+			connect.WithClientOptions(opts...),
+		),
+		renewToken: connect.NewClient[v1.RenewTokenRequest, v1.IssueTokenResponse](
+			httpClient,
+			baseURL+ClearingServiceRenewTokenProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("RenewToken")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listTokens: connect.NewClient[v1.ListTokensRequest, v1.ListTokensResponse](
+			httpClient,
+			baseURL+ClearingServiceListTokensProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListTokens")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
@@ -536,9 +584,13 @@ type clearingServiceClient struct {
 	getNetwork              *connect.Client[v1.GetNetworkRequest, v1.Network]
 	getClusterStatus        *connect.Client[v1.GetClusterStatusRequest, v1.ClusterStatus]
 	addMember               *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	addMembers              *connect.Client[v1.AddMembersRequest, v1.AddMembersResponse]
+	listMembers             *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
 	configureParticipant    *connect.Client[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse]
 	pauseLedger             *connect.Client[v1.PauseLedgerRequest, v1.PauseLedgerResponse]
 	issueToken              *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
+	renewToken              *connect.Client[v1.RenewTokenRequest, v1.IssueTokenResponse]
+	listTokens              *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeToken             *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	injectFault             *connect.Client[v1.InjectFaultRequest, v1.InjectFaultResponse]
 }
@@ -808,6 +860,24 @@ func (c *clearingServiceClient) AddMember(ctx context.Context, req *v1.AddMember
 	return nil, err
 }
 
+// AddMembers calls cervane.v1.ClearingService.AddMembers.
+func (c *clearingServiceClient) AddMembers(ctx context.Context, req *v1.AddMembersRequest) (*v1.AddMembersResponse, error) {
+	response, err := c.addMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMembers calls cervane.v1.ClearingService.ListMembers.
+func (c *clearingServiceClient) ListMembers(ctx context.Context, req *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
+	response, err := c.listMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConfigureParticipant calls cervane.v1.ClearingService.ConfigureParticipant.
 func (c *clearingServiceClient) ConfigureParticipant(ctx context.Context, req *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error) {
 	response, err := c.configureParticipant.CallUnary(ctx, connect.NewRequest(req))
@@ -829,6 +899,24 @@ func (c *clearingServiceClient) PauseLedger(ctx context.Context, req *v1.PauseLe
 // IssueToken calls cervane.v1.ClearingService.IssueToken.
 func (c *clearingServiceClient) IssueToken(ctx context.Context, req *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error) {
 	response, err := c.issueToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RenewToken calls cervane.v1.ClearingService.RenewToken.
+func (c *clearingServiceClient) RenewToken(ctx context.Context, req *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error) {
+	response, err := c.renewToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTokens calls cervane.v1.ClearingService.ListTokens.
+func (c *clearingServiceClient) ListTokens(ctx context.Context, req *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -922,12 +1010,20 @@ type ClearingServiceHandler interface {
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.ClusterStatus, error)
 	// Makes a name a member of the network, without opening an account. Operators only.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
+	// Adds up to 10,000 members. Operators only.
+	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
+	// Lists the members in the order in which they joined. Operators only.
+	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
 	ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error)
 	// Stops or resumes new cycles on a ledger; claims and refunds go on. Operators only.
 	PauseLedger(context.Context, *v1.PauseLedgerRequest) (*v1.PauseLedgerResponse, error)
 	// Signs a new token. Operators only.
 	IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error)
+	// Returns the caller's token, with the same ID and a later expiry if it is renewable.
+	RenewToken(context.Context, *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error)
+	// Lists the unexpired tokens that a gateway has issued or seen, by ID. A participant sees its own.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Revokes a token on every gateway, and ends its open streams. Operators only.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// Starts a fault. Operators only, and only on a gateway that has a fault injector, as in the demo.
@@ -1164,6 +1260,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceAddMembersHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceAddMembersProcedure,
+		svc.AddMembers,
+		connect.WithSchema(clearingServiceMethods.ByName("AddMembers")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListMembersHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListMembersProcedure,
+		svc.ListMembers,
+		connect.WithSchema(clearingServiceMethods.ByName("ListMembers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceConfigureParticipantHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceConfigureParticipantProcedure,
 		svc.ConfigureParticipant,
@@ -1182,6 +1292,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceIssueTokenProcedure,
 		svc.IssueToken,
 		connect.WithSchema(clearingServiceMethods.ByName("IssueToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceRenewTokenHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceRenewTokenProcedure,
+		svc.RenewToken,
+		connect.WithSchema(clearingServiceMethods.ByName("RenewToken")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListTokensHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(clearingServiceMethods.ByName("ListTokens")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	clearingServiceRevokeTokenHandler := connect.NewUnaryHandlerSimple(
@@ -1265,12 +1389,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceGetClusterStatusHandler.ServeHTTP(w, r)
 		case ClearingServiceAddMemberProcedure:
 			clearingServiceAddMemberHandler.ServeHTTP(w, r)
+		case ClearingServiceAddMembersProcedure:
+			clearingServiceAddMembersHandler.ServeHTTP(w, r)
+		case ClearingServiceListMembersProcedure:
+			clearingServiceListMembersHandler.ServeHTTP(w, r)
 		case ClearingServiceConfigureParticipantProcedure:
 			clearingServiceConfigureParticipantHandler.ServeHTTP(w, r)
 		case ClearingServicePauseLedgerProcedure:
 			clearingServicePauseLedgerHandler.ServeHTTP(w, r)
 		case ClearingServiceIssueTokenProcedure:
 			clearingServiceIssueTokenHandler.ServeHTTP(w, r)
+		case ClearingServiceRenewTokenProcedure:
+			clearingServiceRenewTokenHandler.ServeHTTP(w, r)
+		case ClearingServiceListTokensProcedure:
+			clearingServiceListTokensHandler.ServeHTTP(w, r)
 		case ClearingServiceRevokeTokenProcedure:
 			clearingServiceRevokeTokenHandler.ServeHTTP(w, r)
 		case ClearingServiceInjectFaultProcedure:
@@ -1416,6 +1548,14 @@ func (UnimplementedClearingServiceHandler) AddMember(context.Context, *v1.AddMem
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.AddMember is not implemented"))
 }
 
+func (UnimplementedClearingServiceHandler) AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.AddMembers is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListMembers is not implemented"))
+}
+
 func (UnimplementedClearingServiceHandler) ConfigureParticipant(context.Context, *v1.ConfigureParticipantRequest) (*v1.ConfigureParticipantResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ConfigureParticipant is not implemented"))
 }
@@ -1426,6 +1566,14 @@ func (UnimplementedClearingServiceHandler) PauseLedger(context.Context, *v1.Paus
 
 func (UnimplementedClearingServiceHandler) IssueToken(context.Context, *v1.IssueTokenRequest) (*v1.IssueTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.IssueToken is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) RenewToken(context.Context, *v1.RenewTokenRequest) (*v1.IssueTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.RenewToken is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListTokens is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {

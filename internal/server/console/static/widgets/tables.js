@@ -2,7 +2,7 @@
 
 import {createBadge, createLink, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatDuration, formatEnum, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
-import {isOperator, session} from '../session.js';
+import {seesEverything, session} from '../session.js';
 
 /** @import {Account, Cycle, ListResponse, Obligation, OpenLeg, Tone} from '../types.js' */
 
@@ -26,7 +26,7 @@ export function createStateBadge(state) {
 
 /** Links only to a participant whose page the token can read. @param {string} id */
 export function createParticipantLink(id) {
-  return isOperator() || id === session.identity.subject ? createLink('participant', {id}, id) : id;
+  return seesEverything() || id === session.identity.subject ? createLink('participant', {id}, id) : id;
 }
 
 /** @param {number} ledger @param {string} debtor @param {string} id */

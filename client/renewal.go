@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// KeepTokenRenewed replaces the client's token whenever half of its remaining
+// validity has passed. Streams of the Follow methods move to the new token by
+// themselves. onRenewal, which may be nil, receives each new token. The call
+// returns nil once the token cannot be renewed further, and otherwise when ctx
+// ends or the token is refused.
+func (c *Client) KeepTokenRenewed(ctx context.Context, onRenewal func(token string)) error {
+	var delays backoff
+	for {
+		renewed, err := c.RenewToken(ctx, &pb.RenewTokenRequest{})
+		if err != nil {
+			if apiError := classifyError(err); ctx.Err() == nil && !apiError.Retryable {
+				return apiError
+			}
+			if err := delays.waitForRetry(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		delays = backoff{}
+		if *c.httpClient.token.Swap(&renewed.Token) != renewed.Token && onRenewal != nil {
+			onRenewal(renewed.Token)
+		}
+		if renewed.Identity.ExpiresAtMs >= renewed.Identity.RenewableUntilMs {
+			return nil
+		}
+		if !wait.SleepUnlessDone(ctx, time.Until(time.UnixMilli(renewed.Identity.ExpiresAtMs))/2) {
+			return ctx.Err()
+		}
+	}
+}

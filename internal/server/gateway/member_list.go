@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// AddMembers implements ClearingService.
+func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest) (*pb.AddMembersResponse, error) {
+	if count := len(request.Participants); count > wire.MaxBatchItems {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
+			"participants has %d entries, expected at most %d", count, wire.MaxBatchItems)
+	}
+	references := make([]memberReference, len(request.Participants))
+	for index, name := range request.Participants {
+		if err := swap.ValidateParticipant(fmt.Sprintf("participants[%d]", index), name); err != nil {
+			return nil, err
+		}
+		references[index] = memberReference{field: "participant", name: name, mayRegister: true}
+	}
+	checkMember, response := g.members.resolveMembers(ctx, references), &pb.AddMembersResponse{}
+	for index, reference := range references {
+		if err := checkMember(reference); err.GetCode() == codeUnavailable {
+			return nil, err
+		} else if err != nil {
+			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
+		}
+	}
+	g.logAction(ctx, "members added", "member_count", len(references)-len(response.Rejections))
+	return response, nil
+}
+
+// ListMembers implements ClearingService.
+func (g *Gateway) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	firstIndex, parseError := strconv.ParseUint(cmp.Or(request.PageToken, "0"), 10, 32)
+	if parseError != nil {
+		return nil, pb.NewError(codeInvalidArgument, "page_token=%.64q is not from ListMembers", request.PageToken)
+	}
+	if err := g.members.requireImport(ctx); err != nil {
+		return nil, err
+	}
+	kind := &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: uint32(firstIndex)}
+	result, err := g.members.executeQuery(ctx, &pb.RegistryQuery{Kind: kind})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListMembersResponse{MemberCount: result.MemberCount}
+	for _, name := range result.Members[:min(len(result.Members), pb.GetPageSize(request.Limit))] {
+		response.Members = append(response.Members, &pb.Member{Participant: name})
+	}
+	if nextIndex := firstIndex + uint64(len(response.Members)); nextIndex < uint64(result.MemberCount) {
+		response.NextPageToken = strconv.FormatUint(nextIndex, 10)
+	}
+	return response, nil
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// noteToken queues a token for the registry. A token can be signed without a
+// gateway, so it is also noted at its first use.
+func (r *tokenRegistry) noteToken(claims auth.Claims) {
+	// The command line signs one for each command.
+	if claims.Scope == auth.ScopeOperator && claims.Subject == auth.AdminID.String() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.unrecorded) < maxCachedTokens &&
+		claims.ExpiresAt.UnixMilli() > r.unrecorded[claims.TokenID].GetExpiresAtMs() {
+		r.unrecorded[claims.TokenID] = &pb.TokenRecord{
+			TokenId: claims.TokenID, Scope: string(claims.Scope), Subject: claims.Subject,
+			IssuedAtMs: claims.IssuedAtMS, ExpiresAtMs: claims.ExpiresAt.UnixMilli(),
+		}
+	}
+}
+
+// recordTokens sends the noted tokens to the registry. They stay noted until it has answered.
+func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
+	g.tokens.mutex.Lock()
+	records := slices.Collect(maps.Values(g.tokens.unrecorded))
+	g.tokens.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	defer cancel()
+	for batch := range slices.Chunk(records, wire.MaxBatchItems) {
+		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: &pb.TokenRecords{Tokens: batch}}
+		if _, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
+			return err
+		}
+		g.tokens.mutex.Lock()
+		for _, record := range batch {
+			if g.tokens.unrecorded[record.TokenId] == record {
+				delete(g.tokens.unrecorded, record.TokenId)
+			}
+		}
+		g.tokens.mutex.Unlock()
+	}
+	return nil
+}
+
+func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
+	for wait.SleepUnlessDone(ctx, revocationPollInterval) {
+		// The next turn repeats what failed.
+		_ = g.recordTokens(ctx)
+	}
+}
+
+// findTokens includes every token that this gateway has seen.
+func (g *Gateway) findTokens(ctx context.Context, query *pb.TokensQuery) ([]*pb.TokenRecord, *pb.Error) {
+	if err := g.recordTokens(ctx); err != nil {
+		return nil, err
+	}
+	result, err := g.members.executeQuery(ctx, &pb.RegistryQuery{Kind: &pb.RegistryQuery_Tokens{Tokens: query}})
+	return result.GetTokens(), err
+}
+
+// ListTokens implements ClearingService.
+func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
+	if err := getCaller(ctx).resolveFilter("subject", &request.Subject); err != nil {
+		return nil, err
+	}
+	records, err := g.findTokens(ctx, &pb.TokensQuery{
+		Subject: request.Subject, AfterTokenId: request.PageToken, Limit: request.Limit, ValidAtMs: time.Now().UnixMilli(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListTokensResponse{}
+	for _, record := range records {
+		claims := auth.Claims{
+			TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
+			IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs),
+		}
+		// An operator may have the name of a participant.
+		if getCaller(ctx).seesEverything() || claims.Scope == auth.ScopeParticipant {
+			response.Tokens = append(response.Tokens,
+				&pb.ListedToken{Identity: describeClaims(claims), Revoked: g.tokens.isRevoked(claims)})
+		}
+	}
+	if len(records) == pb.GetPageSize(request.Limit) {
+		response.NextPageToken = records[len(records)-1].TokenId
+	}
+	return response, nil
+}
