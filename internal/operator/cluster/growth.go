@@ -184,7 +184,7 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 		return err
 	}
 	restartRole := func(role config.Role) error {
-		ids := slices.DeleteFunc(a.orderLeadersLast(ctx), func(id config.NodeID) bool { return id.Role != role })
+		ids := slices.DeleteFunc(a.orderRestarts(ctx), func(id config.NodeID) bool { return id.Role != role })
 		return a.restartInOrder(ctx, ids, addition.NodeTimeout, addition.OnRestarted)
 	}
 	if grown.ShardCount > stored.ShardCount || grown.FinderCount > stored.FinderCount {

@@ -31,7 +31,7 @@ func (a *Access) RestartNodes(ctx context.Context, nodeTimeout time.Duration, ob
 	if err != nil {
 		return err
 	}
-	return a.restartInOrder(ctx, a.orderLeadersLast(ctx), nodeTimeout, observe)
+	return a.restartInOrder(ctx, a.orderRestarts(ctx), nodeTimeout, observe)
 }
 
 func (a *Access) restartInOrder(
@@ -49,19 +49,22 @@ func (a *Access) restartInOrder(
 	return nil
 }
 
-// orderLeadersLast lets a group usually hand over its leadership only once.
-func (a *Access) orderLeadersLast(ctx context.Context) []config.NodeID {
-	var followers, leaders []config.NodeID
+// orderRestarts goes role by role, from the ledgers to the gateways, because a group refuses the commands of a newer
+// version until all its members support it. Within a role the leaders are last, so that a group usually hands over
+// its leadership only once.
+func (a *Access) orderRestarts(ctx context.Context) []config.NodeID {
+	roles := []config.Role{config.RoleLedger, config.RoleCoordinator, config.RoleFinder, config.RoleGateway}
 	ids := a.Config.Settings.ListNodeIDs()
 	statuses := a.GetNodeStatuses(ctx, ids)
-	for _, id := range ids {
+	getRank := func(id config.NodeID) int {
+		rank := 2 * slices.Index(roles, id.Role)
 		if statuses[id].GetLeader() {
-			leaders = append(leaders, id)
-		} else {
-			followers = append(followers, id)
+			rank++
 		}
+		return rank
 	}
-	return append(followers, leaders...)
+	slices.SortStableFunc(ids, func(left, right config.NodeID) int { return getRank(left) - getRank(right) })
+	return ids
 }
 
 func (a *Access) restartNode(ctx context.Context, id config.NodeID) error {
