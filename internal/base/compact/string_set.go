@@ -1,5 +1,7 @@
 package compact
 
+import "unsafe"
+
 // StringSet numbers distinct strings from 0 in insertion order. It holds no
 // pointer for each string, and at most 4 GiB of text. The zero value is ready.
 type StringSet struct {
@@ -20,6 +22,12 @@ func (l StringList) GetCount() int { return len(l.endOffsets) }
 
 // GetString returns a copy of the string with number.
 func (l StringList) GetString(number int32) string { return string(l.getBytes(number)) }
+
+// GetView returns the string with number, without a copy. It keeps the list's memory alive.
+func (l StringList) GetView(number int32) string {
+	text := l.getBytes(number)
+	return unsafe.String(unsafe.SliceData(text), len(text))
+}
 
 func (l StringList) getBytes(number int32) []byte {
 	if number == 0 {

@@ -37,6 +37,24 @@ func (s LedgerSet) Contains(ledger Ledger) bool {
 	return s&ledger.AsSet() != 0
 }
 
+// GetFirst returns the lowest ledger of a set that is not empty.
+func (s LedgerSet) GetFirst() Ledger {
+	return Ledger(bits.TrailingZeros64(uint64(s)))
+}
+
+// GetCount returns the number of ledgers in s.
+func (s LedgerSet) GetCount() int {
+	return bits.OnesCount64(uint64(s))
+}
+
+// ListLedgers visits the ledgers of s in ascending order.
+func (s LedgerSet) ListLedgers() iter.Seq[Ledger] {
+	return func(yield func(Ledger) bool) {
+		for rest := s; rest != 0 && yield(rest.GetFirst()); rest &= rest - 1 {
+		}
+	}
+}
+
 // Account identifies one participant's funds on one ledger.
 type Account struct {
 	Participant int32

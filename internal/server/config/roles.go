@@ -1,9 +1,9 @@
 package config
 
 import (
-	"runtime"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -47,7 +47,7 @@ func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 
 // GetSearchWorkerCount returns the number of goroutines that may search for cycles.
 func GetSearchWorkerCount() int {
-	return min(runtime.GOMAXPROCS(0), maxSearchWorkerCount)
+	return min(threads.GetLimit(), maxSearchWorkerCount)
 }
 
 // BuildFinderConfig returns the parameters of a finder.

@@ -366,10 +366,13 @@ func (x *FinderLedgerStatus) GetPaused() bool {
 }
 
 type FinderExplainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ledger   uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Debtor   string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id       string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Creditor string                 `protobuf:"bytes,4,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	// The obligation's amount less its pending and settled parts, as its ledger reports it.
+	Remainder     int64 `protobuf:"varint,5,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +426,20 @@ func (x *FinderExplainRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *FinderExplainRequest) GetCreditor() string {
+	if x != nil {
+		return x.Creditor
+	}
+	return ""
+}
+
+func (x *FinderExplainRequest) GetRemainder() int64 {
+	if x != nil {
+		return x.Remainder
+	}
+	return 0
 }
 
 // ObligationExplanation names third parties in message, blocking_participant and cycle. Only cause, remainder,
@@ -636,11 +653,13 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06loaded\x18\x03 \x01(\bR\x06loaded\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x16\n" +
-	"\x06paused\x18\x05 \x01(\bR\x06paused\"V\n" +
+	"\x06paused\x18\x05 \x01(\bR\x06paused\"\x90\x01\n" +
 	"\x14FinderExplainRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xc1\x02\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
+	"\bcreditor\x18\x04 \x01(\tR\bcreditor\x12\x1c\n" +
+	"\tremainder\x18\x05 \x01(\x03R\tremainder\"\xc1\x02\n" +
 	"\x15ObligationExplanation\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.cervane.v1.OpenCauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
