@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -10,7 +11,9 @@ type routedCommand struct {
 	ledger uint32
 	// currency is empty unless the write states it.
 	currency string
-	command  *pb.LedgerCommand
+	// command is nil if the write is post.
+	command *pb.LedgerCommand
+	post    wire.Post
 }
 
 // routeWrite authorises and validates write, and returns its ledger command.
@@ -46,14 +49,12 @@ func (g *Gateway) checkCurrency(ledger uint32, currency string) *pb.Error {
 }
 
 func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
-	command := &pb.PostCommand{Debtor: request.Debtor, Id: request.Id, Creditor: request.Creditor, Amount: request.Amount}
-	command.Attempt = request.Attempt
-	err := client.resolveOwner("debtor", &command.Debtor)
-	err = getFirstError(err,
-		swap.ValidateNewID("id", command.Id),
-		swap.ValidateDebt(command.Debtor, command.Creditor, command.Amount))
-	kind := &pb.LedgerCommand_Post{Post: command}
-	return routedCommand{request.Ledger, request.Currency, &pb.LedgerCommand{Kind: kind}}, err
+	post := wire.Post{
+		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount, Attempt: request.Attempt,
+	}
+	err := client.resolveOwner("debtor", &post.Debtor)
+	err = getFirstError(err, swap.ValidateNewID("id", post.ID), swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
+	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
 }
 
 func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
@@ -65,7 +66,7 @@ func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedC
 		swap.ValidateNewID("request_id", command.RequestId))
 	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}
-	return routedCommand{request.Ledger, request.Currency, &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind}}, err
 }
 
 func routeCancellation(client *caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
@@ -76,7 +77,7 @@ func routeCancellation(client *caller, request *pb.CancelObligationRequest) (rou
 		swap.ValidateNewID("request_id", command.RequestId))
 	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_CancelObligation{CancelObligation: command}
-	return routedCommand{request.Ledger, "", &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
 }
 
 // getOperatorName returns "" for a participant.
@@ -116,5 +117,5 @@ func finishTransfer(
 		swap.ValidateTransfer(command.Payer, command.Payee, command.Amount),
 		swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_Transfer{Transfer: command}
-	return routedCommand{ledger, currency, &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{ledger: ledger, currency: currency, command: &pb.LedgerCommand{Kind: kind}}, err
 }

@@ -130,47 +130,6 @@ func (g *Gateway) probeLedgers(ctx context.Context) []*pb.LedgerStatus {
 	})
 }
 
-// submitCommands sends commands without blocking. handle gets one result for each
-// command, whether or not the ledger answers, and must not block.
-func (l *ledgerGroup) submitCommands(commands []*pb.LedgerCommand, priority replica.Priority, handle func(*pb.LedgerResponse)) {
-	count := len(commands)
-	finish := func(reply []byte, replyError error) {
-		l.inFlightCount.Add(-int64(count))
-		response := &pb.LedgerResponse{}
-		err := l.decodeReply(reply, replyError, response)
-		if err == nil && len(response.Results) != count {
-			err = pb.NewError(codeInternal, "%s returned %d results, expected %d", l.name, len(response.Results), count)
-		}
-		if err != nil {
-			failure := &pb.LedgerResult{Error: err}
-			response = &pb.LedgerResponse{Results: make([]*pb.LedgerResult, count)}
-			for index := range response.Results {
-				response.Results[index] = failure
-			}
-		}
-		handle(response)
-	}
-	if l.inFlightCount.Add(int64(count)) > maxInFlightCommands && priority == replica.PriorityNormal {
-		finish(nil, replica.ErrOverloaded)
-		return
-	}
-	l.client.Submit(pb.Encode(&pb.LedgerRequest{Commands: commands}), priority, finish)
-}
-
-// executeCommand sends one command that must not wait behind new work, and returns its result.
-func (l *ledgerGroup) executeCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
-	results := make(chan *pb.LedgerResult, 1)
-	l.submitCommands([]*pb.LedgerCommand{command}, replica.PriorityHigh, func(response *pb.LedgerResponse) {
-		results <- response.Results[0]
-	})
-	select {
-	case result := <-results:
-		return result
-	case <-ctx.Done():
-		return &pb.LedgerResult{Error: l.convertError(ctx.Err())}
-	}
-}
-
 func (g *Gateway) getLedger(number uint32) (*ledgerGroup, *pb.Error) {
 	if err := swap.ValidateLedger(number, len(g.ledgers)); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // memberCache holds names that are known to be members. Membership never ends,
@@ -14,18 +15,29 @@ import (
 // hit with probability 3e-13. See journal/member-registry.md.
 type memberCache struct {
 	mutex  sync.RWMutex
-	hashes map[uint64]struct{}
+	hashes compact.Map[struct{}]
 }
+
+// hashName is never 0, as compact.Map requires.
+func hashName(name string) uint64 { return max(compact.HashString(name), 1) }
 
 func (c *memberCache) addNames(names ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hashes == nil {
-		c.hashes = map[uint64]struct{}{}
-	}
 	for _, name := range names {
-		c.hashes[compact.HashString(name)] = struct{}{}
+		c.hashes.Insert(hashName(name))
 	}
+}
+
+// prefetchPosts loads the entries of the parties of the posts among writes, so that their cache misses overlap.
+func (c *memberCache) prefetchPosts(prefetcher *compact.Prefetcher, writes []*pb.Write) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, write := range writes {
+		c.hashes.Prefetch(prefetcher, hashName(write.GetPost().GetDebtor()))
+		c.hashes.Prefetch(prefetcher, hashName(write.GetPost().GetCreditor()))
+	}
+	prefetcher.Flush()
 }
 
 // hasNames reports whether each of names is cached or empty.
@@ -33,7 +45,7 @@ func (c *memberCache) hasNames(names ...string) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, name := range names {
-		if _, found := c.hashes[compact.HashString(name)]; !found && name != "" {
+		if name != "" && c.hashes.Find(hashName(name)) == nil {
 			return false
 		}
 	}

@@ -70,10 +70,14 @@ func (m *metrics) observeDuration(procedure string, duration time.Duration) {
 	m.callDurations.WithLabelValues(path.Base(procedure)).Observe(duration.Seconds())
 }
 
-func (m *metrics) countWrite(err *pb.Error) {
-	if err == nil {
-		m.acceptedWrites.Inc()
-	} else {
-		m.writes.WithLabelValues(formatCode(err)).Inc()
+// countWrites counts results by their error code.
+func (m *metrics) countWrites(results ...*pb.WriteResult) {
+	acceptedCount := len(results)
+	for _, result := range results {
+		if result.Error != nil {
+			m.writes.WithLabelValues(formatCode(result.Error)).Inc()
+			acceptedCount--
+		}
 	}
+	m.acceptedWrites.Add(float64(acceptedCount))
 }

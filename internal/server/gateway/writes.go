@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -62,11 +65,12 @@ func (g *Gateway) WriteStream(ctx context.Context, stream *connect.BidiStream[pb
 			return 0, err
 		}
 		quotaError := g.quotas.chargeItems(client.quota, len(request.Writes))
-		plan := g.newWritePlan()
+		plan := g.newWritePlan(client)
+		plan.prepareWrites(request.Writes)
 		for offset, write := range request.Writes {
 			index, err := firstIndex+uint64(offset), quotaError
 			if err == nil {
-				err = plan.addWrite(client, index, write)
+				err = plan.addWrite(index, write)
 			}
 			if err != nil {
 				queue.addResults(&pb.WriteResult{Index: index, Error: err})
@@ -82,8 +86,8 @@ func (g *Gateway) WriteStream(ctx context.Context, stream *connect.BidiStream[pb
 }
 
 func (g *Gateway) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
-	plan := g.newWritePlan()
-	if err := plan.addWrite(getCaller(ctx), 0, write); err != nil {
+	plan := g.newWritePlan(getCaller(ctx))
+	if err := plan.addWrite(0, write); err != nil {
 		return nil, err
 	}
 	return getOnlyResult(plan.executeWrites(ctx, 1))
@@ -93,13 +97,14 @@ func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.W
 	if err := validateBatchSize(field, len(writes)); err != nil {
 		return nil, err
 	}
-	client, plan := getCaller(ctx), g.newWritePlan()
+	plan := g.newWritePlan(getCaller(ctx))
 	plan.isOrdered = true
-	if err := g.quotas.chargeItems(client.quota, len(writes)); err != nil {
+	if err := g.quotas.chargeItems(plan.client.quota, len(writes)); err != nil {
 		return nil, err
 	}
+	plan.prepareWrites(writes)
 	for index, write := range writes {
-		if err := plan.addWrite(client, uint64(index), write); err != nil {
+		if err := plan.addWrite(uint64(index), write); err != nil {
 			return nil, addItemContext(err, field, index)
 		}
 	}
@@ -114,6 +119,7 @@ func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.W
 // answered by itself, so a slow or dead ledger delays no other ledger's results.
 type writePlan struct {
 	gateway *Gateway
+	client  *caller
 	// parts is indexed by ledger - 1.
 	parts []writePart
 	// deferred holds the writes that wait for the member registry.
@@ -123,53 +129,80 @@ type writePlan struct {
 }
 
 type writePart struct {
-	commands []*pb.LedgerCommand
-	// indexes holds each command's position in its batch or stream.
+	// batch is a batch of writes, or empty.
+	batch []byte
+	// indexes holds each write's position in its message or stream.
 	indexes []uint64
+	// expectedCount sizes the buffers.
+	expectedCount int
 }
 
-func (g *Gateway) newWritePlan() *writePlan {
-	return &writePlan{gateway: g, parts: make([]writePart, len(g.ledgers))}
+func (g *Gateway) newWritePlan(client *caller) *writePlan {
+	return &writePlan{gateway: g, client: client, parts: make([]writePart, len(g.ledgers))}
 }
 
-func (p *writePlan) addWrite(client *caller, index uint64, write *pb.Write) *pb.Error {
-	routed, err := p.gateway.routeWrite(client, write)
+// prepareWrites makes adding the posts among writes cheaper. It changes no result.
+func (p *writePlan) prepareWrites(writes []*pb.Write) {
+	const prefetchBatchSize = 64
+	var prefetcher compact.Prefetcher
+	for batch := range slices.Chunk(writes, prefetchBatchSize) {
+		p.gateway.members.cache.prefetchPosts(&prefetcher, batch)
+		for _, write := range batch {
+			if index := write.GetPost().GetLedger() - 1; index < uint32(len(p.parts)) {
+				p.parts[index].expectedCount++
+			}
+		}
+	}
+}
+
+func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
+	routed, err := p.gateway.routeWrite(p.client, write)
 	if err != nil {
 		return err
 	}
-	references := getMemberReferences(client, routed.command)
+	references := getMemberReferences(p.client, &routed)
 	if (p.isOrdered && len(p.deferred) > 0) || !p.gateway.members.cache.hasNames(references[0].name, references[1].name) {
 		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
 	} else {
-		p.addCommand(index, routed)
+		p.addCommand(index, &routed)
 	}
 	return nil
 }
 
-func (p *writePlan) addCommand(index uint64, routed routedCommand) {
+func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
+	const usualPostBytes = 64
 	part := &p.parts[routed.ledger-1]
-	part.commands, part.indexes = append(part.commands, routed.command), append(part.indexes, index)
+	if part.batch == nil {
+		part.batch = wire.StartWrites(make([]byte, usualPostBytes*(part.expectedCount+2)), p.client.getActor())
+		part.indexes = make([]uint64, 0, part.expectedCount)
+	}
+	if part.indexes = append(part.indexes, index); routed.command == nil {
+		part.batch = wire.AppendPost(part.batch, &routed.post)
+	} else {
+		part.batch = wire.AppendLedgerCommand(part.batch, routed.command)
+	}
 }
 
 // submitWrites sends the plan's writes, each of which later adds one result to queue.
 func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 	metrics := p.gateway.metrics
 	for ledgerIndex, part := range p.parts {
-		if len(part.commands) == 0 {
+		indexes := part.indexes
+		if len(indexes) == 0 {
 			continue
 		}
-		indexes := part.indexes
-		p.gateway.ledgers[ledgerIndex].submitCommands(part.commands, replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		ledger := p.gateway.ledgers[ledgerIndex]
+		ledger.submitBatch(part.batch, len(indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
 			storage, results := make([]pb.WriteResult, len(indexes)), make([]*pb.WriteResult, len(indexes))
-			for offset, result := range response.Results {
-				metrics.countWrite(result.Error)
-				storage[offset] = pb.WriteResult{
-					Index: indexes[offset], Error: result.Error, Duplicate: result.Duplicate,
-					Obligation: result.Obligation, ObligationState: result.ObligationState, Account: result.Account,
-					Cursor: response.Cursor, TimeMs: response.TimeMs,
+			for offset, source := range response.Results {
+				result := &storage[offset]
+				result.Index, result.Cursor, result.TimeMs = indexes[offset], response.Cursor, response.TimeMs
+				if results[offset] = result; source != emptyResult {
+					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
+					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
 				}
-				results[offset] = &storage[offset]
 			}
+			metrics.countWrites(results...)
 			queue.addResults(results...)
 		})
 	}

@@ -19,12 +19,12 @@ type deferredWrite struct {
 	references [2]memberReference
 }
 
-// getMemberReferences returns the names for which command can open an account. Unused elements are zero.
-func getMemberReferences(client *caller, command *pb.LedgerCommand) (references [2]memberReference) {
-	if post := command.GetPost(); post != nil {
+// getMemberReferences returns the names for which write can open an account. Unused elements are zero.
+func getMemberReferences(client *caller, write *routedCommand) (references [2]memberReference) {
+	if post := &write.post; write.command == nil {
 		references[0] = memberReference{field: "debtor", name: post.Debtor, mayRegister: true}
 		references[1] = memberReference{field: "creditor", name: post.Creditor, mayRegister: client.isOperator()}
-	} else if transfer := command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
+	} else if transfer := write.command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
 		references[0] = memberReference{field: "participant", name: transfer.Payee, mayRegister: true}
 	}
 	return references
@@ -42,15 +42,18 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	checkMember := p.gateway.members.resolveMembers(ctx, references)
 	for _, write := range p.deferred {
 		err := getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
-		if post := write.command.GetPost(); post != nil && err.GetCode() == codeNotFound {
+		if write.command == nil && err.GetCode() == codeNotFound {
 			// Unless the ledger records the rejection, a delayed duplicate succeeds once the member exists.
+			post := write.post.BuildMessage()
 			post.Rejection, err = err, nil
+			write.command = &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}}
 		}
 		if err != nil {
-			p.gateway.metrics.countWrite(err)
-			queue.addResults(&pb.WriteResult{Index: write.index, Error: err})
+			result := &pb.WriteResult{Index: write.index, Error: err}
+			p.gateway.metrics.countWrites(result)
+			queue.addResults(result)
 		} else {
-			p.addCommand(write.index, write.routedCommand)
+			p.addCommand(write.index, &write.routedCommand)
 		}
 	}
 }
@@ -65,7 +68,7 @@ func (p *writePlan) submitDeferredWrites(
 	if writeCount == 0 || capacity.Acquire(ctx, writeCount) != nil {
 		return
 	}
-	background := p.gateway.newWritePlan()
+	background := p.gateway.newWritePlan(p.client)
 	background.deferred = p.deferred
 	go func() {
 		defer capacity.Release(writeCount)

@@ -77,6 +77,9 @@ func buildRequest(messages []any) machine.Request {
 
 func buildRequestAs(role machine.Role, messages []any) machine.Request {
 	var payload []byte
+	if role == machine.RoleGateway {
+		payload = wire.StartWrites(nil, wire.Actor{})
+	}
 	for _, message := range messages {
 		command, _ := wrapCommand(message)
 		switch flat, post := convertSwapCommand(message), command.GetPost(); {

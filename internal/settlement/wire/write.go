@@ -45,24 +45,39 @@ const (
 // IsWriteBatch tells a batch of writes from a ledger's other requests.
 func IsWriteBatch(payload []byte) bool { return len(payload) > 0 && payload[0] == formatWrites }
 
-// AppendPost adds post to batch, which is empty or a batch of writes.
+// Actor is the token with which a client made the writes of a batch. It is zero for a gateway's own.
+type Actor struct{ Subject, TokenID string }
+
+// StartWrites returns an empty batch of writes, in the memory of buffer.
+func StartWrites(buffer []byte, actor Actor) []byte {
+	return appendBytes(appendBytes(append(buffer[:0], formatWrites), actor.Subject), actor.TokenID)
+}
+
+// AppendPost adds post to a batch of writes.
 func AppendPost(batch []byte, post *Post) []byte {
-	batch = appendBytes(appendBytes(append(startBatch(batch, formatWrites), writePost), post.Debtor), post.ID)
+	batch = appendBytes(appendBytes(append(batch, writePost), post.Debtor), post.ID)
 	return appendInt(appendInt(appendBytes(batch, post.Creditor), post.Amount), int64(post.Attempt))
 }
 
 // AppendLedgerCommand is AppendPost for any other write.
 func AppendLedgerCommand(batch []byte, command *pb.LedgerCommand) []byte {
-	batch = appendInt(append(startBatch(batch, formatWrites), writeCommand), int64(command.SizeVT()))
+	batch = appendInt(append(batch, writeCommand), int64(command.SizeVT()))
 	batch, _ = pb.AppendMessage(batch, command)
 	return batch
 }
 
 // WriteReader decodes a batch of writes. It checks the structure, not the values.
-type WriteReader struct{ decoder }
+type WriteReader struct {
+	decoder
+	Actor Actor
+}
 
 // NewWriteReader returns a reader at the first write of batch.
-func NewWriteReader(batch []byte) WriteReader { return WriteReader{newDecoder(batch, formatWrites)} }
+func NewWriteReader(batch []byte) WriteReader {
+	r := WriteReader{decoder: newDecoder(batch, formatWrites)}
+	r.Actor = Actor{Subject: r.readString(), TokenID: r.readString()}
+	return r
+}
 
 // ReadWrite overwrites write with the next one. It returns false at the end or after an error.
 func (r *WriteReader) ReadWrite(write *Write) bool {
