@@ -81,9 +81,11 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency, "submitted cycles in flight; 0 submits at --rate in an open loop")
 	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize, "distinct chains that the submitted cycles pay in instalments")
 	flags.BoolVar(&load.DeferAudit, "defer-audit", false, "with --submit, read the ledgers' events after the traffic, to spare the client's CPU")
+	flags.Float64Var(&load.ReadsPerSecond, "reads", load.ReadsPerSecond,
+		"look-ups, statements and lists per second, of each kind")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
 	addLocalClusterFlags(command, &options.Cluster)
-	if benchCase.IsSingleRun() {
+	if !benchCase.NeedsOwnClusters {
 		addRunningClusterFlag(command, &clusterPath)
 	}
 	return command

@@ -21,12 +21,13 @@ import (
 )
 
 // Day is the input of a run. Its sequences are read once, as they become due.
+// Backlog and Participants may be nil.
 type Day struct {
 	// Accounts are funded, and then Backlog is posted, before at_ms = 0.
 	Accounts iter.Seq[dayfile.Account]
 	Backlog  iter.Seq[dayfile.Event]
 	// Participants become members, with or without an account, so that no post of the day needs the registry.
-	Participants []string
+	Participants iter.Seq[string]
 	// Events is in at_ms order.
 	Events iter.Seq[dayfile.Event]
 	Faults []fault.Fault
@@ -42,6 +43,9 @@ type Day struct {
 	// cluster then serves no event stream while it is measured, and the audit holds every
 	// outcome in memory. Turn it on if the client is the bottleneck; see journal/load-generator.md.
 	DeferAudit bool
+
+	// IsFundingScarce adds the latency from the event that made a cycle fundable to the report.
+	IsFundingScarce bool
 
 	// Length is the period in which traffic arrives at its full rate.
 	Length time.Duration
@@ -64,11 +68,12 @@ func NewFormat(settings config.Settings) (format dayfile.Format) {
 // NewGeneratedDay returns the day of generator, without any file.
 func NewGeneratedDay(generator *workload.Generator) *Day {
 	return &Day{
-		Participants: generator.GetNames(),
-		Accounts:     generator.GenerateAccounts(),
-		Backlog:      generator.GenerateBacklog(),
-		Events:       generator.GenerateEvents(),
-		Length:       generator.GetParameters().Duration,
+		Participants:    generator.GenerateParticipants(),
+		Accounts:        generator.GenerateAccounts(),
+		Backlog:         generator.GenerateBacklog(),
+		Events:          generator.GenerateEvents(),
+		Length:          generator.GetParameters().Duration,
+		IsFundingScarce: generator.GetParameters().Liquidity < 1,
 	}
 }
 
@@ -107,9 +112,8 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 		return nil, err
 	}
 	day := &Day{
-		Participants:     reader.ListNames(),
+		Participants:     slices.Values(reader.ListNames()),
 		Accounts:         slices.Values(appendTransferPayees(accounts, changes)),
-		Backlog:          slices.Values([]dayfile.Event{}),
 		Events:           listPostings(book.Obligations),
 		Faults:           faults,
 		repeatedRowCount: book.RepeatedRowCount,
@@ -207,11 +211,16 @@ func (d *Day) postsBefore(change dayfile.Event) bool {
 }
 
 // getCycleScheduledMS returns the at_ms of a submitted cycle, or of the last obligation of a found one.
-func (d *Day) getCycleScheduledMS(cycle *pb.Cycle) (scheduledMS int64) {
+// startMS is the Unix time of at_ms = 0.
+func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS int64) {
 	if d.Pool != nil {
 		return workload.ParseScheduledMS(cycle.SubmissionId)
 	}
 	for _, leg := range cycle.Legs {
+		if len(leg.Allocations) == 0 {
+			// A found cycle that was refused names only pairs.
+			return cycle.SubmittedAtMs - startMS
+		}
 		for _, allocation := range leg.Allocations {
 			if d.book == nil {
 				scheduledMS = max(scheduledMS, workload.ParseScheduledMS(allocation.ObligationId))

@@ -1,8 +1,11 @@
 package replay
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -11,6 +14,9 @@ import (
 
 const (
 	footprintCount = 10
+	// A data file names its format within its first maxHeaderBytes; see docs/storage.md.
+	maxHeaderBytes  = 32
+	stateFormatName = "cervane-state"
 	// minFootprintInterval keeps the walk over the nodes' files out of short runs.
 	minFootprintInterval = 5 * time.Second
 )
@@ -34,17 +40,33 @@ func (r *run) sampleFootprints(ctx context.Context) (footprints []Footprint) {
 			footprint.MemoryBytes += status.ResidentBytes
 		}
 		if r.options.clusterDirectory != "" {
-			footprint.DiskBytes = sumFileSizes(r.options.clusterDirectory)
+			footprint.DiskBytes = sumFileSizes(r.options.clusterDirectory, func(string) bool { return true })
 		}
 		footprints = append(footprints, footprint)
 	}
 	return footprints
 }
 
+// sumHistoryBytes returns the size of the data files other than the snapshots' state: events, keys and used IDs.
+func sumHistoryBytes(directory string) int64 {
+	return sumFileSizes(directory, func(path string) bool {
+		if filepath.Ext(path) != ".data" {
+			return false
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		header, _ := io.ReadAll(io.LimitReader(file, maxHeaderBytes))
+		return !bytes.Contains(header, []byte(stateFormatName))
+	})
+}
+
 // sumFileSizes skips the files that the running nodes delete during the walk.
-func sumFileSizes(directory string) (byteCount int64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
+func sumFileSizes(directory string, isCounted func(path string) bool) (byteCount int64) {
+	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && isCounted(path) {
 			byteCount += info.Size()
 		}
 		return nil

@@ -22,8 +22,14 @@ type output struct {
 
 	cycleMutex sync.Mutex
 	cycles     *dayfile.File[dayfile.CycleRow]
-	legMutex   sync.Mutex
 	legs       *dayfile.File[dayfile.LegRow]
+	// legParts lets the ledgers format their rows in parallel.
+	legParts [audit.MaxLedgerCount]legPart
+}
+
+type legPart struct {
+	mutex sync.Mutex
+	rows  *dayfile.FilePart[dayfile.LegRow]
 }
 
 // createOutput also removes an earlier run's results, which a failed run would otherwise leave in place.
@@ -42,6 +48,9 @@ func createOutput(directory string, format dayfile.Format) (created *output, err
 	}
 	if created.legs, err = format.CreateLegFile(directory); err != nil {
 		return nil, errors.Join(err, created.cycles.Close())
+	}
+	for index := range created.legParts {
+		created.legParts[index].rows = created.legs.NewPart()
 	}
 	return created, nil
 }
@@ -76,17 +85,23 @@ func (o *output) writeLeg(leg audit.LegRow) {
 		ObligationID: leg.ObligationID, Amount: leg.Amount, State: strings.TrimPrefix(leg.State.String(), "LEG_STATE_"),
 		TimeoutMS: leg.TimeoutMS, FinalTimeoutMS: leg.FinalTimeoutMS, ReleasedAtMS: leg.ReleasedAtMS,
 	}
-	o.legMutex.Lock()
-	defer o.legMutex.Unlock()
-	o.legs.Write(row)
+	part := &o.legParts[leg.Ledger-1]
+	part.mutex.Lock()
+	defer part.mutex.Unlock()
+	part.rows.Write(row)
 }
 
 func (o *output) closeStreams() error {
 	o.cycleMutex.Lock()
 	defer o.cycleMutex.Unlock()
-	o.legMutex.Lock()
-	defer o.legMutex.Unlock()
-	return errors.Join(o.cycles.Close(), o.legs.Close())
+	var err error
+	for index := range o.legParts {
+		part := &o.legParts[index]
+		part.mutex.Lock()
+		err = errors.Join(err, part.rows.Flush())
+		part.mutex.Unlock()
+	}
+	return errors.Join(err, o.cycles.Close(), o.legs.Close())
 }
 
 // writeResults writes balances.csv, and then report.json, whose presence marks a complete run.

@@ -50,6 +50,9 @@ func (r *run) playDay(ctx context.Context) error {
 	if r.day.Pool != nil {
 		group.Go(func() error { return r.submitCycles(groupContext) })
 	}
+	if during := r.options.During; during != nil {
+		group.Go(func() error { return during(groupContext, Traffic{Client: r.client, StartTime: r.startTime}) })
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -76,12 +79,18 @@ func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
 		case dayfile.ActionReturn:
 			r.agents.resumeAgent(ctx, event.Participant)
 		default:
+			if event.Action == dayfile.ActionAmend && r.funding != nil {
+				r.funding.observeAmendment(event)
+			}
 			if err := r.writer.sendEvent(ctx, event); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	if r.day.Pool != nil {
+		return nil
+	}
+	return wait.SleepFor(scheduleContext, r.day.Length-time.Since(r.startTime))
 }
 
 // waitForWrites waits for the result of every write, except on a ledger that is permanently down.

@@ -87,7 +87,7 @@ func (r *run) getAuditedCursors() []uint64 {
 // published, as after a fault that destroys the disks of a whole group.
 func findLostHistory(status *pb.ClusterStatus, auditedCursors []uint64) error {
 	for index, ledger := range status.GetLedgers() {
-		if ledger.Status != nil && ledger.Status.EventCursor < auditedCursors[index] {
+		if index < len(auditedCursors) && ledger.Status != nil && ledger.Status.EventCursor < auditedCursors[index] {
 			return fmt.Errorf("ledger %d has lost history: event_cursor=%d, after it published cursor=%d",
 				index+1, ledger.Status.EventCursor, auditedCursors[index])
 		}
@@ -108,7 +108,7 @@ func (r *run) getStallTimeout() time.Duration {
 // of a status are read at different moments, so the ledgers must also not have
 // changed since the previous one.
 func checkQuiescence(previous, status *pb.ClusterStatus, faults faultHistory, isVanished func(participant string) bool) error {
-	if previous == nil {
+	if previous == nil || len(previous.Ledgers) != len(status.Ledgers) {
 		return errFirstReading
 	}
 	isAnyLedgerDown := false
@@ -164,6 +164,9 @@ func checkFinderQuiescence(status *pb.ClusterStatus, isAnyLedgerDown bool, isVan
 	}
 	finder := status.Finders[index].Status
 	for _, view := range finder.Ledgers {
+		if int(view.Ledger) > len(status.Ledgers) {
+			return fmt.Errorf("the gateway has yet to learn of ledger %d", view.Ledger)
+		}
 		ledger := status.Ledgers[view.Ledger-1].Status
 		if ledger != nil && (!view.Loaded || !view.Reachable || view.Cursor < ledger.EventCursor) {
 			return fmt.Errorf("the finder is behind ledger %d", view.Ledger)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -17,9 +18,19 @@ import (
 const (
 	// RampUpSeconds lets the first chains close and settle before the steady state starts.
 	RampUpSeconds = 2
+	// A day of at least twice longRampUp leaves that much out instead, so that its debt graph has filled.
+	longRampUp = time.Minute
 	// minSteadySeconds is the shortest period that is reported as a steady state.
 	minSteadySeconds = 2
 )
+
+// GetRampUpSeconds returns the second at which the steady state of a day of length starts.
+func GetRampUpSeconds(length time.Duration) int {
+	if length >= 2*longRampUp {
+		return int(longRampUp.Seconds())
+	}
+	return RampUpSeconds
+}
 
 // distribution collects durations in milliseconds, in constant memory.
 type distribution struct {
@@ -49,8 +60,10 @@ func (d *distribution) summarizeLatency() Latency {
 // but rejections, so set-up and a cluster's earlier history are not measured.
 type recorder struct {
 	format dayfile.Format
-	// steadyUntilSecond ends the steady state, which starts at RampUpSeconds.
-	steadyUntilSecond int
+	// These bound the steady state.
+	steadyFromSecond, steadyUntilSecond int
+	// startMS is startTime in Unix milliseconds.
+	startMS atomic.Int64
 
 	mutex     sync.Mutex
 	startTime time.Time
@@ -58,10 +71,10 @@ type recorder struct {
 	activeUntilMS int64
 	series        []Second
 	// valuePosted and valueCleared have one entry for each ledger.
-	valuePosted, valueCleared      []money.Total
-	outcomes, refusals, rejections map[string]int64
-	supersededCount                int64
-	latency, steadyLatency         *distribution
+	valuePosted, valueCleared             []money.Total
+	outcomes, refusals, rejections        map[string]int64
+	supersededCount                       int64
+	latency, steadyLatency, fundedLatency *distribution
 	// secondLatency covers the last entry of series.
 	secondLatency            *distribution
 	refusalLatency, lateness *distribution
@@ -70,12 +83,12 @@ type recorder struct {
 func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 	ledgerCount := len(format.DecimalPlaces)
 	return &recorder{
-		format: format, steadyUntilSecond: int(length.Round(time.Second).Seconds()),
+		format: format, steadyFromSecond: GetRampUpSeconds(length), steadyUntilSecond: int(length.Round(time.Second).Seconds()),
 		valuePosted: make([]money.Total, ledgerCount), valueCleared: make([]money.Total, ledgerCount),
 		outcomes: map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
 		refusals: map[string]int64{}, rejections: map[string]int64{},
 		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
-		refusalLatency: newDistribution(), lateness: newDistribution(),
+		refusalLatency: newDistribution(), lateness: newDistribution(), fundedLatency: newDistribution(),
 	}
 }
 
@@ -84,6 +97,7 @@ func (r *recorder) startClock() time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.startTime, r.series = time.Now(), []Second{{}}
+	r.startMS.Store(r.startTime.UnixMilli())
 	return r.startTime
 }
 
@@ -108,8 +122,10 @@ func (r *recorder) recordCounts(ledger uint32, _ int64, added audit.Counts) {
 	r.updateSecond(func(second *Second, nowMS int64) {
 		second.ObligationsPosted += added.PostedObligations
 		second.ObligationsDischarged += added.DischargedObligations
-		r.valuePosted[ledger-1].Add(added.ValuePosted)
-		r.valueCleared[ledger-1].Add(added.ValueCleared)
+		if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.
+			r.valuePosted[ledger-1].Add(added.ValuePosted)
+			r.valueCleared[ledger-1].Add(added.ValueCleared)
+		}
 		if added.PostedObligations+added.ClaimedLegs > 0 {
 			r.activeUntilMS = nowMS
 		}
@@ -128,7 +144,7 @@ func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
 			r.latency.addDuration(nowMS - scheduledMS)
 			r.secondLatency.addDuration(nowMS - scheduledMS)
 			// Selecting by scheduled time keeps the cycles that finish after the steady state.
-			if scheduledMS >= RampUpSeconds*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
+			if scheduledMS >= int64(r.steadyFromSecond)*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
 				r.steadyLatency.addDuration(nowMS - scheduledMS)
 			}
 		case pb.CycleStatus_CYCLE_STATUS_REFUSED:
@@ -139,6 +155,11 @@ func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
 			second.CyclesRefunded++
 		}
 	})
+}
+
+// recordFundedSettlement times a settled cycle from fundableMS.
+func (r *recorder) recordFundedSettlement(fundableMS int64) {
+	r.updateSecond(func(_ *Second, nowMS int64) { r.fundedLatency.addDuration(nowMS - fundableMS) })
 }
 
 // recordLateness notes that the rows due from scheduledMS on are being sent now.

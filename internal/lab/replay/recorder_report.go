@@ -23,9 +23,13 @@ func (r *recorder) createReport() *Report {
 		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(), SendLateness: r.lateness.summarizeLatency(),
 		StartedAtMS: r.startTime.UnixMilli(), Series: slices.Clone(r.series),
 	}
-	if untilSecond := min(r.steadyUntilSecond, len(r.series)); untilSecond >= RampUpSeconds+minSteadySeconds {
-		steadySeconds := r.series[RampUpSeconds:untilSecond]
+	if untilSecond := min(r.steadyUntilSecond, len(r.series)); untilSecond >= r.steadyFromSecond+minSteadySeconds {
+		steadySeconds := r.series[r.steadyFromSecond:untilSecond]
 		report.SteadyState = new(computeRates(sumSeconds(steadySeconds), float64(len(steadySeconds)), r.steadyLatency))
+		report.SteadyState.StartSecond = r.steadyFromSecond
+	}
+	if r.fundedLatency.histogram.TotalCount() > 0 {
+		report.FundedLatency = new(r.fundedLatency.summarizeLatency())
 	}
 	return report
 }

@@ -28,6 +28,8 @@ type Report struct {
 
 	// RefusalLatency runs from a cycle's scheduled time to the receipt of REFUSED or of an error.
 	RefusalLatency Latency `json:"refusal_latency_ms"`
+	// FundedLatency is Latency from the event that made a cycle fundable, if that follows its last posting.
+	FundedLatency *Latency `json:"funded_latency_ms,omitempty"`
 	// SendLateness is how far the runner itself fell behind the rows' at_ms.
 	SendLateness Latency `json:"send_lateness_ms"`
 	// SteadyState leaves out the ramp-up and the drain. Only a day with a schedule of several seconds has one.
@@ -36,6 +38,8 @@ type Report struct {
 	SetUpSeconds          float64          `json:"set_up_seconds"`
 	PeakMemoryBytes       int64            `json:"peak_memory_bytes"`
 	PeakMemoryBytesByRole map[string]int64 `json:"peak_memory_bytes_by_role"`
+	// HistoryBytes is the growth of all replicas' history during the day, on a cluster that the run started.
+	HistoryBytes int64 `json:"history_bytes,omitempty"`
 	// StartedAtMS is the Unix time of at_ms = 0.
 	StartedAtMS int64          `json:"started_at_ms"`
 	Faults      []fault.Record `json:"faults"`
@@ -64,6 +68,7 @@ type Rates struct {
 	CPUCores        float64            `json:"cpu_cores"`
 	CPUCoresByRole  map[string]float64 `json:"cpu_cores_by_role"`
 	DurationSeconds float64            `json:"duration_seconds"`
+	StartSecond     int                `json:"start_second,omitempty"`
 }
 
 // Latency summarises a distribution in milliseconds. Quantiles have three significant digits.

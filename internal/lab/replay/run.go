@@ -30,14 +30,26 @@ type Options struct {
 	// Observer may be nil.
 	Observer Observer
 	// OnOutcome and OnLegRow, if set, receive the rows of cycles.csv and legs.csv, concurrently.
+	// They copy what they keep.
 	OnOutcome func(cycle *pb.Cycle)
 	OnLegRow  func(row audit.LegRow)
+
+	// During, if set, runs beside the day's traffic, which does not end before it returns.
+	During func(ctx context.Context, traffic Traffic) error
 
 	// Before and After, if set, run on the fresh cluster of RunLocal: before the day, and after an audit that passed.
 	Before, After func(ctx context.Context, local *cluster.Local) error
 
 	// clusterDirectory holds the nodes' data, if they run on this machine.
 	clusterDirectory string
+}
+
+// Traffic describes a day in progress to Options.During.
+type Traffic struct {
+	// Client has an operator's token, and a connection that carries none of the day's rows or events.
+	Client *client.Client
+	// StartTime is at_ms = 0.
+	StartTime time.Time
 }
 
 // run is the state of one call of Run.
@@ -60,9 +72,11 @@ type run struct {
 	injector      *recordingInjector
 	faults        faultHistory
 
-	auditor   *audit.Auditor
-	recorder  *recorder
-	output    *output
+	auditor  *audit.Auditor
+	recorder *recorder
+	output   *output
+	// funding is nil unless the day's funding is scarce.
+	funding   *fundingTracker
 	startTime time.Time
 }
 
@@ -106,7 +120,7 @@ func (r *run) createAuditor() *audit.Auditor {
 		StaggerMS:      r.settings.Stagger.Milliseconds(),
 		OnCounts:       r.recorder.recordCounts,
 		OnOutcome: func(cycle *pb.Cycle, receivedAtMS int64) {
-			r.recorder.recordOutcome(cycle, r.day.getCycleScheduledMS(cycle))
+			r.recordOutcome(cycle)
 			if r.output != nil {
 				r.output.writeCycle(cycle, receivedAtMS)
 			}
@@ -115,6 +129,10 @@ func (r *run) createAuditor() *audit.Auditor {
 			}
 		},
 		OnLegRow: r.options.OnLegRow,
+	}
+	if r.day.IsFundingScarce {
+		r.funding = newFundingTracker(r.settings)
+		auditConfig.OnFunds = r.funding.observeFunds
 	}
 	if r.day.DeferAudit {
 		// The events would be counted in the seconds in which they are read.
@@ -129,6 +147,18 @@ func (r *run) createAuditor() *audit.Auditor {
 		}
 	}
 	return audit.New(auditConfig)
+}
+
+func (r *run) recordOutcome(cycle *pb.Cycle) {
+	startMS := r.recorder.startMS.Load()
+	scheduledMS := r.day.getCycleScheduledMS(cycle, startMS)
+	r.recorder.recordOutcome(cycle, scheduledMS)
+	if r.funding == nil {
+		return
+	}
+	if fundableMS := r.funding.takeFundableMS(cycle, startMS); cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		r.recorder.recordFundedSettlement(max(scheduledMS, fundableMS))
+	}
 }
 
 func (r *run) getAuditOptions() live.Options {
@@ -162,7 +192,9 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	if err := r.setUp(ctx); err != nil {
 		return nil, nil, fmt.Errorf("set up: %w", err)
 	}
+	initialHistoryBytes := sumHistoryBytes(r.options.clusterDirectory)
 	samples, footprints, playErr := r.playAndSample(ctx, meter)
+	historyBytes := sumHistoryBytes(r.options.clusterDirectory) - initialHistoryBytes
 	if ctx.Err() != nil {
 		return nil, nil, context.Cause(ctx)
 	}
@@ -178,6 +210,7 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	}
 	report := r.recorder.createReport()
 	addUsage(report, samples)
+	report.HistoryBytes = historyBytes
 	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
 	report.RepeatedRows, report.Audit = int64(r.day.repeatedRowCount), result.Report
 	report.Faults, report.Footprints = append([]fault.Record{}, r.faults.records...), footprints

@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.agents.startAll(ctx); err != nil {
 		return err
 	}
-	for post := range r.day.Backlog {
+	for post := range getOrEmpty(r.day.Backlog) {
 		if err := r.writer.sendEvent(ctx, post); err != nil {
 			return err
 		}
@@ -39,6 +40,13 @@ func (r *run) setUp(ctx context.Context) error {
 		return err
 	}
 	return r.waitForAudit(ctx)
+}
+
+func getOrEmpty[T any](sequence iter.Seq[T]) iter.Seq[T] {
+	if sequence == nil {
+		return func(func(T) bool) {}
+	}
+	return sequence
 }
 
 // checkCluster refuses a cluster on which the day cannot run as planned.
@@ -81,7 +89,7 @@ func (r *run) fundAccounts(ctx context.Context) error {
 			return nil
 		})
 	}
-	for _, participant := range r.day.Participants {
+	for participant := range getOrEmpty(r.day.Participants) {
 		if hasAccount[participant] {
 			continue
 		}

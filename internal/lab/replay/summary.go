@@ -52,14 +52,20 @@ func WriteFigures(writer io.Writer, report *Report) {
 	}
 	rates, period := report.GetMainRates(), "whole run"
 	if report.SteadyState != nil {
-		period = "steady state"
+		period = printer.Sprintf("steady state from second %d", rates.StartSecond)
 	}
 	throughput := printer.Sprintf("%.0f cycles/s", rates.CyclesSettledPerSecond)
 	if hasPostings {
 		throughput += printer.Sprintf(", %.0f obligations/s discharged", rates.ObligationsDischargedPerSecond)
 	}
 	writeLine("Throughput", "%s (%s, %.1f s)", throughput, period, rates.DurationSeconds)
-	writeLine("Latency", "p50 %d ms, p99 %d ms, max %d ms", rates.Latency.P50, rates.Latency.P99, rates.Latency.Max)
+	writeLatency := func(name string, latency Latency) {
+		writeLine(name, "p50 %d ms, p99 %d ms, max %d ms", latency.P50, latency.P99, latency.Max)
+	}
+	writeLatency("Latency", report.Latency)
+	if report.FundedLatency != nil {
+		writeLatency("  once fundable", *report.FundedLatency)
+	}
 	writeLine("Cluster", "%.1f cores (%s), %.1f GiB at peak", rates.CPUCores, formatCores(rates.CPUCoresByRole), float64(report.PeakMemoryBytes)/bytesPerGiB)
 	writeLine("Load and audit", "%.1f cores, %.1f GiB at peak, rows sent at most %d ms late",
 		rates.CPUCoresByRole[runnerRole], float64(report.PeakMemoryBytesByRole[runnerRole])/bytesPerGiB, report.SendLateness.Max)

@@ -52,7 +52,8 @@ func addUsage(report *Report, samples []usageSample) {
 	getSample := func(second int) usageSample { return samples[min(second, len(samples)-1)] }
 	report.CPUCores, report.CPUCoresByRole = computeCores(samples[0], getSample(int(math.Ceil(report.DurationSeconds))))
 	if steady := report.SteadyState; steady != nil {
-		steady.CPUCores, steady.CPUCoresByRole = computeCores(getSample(RampUpSeconds), getSample(RampUpSeconds+int(steady.DurationSeconds)))
+		first, last := getSample(steady.StartSecond), getSample(steady.StartSecond+int(steady.DurationSeconds))
+		steady.CPUCores, steady.CPUCoresByRole = computeCores(first, last)
 	}
 	for second := range report.Series {
 		report.Series[second].CPUCores, _ = computeCores(getSample(second), getSample(second+1))

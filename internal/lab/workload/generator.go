@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
@@ -20,6 +22,8 @@ type Generator struct {
 	outsiderCount int
 	// market is nil except with ShapeTiered.
 	market *market
+	// getGrossDebts runs through the whole day once.
+	getGrossDebts func() debtTable
 }
 
 // New checks parameters and returns their generator.
@@ -28,6 +32,7 @@ func New(parameters Parameters) (*Generator, error) {
 		return nil, err
 	}
 	generator := &Generator{parameters: parameters}
+	generator.getGrossDebts = sync.OnceValue(generator.sumGrossDebts)
 	generator.addNames("p", parameters.ParticipantCount)
 	if parameters.Shape == ShapeTiered {
 		generator.market = newMarket(generator.newSampler(streamMarket))
@@ -108,8 +113,12 @@ func ParseScheduledMS(id string) int64 {
 
 // GenerateBacklog returns the postings that precede the day. Their at_ms is 0.
 func (g *Generator) GenerateBacklog() iter.Seq[dayfile.Event] {
+	return g.createInitialPosts(g.drawBacklog())
+}
+
+func (g *Generator) createInitialPosts(debts iter.Seq2[int, debt]) iter.Seq[dayfile.Event] {
 	return func(yield func(dayfile.Event) bool) {
-		for index, posted := range g.drawBacklog() {
+		for index, posted := range debts {
 			if !yield(g.createPost("b"+strconv.Itoa(index+1), posted, 0)) {
 				return
 			}
@@ -142,38 +151,72 @@ func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
 	}
 }
 
-// GenerateAccounts returns the opening balances: Liquidity times each account's debts,
-// the backlog included. It runs through the whole day to sum them.
-func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
-	return func(yield func(dayfile.Account) bool) {
-		debts := g.newDebtTable()
-		for _, due := range g.scheduleDebts() {
-			for _, posted := range due {
-				debts.addDebt(posted)
+// GenerateCompleteGraph returns, at at_ms = 0, a debt from each trader to each other, and the accounts that fund them.
+func (g *Generator) GenerateCompleteGraph() (posts iter.Seq[dayfile.Event], accounts []dayfile.Account) {
+	drawDebts := func(yield func(int, debt) bool) {
+		draws, count := g.newSampler(streamBacklog), g.parameters.ParticipantCount
+		for index := range count * count {
+			posted := debt{debtor: int32(index / count), creditor: int32(index % count), ledger: draws.drawLedger()}
+			posted.amount = draws.drawAmount(draws.MedianAmount, draws.AmountSigma)
+			if posted.debtor != posted.creditor && !yield(index, posted) {
+				return
 			}
 		}
-		for _, posted := range g.drawBacklog() {
-			debts.addDebt(posted)
+	}
+	debts := g.newDebtTable()
+	for _, posted := range drawDebts {
+		debts.addDebt(posted)
+	}
+	return g.createInitialPosts(drawDebts), slices.Collect(debts.visitAccounts)
+}
+
+// GenerateAccounts returns the opening balances: a multiple of each account's debts, the backlog
+// included. They are summed in the background from this call on, which takes seconds for a long day.
+func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
+	go g.getGrossDebts()
+	return func(yield func(dayfile.Account) bool) { g.getGrossDebts().visitAccounts(yield) }
+}
+
+// GenerateParticipants returns the participants that owe or are owed something during the day.
+func (g *Generator) GenerateParticipants() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index, isActive := range g.getGrossDebts().isActive {
+			if isActive && !yield(g.names[index]) {
+				return
+			}
 		}
-		debts.visitAccounts(yield)
 	}
 }
 
-// GetNames returns every participant's name. The caller must not modify the result.
-func (g *Generator) GetNames() []string { return g.names }
+func (g *Generator) sumGrossDebts() debtTable {
+	debts := g.newDebtTable()
+	for _, due := range g.scheduleDebts() {
+		for _, posted := range due {
+			debts.addDebt(posted)
+		}
+	}
+	for _, posted := range g.drawBacklog() {
+		debts.addDebt(posted)
+	}
+	return debts
+}
 
 // debtTable sums the gross debts of each participant on each ledger.
 type debtTable struct {
 	generator *Generator
 	sums      []int64
+	// isActive marks each debtor and each creditor.
+	isActive []bool
 }
 
 func (g *Generator) newDebtTable() debtTable {
-	return debtTable{generator: g, sums: make([]int64, len(g.names)*g.parameters.LedgerCount)}
+	count := len(g.names)
+	return debtTable{generator: g, sums: make([]int64, count*g.parameters.LedgerCount), isActive: make([]bool, count)}
 }
 
 func (t debtTable) addDebt(posted debt) {
 	t.sums[int(posted.debtor)*t.generator.parameters.LedgerCount+int(posted.ledger)-1] += posted.amount
+	t.isActive[posted.debtor], t.isActive[posted.creditor] = true, true
 }
 
 func (t debtTable) visitAccounts(yield func(dayfile.Account) bool) {

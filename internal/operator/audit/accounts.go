@@ -14,6 +14,17 @@ type account struct {
 	isBalanceKnown, isReservedKnown bool
 }
 
+// FundsChange is a change of an account's available funds: its balance less what is reserved.
+type FundsChange struct {
+	Ledger      uint32
+	TimeMS      int64
+	Participant string
+	// Added is negative for a decrease. Available includes it.
+	Added, Available int64
+	// SubmissionID names the cycle whose leg the participant pays, or is "".
+	SubmissionID string
+}
+
 // accountChange is what one event does to one account, and what it reports.
 type accountChange struct {
 	participant string
@@ -23,6 +34,7 @@ type accountChange struct {
 	reportedBalance             int64
 	// reportedReserved is nil if the event does not carry it.
 	reportedReserved *int64
+	submissionID     string
 }
 
 func (l *ledgerAudit) openAccount(key fingerprint, participant string) *account {
@@ -64,6 +76,12 @@ func (l *ledgerAudit) applyAccountChange(change accountChange) {
 	if state.reserved < 0 || state.reserved > state.balance {
 		l.addViolation(checkReserved, "participant=%q has reserved=%d and balance=%d",
 			change.participant, state.reserved, state.balance)
+	}
+	if added := change.balance - change.reserved; added != 0 && l.config.OnFunds != nil {
+		l.config.OnFunds(FundsChange{
+			Ledger: l.ledger, TimeMS: l.timeMS, Participant: change.participant,
+			Added: added, Available: state.balance - state.reserved, SubmissionID: change.submissionID,
+		})
 	}
 }
 

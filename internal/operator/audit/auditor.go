@@ -60,6 +60,8 @@ type Config struct {
 	OnLegRow func(row LegRow)
 	// OnCounts receives the counts that one event batch added.
 	OnCounts func(ledger uint32, timeMS int64, added Counts)
+	// OnFunds receives each change of an account's available funds.
+	OnFunds func(change FundsChange)
 	// OnOutcome receives the first final outcome of each submission. It must not keep cycle.
 	OnOutcome func(cycle *pb.Cycle, receivedAtMS int64)
 }

@@ -162,7 +162,7 @@ func (l *ledgerAudit) applyLegFunds(event *legEvent) {
 		cash = 0
 	}
 	payer := accountChange{
-		participant: event.Leg.Payer, key: event.payer,
+		participant: event.Leg.Payer, key: event.payer, submissionID: event.Terms.SubmissionId,
 		reportedBalance: event.PayerBalance, reportedReserved: &event.PayerReserved,
 	}
 	switch event.Status.State {

@@ -1,7 +1,6 @@
 package dayfile
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,13 +13,17 @@ import (
 
 // Writer writes CSV cell by cell without allocating. Errors are reported by Flush.
 type Writer struct {
-	output *bufio.Writer
-	line   []byte
+	output io.Writer
+	// buffer is written only after a whole row.
+	buffer []byte
+	err    error
 }
+
+const flushBytes = 256 << 10
 
 // NewWriter returns a Writer that has written the header columns.
 func NewWriter(output io.Writer, columns ...string) *Writer {
-	writer := &Writer{output: bufio.NewWriterSize(output, 256<<10)}
+	writer := &Writer{output: output}
 	for _, column := range columns {
 		writer.AddText(column)
 	}
@@ -36,7 +39,7 @@ func (w *Writer) AddText(text string) *Writer {
 	if strings.ContainsAny(text, "\"\r\n"+separators) {
 		text = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
-	w.line = append(append(w.line, text...), ',')
+	w.buffer = append(append(w.buffer, text...), ',')
 	return w
 }
 
@@ -50,7 +53,7 @@ func isFormula(text string) bool {
 
 // AddInteger adds a cell.
 func (w *Writer) AddInteger(value int64) *Writer {
-	w.line = append(strconv.AppendInt(w.line, value, 10), ',')
+	w.buffer = append(strconv.AppendInt(w.buffer, value, 10), ',')
 	return w
 }
 
@@ -64,27 +67,48 @@ func (w *Writer) AddOptionalInteger(value int64) *Writer {
 
 // AddAmount adds a cell with exactly decimalPlaces decimals.
 func (w *Writer) AddAmount(minorUnits int64, decimalPlaces int) *Writer {
-	w.line = append(money.Append(w.line, minorUnits, decimalPlaces), ',')
+	w.buffer = append(money.Append(w.buffer, minorUnits, decimalPlaces), ',')
 	return w
 }
 
 // EndRow ends a row of at least one cell.
 func (w *Writer) EndRow() {
-	w.line[len(w.line)-1] = '\n'
-	_, _ = w.output.Write(w.line) // bufio.Writer keeps the error for Flush.
-	w.line = w.line[:0]
+	w.buffer[len(w.buffer)-1] = '\n'
+	if len(w.buffer) >= flushBytes {
+		_ = w.Flush() // The next call returns the error again.
+	}
 }
 
 // Flush writes the buffered rows and returns the first error of any write.
 func (w *Writer) Flush() error {
-	return w.output.Flush()
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.output.Write(w.buffer)
+	}
+	w.buffer = w.buffer[:0]
+	return w.err
+}
+
+// FilePart is a buffer of rows of type T. It is not safe for concurrent use, but the parts of one file are independent.
+type FilePart[T any] struct {
+	writer *Writer
+	encode func(*Writer, T)
+}
+
+// Write adds a row. Errors are reported by Flush.
+func (p *FilePart[T]) Write(value T) {
+	p.encode(p.writer, value)
+	p.writer.EndRow()
+}
+
+// Flush writes the buffered rows and returns the first error of any write.
+func (p *FilePart[T]) Flush() error {
+	return p.writer.Flush()
 }
 
 // File is a CSV file with rows of type T. It is not safe for concurrent use.
 type File[T any] struct {
-	file   *os.File
-	writer *Writer
-	encode func(*Writer, T)
+	FilePart[T]
+	file *os.File
 }
 
 func createFile[T any](path string, columns []string, encode func(*Writer, T)) (*File[T], error) {
@@ -92,13 +116,13 @@ func createFile[T any](path string, columns []string, encode func(*Writer, T)) (
 	if err != nil {
 		return nil, err
 	}
-	return &File[T]{file: file, writer: NewWriter(file, columns...), encode: encode}, nil
+	return &File[T]{file: file, FilePart: FilePart[T]{writer: NewWriter(file, columns...), encode: encode}}, nil
 }
 
-// Write adds a row. Errors are reported by Close.
-func (f *File[T]) Write(value T) {
-	f.encode(f.writer, value)
-	f.writer.EndRow()
+// NewPart returns another part of the file, which the caller flushes before Close.
+func (f *File[T]) NewPart() *FilePart[T] {
+	_ = f.Flush() // The header comes first. Close reports an error.
+	return &FilePart[T]{writer: &Writer{output: f.file}, encode: f.encode}
 }
 
 // Close flushes and closes the file.

@@ -27,6 +27,8 @@ type Load struct {
 	PoolSize int
 	// DeferAudit is replay.Day.DeferAudit.
 	DeferAudit bool
+	// ReadsPerSecond is the rate of each of readKinds during the traffic.
+	ReadsPerSecond float64
 }
 
 // Benchmark is one named case.
@@ -38,6 +40,8 @@ type Benchmark struct {
 	Load   Load
 	// Overrides change the standard profile, before the user's own.
 	Overrides []string
+	// NeedsOwnClusters is true if the benchmark cannot use a running cluster.
+	NeedsOwnClusters bool
 	// execute is nil for a single run of Load.
 	execute func(ctx context.Context, session *session) error
 }
@@ -56,7 +60,10 @@ func (b Benchmark) BuildCase() cases.Case {
 		if b.execute != nil {
 			return b.execute(ctx, s)
 		}
-		_, err := s.replayLoad(ctx, b.Name, b.Load)
+		report, err := s.replayLoad(ctx, b.Name, b.Load)
+		if report != nil {
+			s.addTrendFigures(report)
+		}
 		return err
 	}}
 	if b.Load.Submit {
@@ -65,12 +72,10 @@ func (b Benchmark) BuildCase() cases.Case {
 	return built
 }
 
-// IsSingleRun reports whether the benchmark is one run without faults, which any fresh cluster can serve.
-func (b Benchmark) IsSingleRun() bool {
-	return b.execute == nil
-}
-
 func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
+	if !(l.ReadsPerSecond >= 0 && l.ReadsPerSecond <= maxReadsPerSecond) {
+		return nil, fmt.Errorf("reads=%g, expected 0 to %d", l.ReadsPerSecond, maxReadsPerSecond)
+	}
 	l.LedgerCount = settings.LedgerCount
 	generator, err := workload.New(l.Parameters)
 	if err != nil {
@@ -105,5 +110,10 @@ func (s *session) replayLoad(
 		return nil, err
 	}
 	day.Faults = faults
-	return s.Replay(ctx, name, day, replay.Options{})
+	if load.ReadsPerSecond == 0 {
+		return s.Replay(ctx, name, day, replay.Options{})
+	}
+	reads := newReadLoad(load)
+	defer reads.addFigures(s)
+	return s.Replay(ctx, name, day, replay.Options{During: reads.sendReads, OnOutcome: reads.observeOutcome})
 }

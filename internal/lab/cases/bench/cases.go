@@ -1,41 +1,111 @@
 package bench
 
 import (
-	"context"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/fault"
-	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/lab/workload"
 )
 
 const (
 	openObligationCount = 3_000_000
-	overloadFactor      = 3
+	fullDuration        = 5 * time.Minute
+)
+
+var (
+	killLedgerLeader      = fault.Fault{Action: fault.ActionKill, Target: "ledger/1/leader"}
+	killCoordinatorLeader = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
+	killFinder            = fault.Fault{Action: fault.ActionKill, Target: "finder"}
 )
 
 // List returns every benchmark, with the given seed.
 func List(seed uint64) []Benchmark {
-	peak := Load{Parameters: workload.NewDefaultParameters(), PoolSize: 100_000}
-	peak.Seed = seed
+	createLoad := func(shape workload.Shape) Load {
+		load := Load{Parameters: workload.NewShapeParameters(shape), PoolSize: 100_000}
+		load.Seed = seed
+		return load
+	}
+	peak, tiered, sparse := createLoad(workload.ShapeChains), createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
+	tiered.Rate, tiered.Duration, sparse.Duration = 120_000, fullDuration, fullDuration
+	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered),
+		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak))
+}
 
+func listUnequalCases(tiered, sparse Load) []Benchmark {
+	withReads, peak := tiered, tiered
+	withReads.ReadsPerSecond = 10
+	// The finder makes about 0.7 cycles of each posting.
+	peak.ParticipantCount, peak.Rate, peak.Duration = 40_000, 2850, time.Hour
+	idle := peak
+	idle.Rate, idle.Duration = 0, 10*time.Minute
+	return []Benchmark{
+		{
+			Name: "tiered", Summary: "A market of 400,000 dealers, brokers and clients, 120,000 postings/s",
+			Target: "80,000 obligations/s, p99 <= 1.5 s, under 32 GiB", Load: tiered,
+		},
+		{
+			Name: "sparse", Summary: "Chains of unequal amounts among 400,000 participants, 100,000 postings/s",
+			Target: "80,000 obligations/s, p99 <= 1.5 s", Load: sparse,
+		},
+		{
+			Name: "reads", Summary: "Look-ups, statements and lists during the tiered case",
+			Target: "each under 200 ms, without delaying settlement", Load: withReads,
+		},
+		{
+			Name: "tiered-peak", Summary: "The required peak on tiered traffic: 40,000 participants, 2,000 cycles/s",
+			Target: "p99 <= 1.05 s on at most 3.5 cores, with flat memory", Load: peak,
+		},
+		{Name: "idle", Summary: "A cluster without traffic", Target: "at most 0.5 cores, with flat memory", Load: idle},
+	}
+}
+
+func listStressCases(tiered Load) []Benchmark {
+	bursts, scarce, dense, failover := tiered, tiered, tiered, tiered
+	bursts.Rate, bursts.Variations = 30_000, []workload.Variation{workload.NewBursts(4, 5*time.Second, 20*time.Second)}
+	scarce.Rate, scarce.Liquidity, scarce.LiquidityRange = 30_000, 0.10, 0.15
+	scarce.ChangesPerSecond, scarce.WithdrawalShare = 30, 0.5
+	dense.ParticipantCount, dense.Rate, dense.Duration = 1000, 0, time.Minute
+	failover.Duration = 2 * time.Minute
+	return []Benchmark{
+		{
+			Name: "bursts", Summary: "Tiered traffic at 30,000 postings/s, and four times that for 5 s in every 20",
+			Target: "p99 <= 1.5 s", Load: bursts,
+		},
+		{
+			Name:    "scarce",
+			Summary: "Tiered traffic at 30,000 postings/s, funded at 10-25%, with withdrawals and amendments",
+			Target:  "p99 <= 2 s from the event that made a cycle fundable", Load: scarce,
+		},
+		{
+			Name: "posting-overload", Summary: "Tiered traffic at the sustainable --rate, then at twice that",
+			Target: "90% of capacity settles, and memory stays bounded", Load: tiered, execute: executePostingOverload,
+		},
+		{
+			Name: "dense-import", Summary: "Unrelated pairs of debts while a complete graph of 1,000 firms is imported",
+			Target: "each pair settles within 2 s", Load: dense, execute: executeDenseImport,
+		},
+		{
+			Name: "failover", Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
+			Target: "no cycle delayed by more than 2 s", Load: failover,
+			execute: measureFaults(killLedgerLeader, killCoordinatorLeader, killFinder),
+		},
+	}
+}
+
+func listChainCases(peak Load) []Benchmark {
 	tenfold := peak
 	// About 88% of the postings are discharged, so this rate discharges 80,000 a second.
 	tenfold.ParticipantCount, tenfold.Rate = 400_000, 22_000
 	withBacklog := tenfold
-	withBacklog.BacklogCount, withBacklog.Duration = openObligationCount, 3*time.Minute
-	backlogOnly := withBacklog
-	backlogOnly.ParticipantCount, backlogOnly.Rate, backlogOnly.Duration = peak.ParticipantCount, peak.Rate, 5*time.Second
-
-	submitted := peak
-	submitted.Submit, submitted.Concurrency, submitted.Duration = true, 30_000, 30*time.Second
-	// Saturation through the ledgers' commit delays needs many cycles in flight.
-	saturated := submitted
-	saturated.Concurrency = 48_000
-
-	return append([]Benchmark{
+	withBacklog.BacklogCount, withBacklog.Duration = openObligationCount, fullDuration
+	mixed := withBacklog
+	mixed.MixBacklog = true
+	backlogOnly := peak
+	backlogOnly.BacklogCount, backlogOnly.Duration = openObligationCount, 5*time.Second
+	return []Benchmark{
 		{
-			Name: "peak", Summary: "The required peak: 40,000 participants, 2,000 cycles/s",
+			Name: "peak", Summary: "The required peak on equal chains: 40,000 participants, 2,000 cycles/s",
 			Target: "p99 <= 1.0 s on at most 6 cores", Load: peak,
 		},
 		{
@@ -43,38 +113,47 @@ func List(seed uint64) []Benchmark {
 			Target: "80,000 obligations/s, p99 <= 1.5 s, under 32 GiB", Load: withBacklog,
 		},
 		{
+			Name: "x10-mixed", Summary: "Ten times the peak, closing cycles through 3 million old debts",
+			Target: "no growing queue", Load: mixed,
+		},
+		{
+			Name: "hub", Summary: "One participant in a third of all cycles, against even traffic",
+			Target: "90% of the throughput on even traffic", Load: tenfold,
+			execute: executeHubComparison, NeedsOwnClusters: true,
+		},
+		{
+			Name: "restart", Summary: "A ledger replica and the finders restarted with 3 million obligations open",
+			Target: "a replica serves, and a finder plans, within 10 s", Load: backlogOnly,
+			execute: executeRestart, NeedsOwnClusters: true,
+		},
+	}
+}
+
+func listSubmissionCases(peak Load) []Benchmark {
+	submitted := peak
+	submitted.Submit, submitted.Concurrency, submitted.Duration = true, 30_000, 30*time.Second
+	// Saturation through the ledgers' commit delays needs many cycles in flight.
+	saturated := submitted
+	saturated.Concurrency = 48_000
+	return []Benchmark{
+		{
 			Name: "settlement", Summary: "Submitted cycles without commit delay, at fixed concurrency",
 			Target: "twice the PostgreSQL escrow design on the same cores", Load: submitted,
 			Overrides: []string{"min_commit_delay=0s", "max_commit_delay=0s"},
 		},
 		{
-			Name: "hub", Summary: "One participant in a third of all cycles, against even traffic",
-			Target: "90% of the throughput on even traffic", Load: tenfold, execute: executeHubComparison,
-		},
-		{
-			Name: "failover", Summary: "A ledger's leader and then the coordinator's leader killed at ten times the peak",
-			Target: "no cycle delayed by more than 2 s", Load: keepEqualChainsOnly(tenfold),
-			execute: measureFaults(killLedgerLeader, killCoordinatorLeader),
-		},
-		{
 			Name: "overload", Summary: "Submitted cycles at three times the measured capacity",
-			Target: "90% of capacity settles, the rest is refused quickly, memory stays bounded", Load: saturated, execute: executeOverload,
+			Target: "90% of capacity settles, the rest is refused quickly, memory stays bounded", Load: saturated,
+			execute: executeOverload, NeedsOwnClusters: true,
 		},
-		{
-			Name: "restart", Summary: "A ledger replica and the finders restarted with 3 million obligations open",
-			Target: "a replica serves, and a finder plans, within 10 s", Load: backlogOnly, execute: executeRestart,
-		},
-	}, listPeakFaultCases(peak)...)
+	}
 }
-
-var (
-	killLedgerLeader      = fault.Fault{Action: fault.ActionKill, Target: "ledger/1/leader"}
-	killCoordinatorLeader = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
-)
 
 func listPeakFaultCases(peak Load) []Benchmark {
 	// A paused process closes no connection, like a machine that loses power.
-	losses := []fault.Fault{killLedgerLeader, killCoordinatorLeader, {Action: fault.ActionKill, Target: "finder"}, {Action: fault.ActionKill, Target: "gateway-1"}}
+	losses := []fault.Fault{
+		killLedgerLeader, killCoordinatorLeader, killFinder, {Action: fault.ActionKill, Target: "gateway-1"},
+	}
 	for _, loss := range losses {
 		losses = append(losses, fault.Fault{Action: fault.ActionPause, Target: loss.Target})
 	}
@@ -92,51 +171,8 @@ func listPeakFaultCases(peak Load) []Benchmark {
 		},
 		{
 			Name: "outage", Summary: "A whole ledger down under 2,000 submitted cycles/s",
-			Target: "the other ledgers' cycles keep their p99, and the rest are refused at once", Load: outage, execute: executeOutage,
+			Target: "the other ledgers' cycles keep their p99, and the rest are refused at once",
+			Load:   outage, execute: executeOutage,
 		},
 	}
-}
-
-func executeHubComparison(ctx context.Context, s *session) error {
-	evenLoad, hubLoad := s.load, s.load
-	evenLoad.BusyShare, evenLoad.HubCycleShare = 0, 0
-	if hubLoad.HubCycleShare == 0 {
-		hubLoad.HubCycleShare = 1.0 / 3
-	}
-	even, err := s.replayLoad(ctx, "even", evenLoad)
-	if err != nil {
-		return err
-	}
-	hub, err := s.replayLoad(ctx, "hub", hubLoad)
-	if err != nil {
-		return err
-	}
-	s.AddFigure("throughput relative to even traffic", 100*s.load.getThroughput(hub)/s.load.getThroughput(even), "%")
-	return nil
-}
-
-// getThroughput counts discharged obligations, which slicing cannot inflate. A
-// pool's obligations are paid in instalments, so submitted cycles count as they are.
-func (l Load) getThroughput(report *replay.Report) float64 {
-	if l.Submit {
-		return report.GetMainRates().CyclesSettledPerSecond
-	}
-	return report.GetMainRates().ObligationsDischargedPerSecond
-}
-
-func executeOverload(ctx context.Context, s *session) error {
-	capacity, err := s.replayLoad(ctx, "capacity", s.load)
-	if err != nil {
-		return err
-	}
-	offered := s.load
-	offered.Concurrency, offered.Rate = 0, overloadFactor*capacity.GetMainRates().CyclesSettledPerSecond
-	overload, err := s.replayLoad(ctx, "overload", offered)
-	if err != nil {
-		return err
-	}
-	s.AddFigure("offered load", offered.Rate, "cycles/s")
-	s.AddFigure("settled, relative to capacity", 100*s.load.getThroughput(overload)/s.load.getThroughput(capacity), "%")
-	s.AddFigure("p99 of a refusal", float64(overload.RefusalLatency.P99), "ms")
-	return nil
 }

@@ -39,7 +39,7 @@ func measureFaults(faults ...fault.Fault) func(context.Context, *session) error 
 			return err
 		}
 		getPeriod := func(index int) []replay.Second {
-			return report.Series[min(index*periodSeconds, len(report.Series)):min((index+1)*periodSeconds, len(report.Series))]
+			return getSeconds(report, index*periodSeconds, (index+1)*periodSeconds)
 		}
 		normal := getPeriod(0)[replay.RampUpSeconds:]
 		s.AddFigure("no fault: longest latency", float64(getWorstLatency(normal).Max), "ms")
@@ -68,20 +68,6 @@ func executeOutage(ctx context.Context, s *session) error {
 	s.AddFigure("p50 of a refusal", float64(report.RefusalLatency.P50), "ms")
 	s.AddFigure("p99 of a refusal", float64(report.RefusalLatency.P99), "ms")
 	return nil
-}
-
-func getWorstLatency(seconds []replay.Second) (worst replay.Latency) {
-	for _, second := range seconds {
-		worst.P99, worst.Max = max(worst.P99, second.Latency.P99), max(worst.Max, second.Latency.Max)
-	}
-	return worst
-}
-
-func getMeanSettled(seconds []replay.Second) (mean float64) {
-	for _, second := range seconds {
-		mean += float64(second.CyclesSettled) / float64(len(seconds))
-	}
-	return mean
 }
 
 // countRecoverySeconds returns when the first recoveredSeconds consecutive seconds of normal throughput begin.

@@ -29,6 +29,7 @@ type Result struct {
 func (f *Follower) Finish(ctx context.Context) (*Result, error) {
 	defer context.AfterFunc(ctx, func() { f.fail(context.Cause(ctx)) })()
 	<-f.started
+	f.growth.stopTasks()
 	defer func() {
 		f.fail(errFinished)
 		f.outcomes.stopTasks()
@@ -42,6 +43,7 @@ func (f *Follower) Finish(ctx context.Context) (*Result, error) {
 }
 
 func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
+	f.addStreamsOfNetwork(ctx)
 	// A ledger that does not answer within the timeout is left out from here on.
 	status, err := f.readStatus(ctx, slices.Repeat([]bool{true}, len(f.ledgers)))
 	if err != nil {
@@ -94,6 +96,11 @@ func (f *Follower) readStatus(ctx context.Context, expected []bool) (*pb.Cluster
 		status, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 		if err != nil && (!client.GetError(err).Retryable || time.Now().After(deadline)) {
 			return nil, fmt.Errorf("read the cluster's status: %w", err)
+		}
+		if err == nil {
+			// The audit ends with the ledgers and shards that it follows.
+			status.Ledgers = status.Ledgers[:min(len(status.Ledgers), len(f.ledgers))]
+			status.Shards = status.Shards[:min(len(status.Shards), len(f.shards))]
 		}
 		isComplete := err == nil
 		for index, ledger := range status.GetLedgers() {

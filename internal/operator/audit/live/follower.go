@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 
 // DefaultUnreachableTimeout covers the restart of a whole group.
 const DefaultUnreachableTimeout = 30 * time.Second
+
+const growthPollInterval = 2 * time.Second
 
 // Options tunes a Follower.
 type Options struct {
@@ -44,10 +47,13 @@ type Follower struct {
 	// started is closed once the fields below are set.
 	started  chan struct{}
 	network  *pb.Network
-	ledgers  []*streamPosition
-	shards   []*streamPosition
 	events   *taskGroup
 	outcomes *taskGroup
+
+	// streamMutex guards the lists of streams, which grow with the cluster.
+	streamMutex     sync.Mutex
+	ledgers, shards []*streamPosition
+	growth          *taskGroup
 }
 
 // Follow starts to feed auditor. The api client needs an operator's token. The
@@ -58,7 +64,7 @@ func Follow(ctx context.Context, api *client.Client, auditor *audit.Auditor, opt
 	}
 	f := &Follower{api: api, auditor: auditor, options: options, startedAt: time.Now(), started: make(chan struct{})}
 	f.failure, f.fail = context.WithCancelCause(ctx)
-	f.events, f.outcomes = f.newTaskGroup(), f.newTaskGroup()
+	f.events, f.outcomes, f.growth = f.newTaskGroup(), f.newTaskGroup(), f.newTaskGroup()
 	go func() {
 		defer close(f.started)
 		if err := f.startStreams(); err != nil {
@@ -72,26 +78,56 @@ func (f *Follower) startStreams() (err error) {
 	if f.network, err = f.api.GetNetwork(f.failure, &pb.GetNetworkRequest{}); err != nil {
 		return fmt.Errorf("read the network: %w", err)
 	}
-	for range f.network.Ledgers {
-		f.ledgers = append(f.ledgers, newStreamPosition())
-	}
-	for range f.network.ShardCount {
-		f.shards = append(f.shards, newStreamPosition())
-	}
-	for index := range f.ledgers {
-		f.events.startTask(func(ctx context.Context) error { return f.followLedger(ctx, uint32(index+1)) })
-	}
-	for index := range f.shards {
-		f.outcomes.startTask(func(ctx context.Context) error { return f.followShard(ctx, uint32(index+1)) })
-	}
+	f.addStreams(len(f.network.Ledgers), int(f.network.ShardCount))
+	f.growth.startTask(f.followGrowth)
 	if !f.auditor.GetConfig().Detached {
 		f.outcomes.startTask(f.pollMissingOutcomes)
 	}
 	return nil
 }
 
-func (f *Follower) followLedger(ctx context.Context, ledger uint32) error {
-	position := f.ledgers[ledger-1]
+// addStreams starts to follow the ledgers and shards, up to the given counts, that have no stream.
+func (f *Follower) addStreams(ledgerCount, shardCount int) {
+	f.streamMutex.Lock()
+	defer f.streamMutex.Unlock()
+	f.auditor.ObserveLedgerCount(ledgerCount)
+	for number := len(f.ledgers) + 1; number <= ledgerCount; number++ {
+		position := newStreamPosition()
+		f.ledgers = append(f.ledgers, position)
+		f.events.startTask(func(ctx context.Context) error { return f.followLedger(ctx, uint32(number), position) })
+	}
+	for number := len(f.shards) + 1; number <= shardCount; number++ {
+		position := newStreamPosition()
+		f.shards = append(f.shards, position)
+		f.outcomes.startTask(func(ctx context.Context) error { return f.followShard(ctx, uint32(number), position) })
+	}
+}
+
+// followGrowth adds the streams of new ledgers and shards.
+func (f *Follower) followGrowth(ctx context.Context) error {
+	for {
+		if err := sleepFor(ctx, growthPollInterval); err != nil {
+			return err
+		}
+		f.addStreamsOfNetwork(ctx)
+	}
+}
+
+// addStreamsOfNetwork takes the smallest counts among the gateways that carry streams. They differ
+// during a rolling restart, and a gateway refuses a stream that it does not know.
+func (f *Follower) addStreamsOfNetwork(ctx context.Context) {
+	ledgerCount, shardCount := audit.MaxLedgerCount, math.MaxInt
+	for _, api := range append([]*client.Client{f.api}, f.options.StreamClients...) {
+		network, err := api.GetNetwork(ctx, &pb.GetNetworkRequest{})
+		if err != nil {
+			return // The next call adds them.
+		}
+		ledgerCount, shardCount = min(ledgerCount, len(network.Ledgers)), min(shardCount, int(network.ShardCount))
+	}
+	f.addStreams(ledgerCount, shardCount)
+}
+
+func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *streamPosition) error {
 	startCursor, err := f.findStartCursor(ctx, f.followLedgerRecords(ledger))
 	if err != nil {
 		return fmt.Errorf("find the start of ledger=%d: %w", ledger, err)
@@ -119,12 +155,11 @@ func (f *Follower) getStreamClient(group uint32) *client.Client {
 	return f.options.StreamClients[int(group-1)%len(f.options.StreamClients)]
 }
 
-func (f *Follower) followShard(ctx context.Context, shard uint32) error {
-	position := f.shards[shard-1]
+func (f *Follower) followShard(ctx context.Context, shard uint32, position *streamPosition) error {
 	cursor, err := f.findStartCursor(ctx, f.followShardRecords(shard))
 	for err == nil {
 		position.cursor.Store(cursor)
-		err = f.readOutcomes(ctx, shard, cursor)
+		err = f.readOutcomes(ctx, shard, position)
 		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED || position.timeMS.Load() == 0 {
 			break
 		}
@@ -138,9 +173,8 @@ func (f *Follower) followShard(ctx context.Context, shard uint32) error {
 	return fmt.Errorf("read the outcomes of shard=%d: %w", shard, err)
 }
 
-func (f *Follower) readOutcomes(ctx context.Context, shard uint32, afterCursor uint64) error {
-	position := f.shards[shard-1]
-	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: afterCursor}
+func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *streamPosition) error {
+	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: position.cursor.Load()}
 	api, cycle := f.getStreamClient(shard), &pb.Cycle{}
 	return api.FollowEncodedCycles(ctx, request, func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
 		nowMS := time.Now().UnixMilli()

@@ -49,10 +49,14 @@ func (f *Follower) waitForSlowerStreams(ctx context.Context, position *streamPos
 	isSlower := func(other *streamPosition) bool {
 		return other.timeMS.Load() < timeMS-maxLeadMS && other.getSilence() < stallTimeout
 	}
+	hasSlowerStream := func() bool {
+		f.streamMutex.Lock()
+		defer f.streamMutex.Unlock()
+		return slices.ContainsFunc(f.ledgers, isSlower) || slices.ContainsFunc(f.shards, isSlower)
+	}
 	for {
 		position.activeAtMS.Store(time.Now().UnixMilli())
-		if timeMS >= f.startedAt.Add(-recentHistory).UnixMilli() ||
-			!slices.ContainsFunc(f.ledgers, isSlower) && !slices.ContainsFunc(f.shards, isSlower) {
+		if timeMS >= f.startedAt.Add(-recentHistory).UnixMilli() || !hasSlowerStream() {
 			return nil
 		}
 		if err := sleepFor(ctx, pollInterval); err != nil {
