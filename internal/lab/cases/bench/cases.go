@@ -28,7 +28,7 @@ func List(seed uint64) []Benchmark {
 	}
 	peak, tiered, sparse := createLoad(workload.ShapeChains), createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
 	tiered.Rate, tiered.Duration, sparse.Duration = 120_000, fullDuration, fullDuration
-	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered),
+	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered, sparse),
 		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak))
 }
 
@@ -60,8 +60,8 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 	}
 }
 
-func listStressCases(tiered Load) []Benchmark {
-	bursts, scarce, dense, failover := tiered, tiered, tiered, tiered
+func listStressCases(tiered, sparse Load) []Benchmark {
+	bursts, scarce, dense, failover := tiered, tiered, sparse, tiered
 	bursts.Rate, bursts.Variations = 30_000, []workload.Variation{workload.NewBursts(4, 5*time.Second, 20*time.Second)}
 	scarce.Rate, scarce.Liquidity, scarce.LiquidityRange = 30_000, 0.10, 0.15
 	scarce.ChangesPerSecond, scarce.WithdrawalShare = 30, 0.5

@@ -1,0 +1,44 @@
+package bench
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/cases"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	_ "github.com/cervane/cervane/internal/operator/cluster/clustertest" // Runs nodes from the test binary.
+)
+
+func TestEveryBenchmarkHasValidParameters(t *testing.T) {
+	for _, benchmark := range List(1) {
+		if err := benchmark.Load.Validate(); err != nil {
+			t.Errorf("%s: %v", benchmark.Name, err)
+		}
+	}
+}
+
+func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
+	expectedFigures := map[string]string{"reads": "obligation: p99", "dense-import": "unrelated pair: longest"}
+	for _, benchmark := range List(1) {
+		expectedFigure, isTested := expectedFigures[benchmark.Name]
+		if !isTested {
+			continue
+		}
+		t.Run(benchmark.Name, func(t *testing.T) {
+			t.Parallel()
+			load := &benchmark.Load
+			load.ParticipantCount, load.Rate, load.Duration = 40, 200, 5*time.Second
+			load.Market.DealerCount, load.Market.BrokerShare = 5, 0.2
+			result, err := benchmark.BuildCase().Run(t.Context(), cases.Options{
+				Cluster: cluster.Options{Directory: t.TempDir(), Overrides: []string{"ledger_count=2", "replica_count=1"}},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.ContainsFunc(result.Figures, func(figure cases.Figure) bool { return figure.Name == expectedFigure }) {
+				t.Errorf("figures=%v, expected one named %q", result.Figures, expectedFigure)
+			}
+		})
+	}
+}
