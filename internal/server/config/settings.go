@@ -46,7 +46,7 @@ type Settings struct {
 	SetOff             bool          `key:"set_off" default:"true"`
 	Reservation        string        `key:"reservation" default:"optimistic" oneof:"ordered,optimistic"`
 	ReservationTimeout time.Duration `key:"reservation_timeout" default:"2s" min:"1ms" max:"1h"`
-	MaxInFlightCycles  int           `key:"max_in_flight_cycles" default:"100000" min:"1"`
+	MaxInFlightCycles  int           `key:"max_in_flight_cycles" default:"250000" min:"1"`
 
 	// Finder.
 	NettingWindow time.Duration `key:"netting_window" default:"350ms" min:"0s" max:"24h"`
