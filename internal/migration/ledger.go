@@ -23,10 +23,22 @@ func convertLedger(
 	if err != nil {
 		return err
 	}
-	if err := loadMessages(state.Accounts, loader.LoadAccount); err != nil {
+	events, err := convertEvents(state, past, history)
+	if err != nil {
 		return err
 	}
-	if err := loadMessages(state.Obligations, loader.LoadObligation); err != nil {
+	loader.LoadJournal(events.writer)
+	accounts := make([]*oldpb.Account, len(state.Accounts))
+	for number, source := range state.Accounts {
+		accounts[number] = source.Account
+	}
+	if err := loadMessages(accounts, loader.LoadAccount); err != nil {
+		return err
+	}
+	loadObligation := func(open *pb.Obligation) error {
+		return loader.LoadObligation(open, events.paymentCursors[obligationKey{debtor: open.Debtor, id: open.Id}])
+	}
+	if err := loadMessages(state.Obligations, loadObligation); err != nil {
 		return err
 	}
 	if err := loadMessages(state.Submissions, loader.LoadOpenSubmission); err != nil {
@@ -40,7 +52,7 @@ func convertLedger(
 
 func convertLedgerHeader(old *oldpb.LedgerSnapshotHeader) (*pb.LedgerSnapshotHeader, error) {
 	header := &pb.LedgerSnapshotHeader{
-		Status: &pb.LedgerStatus{}, EventTimeMs: old.EventTimeMs, QueueSequence: old.QueueSequence,
+		Status: &pb.LedgerStatus{}, QueueSequence: old.QueueSequence,
 		ResumeAtMs: old.ResumeAtMs, ClusterId: old.ClusterId,
 	}
 	for number, source := range old.Peers {

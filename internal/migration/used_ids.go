@@ -38,7 +38,8 @@ func scanMessages[T any, Message interface {
 	return cmp.Or(err, decodeErr)
 }
 
-// convertLedgerIDs copies a ledger's used IDs from its history keys. Their retention starts at the conversion.
+// convertLedgerIDs copies a ledger's used IDs from its history keys, except those of closed obligations,
+// which convertEvents records. Their retention starts at the conversion.
 func convertLedgerIDs(past machine.HistoryReader, history machine.History, loader *ledger.Loader) error {
 	importer := ledger.IDImporter{History: history}
 	scanResults := func(kind byte, importResult func(owner, id string, digest uint64, code pb.ErrorCode)) error {
@@ -48,11 +49,10 @@ func convertLedgerIDs(past machine.HistoryReader, history machine.History, loade
 			importResult(owner, id, binary.LittleEndian.Uint64(record.CommandDigest), code)
 		})
 	}
-	// The present Obligation and SubmissionRecord only add fields to those of format 1.
+	// The present SubmissionRecord only adds fields to that of format 1.
 	return cmp.Or(
 		scanResults(keyRequest, importer.ImportRequest),
 		scanResults(keyRejectedPost, importer.ImportRejectedPost),
-		scanMessages(past, keyObligation, func(_ string, closed *pb.Obligation) { importer.ImportClosedObligation(closed) }),
 		scanMessages(past, keySubmission, func(_ string, record *pb.SubmissionRecord) {
 			importer.ImportSubmission(record)
 			loader.LoadEndedSubmission(record)

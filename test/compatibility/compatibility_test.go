@@ -4,9 +4,11 @@ package compatibility_test
 
 import (
 	"archive/zip"
+	"cmp"
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +33,10 @@ func TestStoredClustersOpen(t *testing.T) {
 			expectedCycles := &pb.CycleBatch{}
 			readMessage(t, filepath.Join(directory, expectedStateFile), expected)
 			readMessage(t, filepath.Join(directory, expectedCyclesFile), expectedCycles)
+			// Format 1 listed closed obligations by ID. Open ones have closed_at_ms=0 and keep their order.
+			slices.SortStableFunc(expected.Obligations, func(left, right *pb.Obligation) int {
+				return cmp.Or(cmp.Compare(left.Ledger, right.Ledger), cmp.Compare(left.ClosedAtMs, right.ClosedAtMs))
+			})
 			// The traffic is sent again first: a forgotten ID would apply twice and change the state.
 			sendTraffic(t, operator)
 			actual, actualCycles := readState(t, operator)

@@ -236,7 +236,9 @@ func (r *finderRole) followLedger(id uint32, isCurrent func() bool) {
 		source.subscriptions = append(source.subscriptions, &subscription{
 			subscriber: r.process, stream: machine.StreamEvents, cursor: stateCursor, isActive: isCurrent,
 			handle: func(cursor uint64, record []byte) {
-				input, err := finder.DecodeEvents(id, cursor, record)
+				rendered, err := source.reference.stateMachine.(*ledger.Ledger).GetRenderer().AppendBatch(nil, cursor, record)
+				w.requireNoError(err)
+				input, err := finder.DecodeEvents(id, cursor, rendered)
 				w.requireNoError(err)
 				r.finder.Apply(input)
 				r.heardAt[id] = w.now

@@ -179,7 +179,9 @@ func (w *world) addLedger(id uint32) {
 	g.reference.observe = func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte) {
 		state := g.reference.stateMachine.(*ledger.Ledger)
 		batch := &pb.LedgerEventBatch{Ledger: id, Cursor: entry.Index, TimeMs: entry.TimeMS}
-		w.requireNoError(batch.UnmarshalVT(records[machine.StreamEvents]))
+		rendered, err := state.GetRenderer().AppendBatch(nil, entry.Index, records[machine.StreamEvents])
+		w.requireNoError(err)
+		w.requireNoError(batch.UnmarshalVT(rendered))
 		w.rules.observeLedgerEntry(id, entry, responses, batch)
 		for source := uint32(1); int(source) <= len(w.ledgers); source++ {
 			if source != id {

@@ -159,7 +159,8 @@ func (f *fixture) setPaused(ledgerID uint32, paused bool) {
 func (f *fixture) deliverEvents(ledgerID uint32) {
 	source := f.ledgers[ledgerID-1]
 	deliver := func(cursor uint64, record []byte) bool {
-		input, err := finder.DecodeEvents(ledgerID, cursor, record)
+		rendered, _ := source.GetRenderer().AppendBatch(nil, cursor, record)
+		input, err := finder.DecodeEvents(ledgerID, cursor, rendered)
 		if err != nil {
 			f.t.Fatal(err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/replication/storage"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -109,12 +110,13 @@ func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor ui
 	if status.Cursor+1 < afterCursor {
 		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data", status.Cursor, afterCursor)
 	}
+	names := journal.NewNameCache(ledgerID, ledger.QueryLinearizable)
 	var expiryErr error
 	for {
 		err := ledger.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, _ int64, record []byte) error {
 			silence.Reset(silenceTimeout)
-			var batch pb.LedgerEventBatch
-			if err := batch.UnmarshalVT(record); err != nil {
+			batch, err := names.BuildEvents(ctx, cursor, record)
+			if err != nil {
 				return err
 			}
 			for _, event := range batch.Events {

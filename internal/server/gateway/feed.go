@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -71,16 +72,19 @@ func (f *eventFeed) addListener(participant string) *feedListener {
 func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubscription) {
 	markStarted := sync.OnceFunc(func() { close(subscription.started) })
 	defer markStarted()
-	// Whatever ends the subscription, its listeners recover from the ledger's history.
-	_ = f.ledger.client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, func(cursor uint64, timeMS int64, record []byte) error {
-		var batch pb.LedgerEventBatch
-		if err := batch.UnmarshalVT(record); err != nil {
-			return err
+	var renderer journal.Renderer
+	handleRecord := func(cursor uint64, timeMS int64, record []byte) error {
+		err := f.ledger.names.PrepareRenderer(ctx, &renderer, record)
+		if err == nil {
+			err = f.distributeEvents(subscription, &renderer, cursor, timeMS, record)
 		}
-		f.distributeEvents(subscription, cursor, timeMS, batch.Events)
-		markStarted()
-		return nil
-	})
+		if err == nil {
+			markStarted()
+		}
+		return err
+	}
+	// Whatever ends the subscription, its listeners recover from the ledger's history.
+	_ = f.ledger.client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, handleRecord)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, listeners := range subscription.listeners {
@@ -90,15 +94,25 @@ func (f *eventFeed) runSubscription(ctx context.Context, subscription *feedSubsc
 	}
 }
 
-func (f *eventFeed) distributeEvents(subscription *feedSubscription, cursor uint64, timeMS int64, events []*pb.LedgerEvent) {
+// distributeEvents renders only the events that have a listener.
+func (f *eventFeed) distributeEvents(
+	subscription *feedSubscription, renderer *journal.Renderer, cursor uint64, timeMS int64, record []byte,
+) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	subscription.cursor, subscription.timeMS = cursor, timeMS
 	batches := map[string]*pb.LedgerEventBatch{}
-	for _, event := range events {
-		first, second := event.GetParties()
-		for _, participant := range [...]string{first, second} {
-			if subscription.listeners[participant] == nil {
+	var reader journal.Reader
+	for reader.Reset(record); reader.ReadRecord(); {
+		payer, payee := renderer.Names.GetName(reader.Payer), renderer.Names.GetName(reader.Payee)
+		if subscription.listeners[payer] == nil && subscription.listeners[payee] == nil {
+			continue
+		}
+		event, err := renderer.BuildEvent(&reader)
+		if err != nil {
+			return err
+		}
+		for _, participant := range [...]string{payer, payee} {
+			if event == nil || subscription.listeners[participant] == nil {
 				continue
 			}
 			batch := batches[participant]
@@ -109,12 +123,17 @@ func (f *eventFeed) distributeEvents(subscription *feedSubscription, cursor uint
 			batch.Events, batch.TimeMs = append(batch.Events, event), event.TimeMs
 		}
 	}
+	if err := reader.GetError(); err != nil {
+		return err
+	}
+	subscription.cursor, subscription.timeMS = cursor, timeMS
 	for participant, batch := range batches {
 		size := batch.SizeVT()
 		for listener := range subscription.listeners[participant] {
 			listener.addBatchLocked(batch, size)
 		}
 	}
+	return nil
 }
 
 func (l *feedListener) addBatchLocked(batch *pb.LedgerEventBatch, size int) {

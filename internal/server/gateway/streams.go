@@ -11,26 +11,6 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// StreamLedgerEvents implements ClearingService.
-func (g *Gateway) StreamLedgerEvents(
-	ctx context.Context,
-	request *pb.StreamLedgerEventsRequest,
-	stream *connect.ServerStream[pb.LedgerEventBatch],
-) error {
-	ledger, err := g.getLedger(request.Ledger)
-	if err != nil {
-		return err
-	}
-	return ledger.forwardRecords(
-		ctx,
-		request,
-		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
-			batch := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}
-			return sendRecord(stream, batch, &batch.Cursor, &batch.Events, position, record)
-		},
-	)
-}
-
 // StreamCycles implements ClearingService.
 func (g *Gateway) StreamCycles(
 	ctx context.Context,

@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -126,8 +127,16 @@ func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
 	if err != nil {
 		return err
 	}
+	names, renderer := journal.NewNameCache(ledger, source.client.QueryLinearizable), &journal.Renderer{}
 	return source.client.Subscribe(ctx, machine.StreamEvents, cursor, func(cursor uint64, _ int64, record []byte) error {
-		input, err := finder.DecodeEvents(ledger, cursor, record)
+		if err := names.PrepareRenderer(ctx, renderer, record); err != nil {
+			return err
+		}
+		rendered, err := renderer.AppendBatch(make([]byte, 0, 4*len(record)), cursor, record)
+		if err != nil {
+			return err
+		}
+		input, err := finder.DecodeEvents(ledger, cursor, rendered)
 		if err == nil {
 			v.postInput(func() {
 				v.core.Apply(input)

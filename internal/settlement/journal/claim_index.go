@@ -77,7 +77,7 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 }
 
 // findCursor returns the cursor of the last claim of id, or 0.
-func (x *claimIndex) findCursor(source source, id SubmissionID) (found uint64, err error) {
+func (x *claimIndex) findCursor(source Source, id SubmissionID) (found uint64, err error) {
 	for index := len(x.pending) - 1; index >= 0; index-- {
 		if candidate := &x.pending[index]; candidate.number == id.Number && x.prefixes[candidate.prefixIndex] == id.Prefix {
 			return candidate.cursor, nil

@@ -22,8 +22,9 @@ const (
 	maxCachedBytes = 64 << 20
 )
 
-// source is the part of history that both Apply and queries can read.
-type source interface {
+// Source is the part of history that both Apply and queries can read.
+type Source interface {
+	GetID(key machine.IDKey) (record machine.IDRecord, isFound bool, err error)
 	Get(key []byte) ([]byte, error)
 	GetRecord(stream machine.Stream, cursor uint64) ([]byte, error)
 }
@@ -33,6 +34,11 @@ type applySource struct{ history machine.History }
 
 func (s applySource) Get(key []byte) ([]byte, error) { return s.history.Get(key), nil }
 
+func (s applySource) GetID(key machine.IDKey) (record machine.IDRecord, isFound bool, err error) {
+	record, isFound = s.history.GetID(key)
+	return record, isFound, nil
+}
+
 func (s applySource) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
 	return s.history.GetRecord(stream, cursor), nil
 }
@@ -40,7 +46,7 @@ func (s applySource) GetRecord(stream machine.Stream, cursor uint64) ([]byte, er
 // Lookup finds single items by the cursors of their batches. An item that has
 // expired is reported like an unknown one. It is not safe for concurrent use.
 type Lookup struct {
-	source   source
+	Source   Source
 	renderer Renderer
 	claims   claimIndex
 	// writer is nil outside Apply.
@@ -57,7 +63,7 @@ type Lookup struct {
 // The result is valid until the next record. It answers equally on every replica.
 func (w *Writer) GetLookup() *Lookup {
 	if w.lookup == nil {
-		w.lookup = &Lookup{source: applySource{w.history}, writer: w, renderer: Renderer{Ledger: w.ledger}}
+		w.lookup = &Lookup{Source: applySource{w.history}, writer: w, renderer: Renderer{Ledger: w.ledger}}
 	}
 	w.lookup.renderer.Names, w.lookup.claims = w.names, w.claims
 	return w.lookup
@@ -87,7 +93,7 @@ func (l *Lookup) readBatch(cursor uint64) ([]byte, error) {
 	if cursor == 0 {
 		return nil, nil
 	}
-	batch, err := l.source.GetRecord(machine.StreamEvents, cursor)
+	batch, err := l.Source.GetRecord(machine.StreamEvents, cursor)
 	l.cost += max(len(batch), minBatchCost)
 	return batch, err
 }
@@ -163,7 +169,7 @@ func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64)
 	id, cursor := SplitSubmissionID(submissionID), clientCursor
 	var err error
 	if strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		if cursor, err = l.claims.findCursor(l.source, id); err != nil {
+		if cursor, err = l.claims.findCursor(l.Source, id); err != nil {
 			return nil, err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 func (s *state) listIndexes() []*termIndex {
-	return []*termIndex{&s.activity, &s.closedIDs, &s.closings}
+	return []*termIndex{&s.activity, &s.closedIDs, &s.closings, &s.relayed}
 }
 
 // CaptureState copies the state between two entries. The result encodes it, concurrently with later entries.

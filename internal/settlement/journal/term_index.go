@@ -16,10 +16,11 @@ const (
 
 // The first bytes of the journal's history keys.
 const (
-	// keyActivity, keyClosedID and keyClosing, bucket, last cursor: a chunk of a termIndex.
+	// keyActivity, keyClosedID, keyClosing and keyRelayed, bucket, last cursor: a chunk of a termIndex.
 	keyActivity = 'A'
 	keyClosedID = 'I'
 	keyClosing  = 'Q'
+	keyRelayed  = 'R'
 	// keyClaims, block, prefix: a block of the claimIndex.
 	keyClaims = 'F'
 	// keyTime, second: a pb.TimeIndexRecord.

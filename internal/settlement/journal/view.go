@@ -33,7 +33,7 @@ func (w *Writer) CaptureView(account uint32) *View {
 }
 
 // SetHistory precedes the other methods.
-func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.source = history, history }
+func (v *View) SetHistory(history machine.HistoryReader) { v.history, v.Source = history, history }
 
 // IsBudgetSpent reports whether the view has done the work of one page.
 func (v *View) IsBudgetSpent() bool { return v.cost >= maxReadCost }

@@ -12,8 +12,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// closedIDBits makes a tag two bytes. A look-up then reads one batch in vain for each 16 million closings.
-const closedIDBits = bucketBits + 14
+// hashTermBits makes the tag of a hash two bytes. A look-up then reads one other batch for each 16 million entries.
+const hashTermBits = bucketBits + 14
 
 // Writer appends a ledger's batches to its history, and indexes them. It is part of the replicated state.
 type Writer struct {
@@ -39,14 +39,17 @@ type state struct {
 	lastSequence            uint64
 	// activity has account numbers, closedIDs the results of hashClosedID, and closings those of getClosingTerm.
 	activity, closedIDs, closings termIndex
-	claims                        claimIndex
+	// relayed has the results of getHashlockTerm for the legs that a relay claimed.
+	relayed termIndex
+	claims  claimIndex
 }
 
 // NewWriter returns the writer of a ledger at genesis, when the issuer has account 0.
 func NewWriter(ledger uint32) *Writer {
 	return &Writer{state: state{
 		ledger: ledger, names: newGenesisNames(),
-		activity: termIndex{kind: keyActivity}, closedIDs: termIndex{kind: keyClosedID}, closings: termIndex{kind: keyClosing},
+		activity: termIndex{kind: keyActivity}, closedIDs: termIndex{kind: keyClosedID},
+		closings: termIndex{kind: keyClosing}, relayed: termIndex{kind: keyRelayed},
 	}}
 }
 
@@ -120,6 +123,9 @@ func (w *Writer) AddLeg(leg *Leg) {
 	if leg.State == pb.LegClaimed && strings.HasPrefix(id.Prefix, swap.FinderPrefix) {
 		w.claims.addClaim(id, w.cursor)
 	}
+	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY {
+		w.relayed.addEntry(w.history, getHashlockTerm(&leg.Terms.Hashlock), w.cursor)
+	}
 }
 
 func (w *Writer) markEvent(first, second uint32) {
@@ -138,7 +144,7 @@ func (w *Writer) markActive(account uint32) {
 	}
 }
 
-func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - closedIDBits) }
+func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - hashTermBits) }
 
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
 	w.markActive(debtor)

@@ -1,30 +1,28 @@
 package ledger
 
 import (
+	"fmt"
+
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// archiveObligation records an obligation that has just closed.
+// archiveObligation records the ID of an obligation that has just closed. The
+// next journal record of the obligation holds its final state.
 func (l *Ledger) archiveObligation(closed *obligation) {
-	text := l.obligations.texts.Get(closed.text)
-	l.history.PutID(machine.IDKey(text), buildClosedRecord(
+	l.history.PutID(machine.IDKey(l.obligations.texts.Get(closed.text)), buildClosedRecord(
 		computeDebtDigest(l.accounts.getName(closed.creditor), closed.postedAmount), closed.getClosedState(), l.cursor))
-	message := l.fillObligation(closed, text, &l.output.obligation)
-	l.storeMessage(l.buildKey(keyObligation, message.Id, message.Debtor), message)
-	l.indexClosing(message)
-}
-
-// findClosedObligation returns nil unless history has the obligation.
-func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
-	return loadMessage[pb.Obligation](l, l.buildKey(keyObligation, id, debtor))
 }
 
 // archiveClaimedSubmission records a submission with one attempt, no marker and
-// no lock report, all of whose legs the current entry has claimed.
+// no lock report, all of whose legs the current entry has claimed. The journal
+// holds those legs, and indexes a finder's submissions itself.
 func (l *Ledger) archiveClaimedSubmission(state *swapState) {
-	reader := l.newSwapReader()
-	l.archiveSubmission(reader.buildRecord(l.swaps.getSubmission(state)))
+	if id := l.swaps.getSubmissionID(state); !isFinderID(id) {
+		l.history.PutID(machine.NewIDKey(idSubmission, "", id), machine.IDRecord{Cursor: l.cursor})
+	}
 }
 
 // archiveSubmission records any other submission that has no open leg.
@@ -33,12 +31,70 @@ func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	recordSubmissionID(l.history, record)
 }
 
-// loadSubmission returns nil unless history has the submission.
-func (l *Ledger) loadSubmission(id string) *pb.SubmissionRecord {
-	return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
-}
-
-// indexHashlock lets a swap that ends without its coordinator be found by its cycle ID.
+// indexHashlock lets a swap that times out be found by its cycle ID.
 func (l *Ledger) indexHashlock(state *swapState) {
 	l.history.Put(l.buildKey(keyHashlock, string(state.hashlock[:])), []byte(l.swaps.getSubmissionID(state)))
+}
+
+// startHashlockLookup returns a search for the submission ID of a swap that a timeout or a relay has ended.
+func (l *Ledger) startHashlockLookup(hashlock wire.Hash) func(*journal.View) (string, error) {
+	findRelayed := l.journal.CaptureRelayed(hashlock)
+	return func(view *journal.View) (string, error) {
+		if id, err := view.Source.Get(appendKey(nil, keyHashlock, string(hashlock[:]))); id != nil || err != nil {
+			return string(id), err
+		}
+		return findRelayed(view)
+	}
+}
+
+// findClosedObligation is readClosedObligation during Apply.
+func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
+	closed, _, err := readClosedObligation(l.journal.GetLookup(), l.accounts.findNumber(debtor), debtor, id)
+	requireReadable(err)
+	return closed
+}
+
+// loadSubmission is readSubmission during Apply.
+func (l *Ledger) loadSubmission(id string) *pb.SubmissionRecord {
+	record, err := readSubmission(l.journal.GetLookup(), l.buildKey(keySubmission, id), id)
+	requireReadable(err)
+	return record
+}
+
+func requireReadable(err error) {
+	if err != nil {
+		// The data passed its checksum, so this package wrote it. Continuing would let replicas diverge.
+		panic(fmt.Sprintf("decode history: %v", err))
+	}
+}
+
+// readClosedObligation returns a retained obligation and the cursor that closed it, or nil. number is debtor's account.
+func readClosedObligation(
+	lookup *journal.Lookup, number int32, debtor, id string,
+) (closed *pb.Obligation, cursor uint64, err error) {
+	record, _, err := lookup.Source.GetID(machine.NewIDKey(idObligation, debtor, id))
+	if err != nil {
+		return nil, 0, err
+	}
+	closed, err = lookup.FindClosedObligation(record.Cursor, uint32(number), id)
+	return closed, record.Cursor, err
+}
+
+// readSubmission returns a retained submission that has no open leg, or nil. key is its history key.
+func readSubmission(lookup *journal.Lookup, key []byte, id string) (*pb.SubmissionRecord, error) {
+	value, err := lookup.Source.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	if value != nil {
+		record := &pb.SubmissionRecord{}
+		return record, record.UnmarshalVT(value)
+	}
+	var used machine.IDRecord
+	if !isFinderID(id) {
+		if used, _, err = lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id)); used.Cursor == 0 {
+			return nil, err
+		}
+	}
+	return lookup.FindClaimedSubmission(id, used.Cursor)
 }

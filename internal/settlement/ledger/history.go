@@ -1,29 +1,17 @@
 package ledger
 
 import (
-	"bytes"
-	"encoding/binary"
-	"fmt"
-
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A history key is one of these bytes followed by NUL-terminated components.
+// A history key is one of these bytes followed by NUL-terminated components. The journal has further keys.
 const (
-	// keyObligation, ID, debtor: a closed pb.Obligation.
-	keyObligation = 'o'
-	// keyClosing, sequence: a closed obligation's number in closing order, as a uvarint, and then its key.
-	keyClosing = 'q'
 	// keyRequest, owner, request ID: a pb.RequestRecord.
 	keyRequest = 'r'
 	// keySubmission, submission ID: a pb.SubmissionRecord with no open leg.
 	keySubmission = 's'
-	// keyHashlock, hashlock: the submission ID of a swap that ended without its coordinator.
+	// keyHashlock, hashlock: the submission ID of a swap that timed out.
 	keyHashlock = 'h'
-	// keyActivity, participant, last cursor: cursors of event batches, as uvarint differences.
-	keyActivity = 'a'
-	// keyTime, second: a pb.TimeIndexRecord.
-	keyTime = 't'
 )
 
 // appendKey appends the history key of kind and components to buffer.
@@ -33,19 +21,6 @@ func appendKey(buffer []byte, kind byte, components ...string) []byte {
 		buffer = append(append(buffer, component...), 0)
 	}
 	return buffer
-}
-
-// appendOrderedKey appends a history key that sorts by position.
-func appendOrderedKey(buffer []byte, kind byte, position uint64, components ...string) []byte {
-	return binary.BigEndian.AppendUint64(appendKey(buffer, kind, components...), position)
-}
-
-// getPrefixEnd returns the lowest key above every key that starts with prefix,
-// which is a result of appendKey.
-func getPrefixEnd(prefix []byte) []byte {
-	end := bytes.Clone(prefix)
-	end[len(end)-1]++
-	return end
 }
 
 // buildKey returns a history key that is valid until the next call.
@@ -64,10 +39,7 @@ func loadMessage[T any, Message interface {
 		return nil
 	}
 	message := Message(new(T))
-	if err := message.UnmarshalVT(value); err != nil {
-		// The value passed its checksum, so this package wrote it. Continuing would let replicas diverge.
-		panic(fmt.Sprintf("decode history key=%q: %v", key, err))
-	}
+	requireReadable(message.UnmarshalVT(value))
 	return message
 }
 

@@ -12,6 +12,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -52,7 +53,7 @@ type Ledger struct {
 	// peers is indexed by ledger ID.
 	peers         [wire.MaxLedgers + 1]peer
 	revokedTokens []*pb.RevokedToken
-	output        *outputWriter
+	journal       *journal.Writer
 	retention     retention
 
 	// The remaining fields are valid only during Apply.
@@ -63,6 +64,7 @@ type Ledger struct {
 	// changedQueues has account numbers, and touchedSubmissions indexes.
 	changedQueues, touchedSubmissions []int32
 	decoding                          decodingBuffers
+	records                           recordBuffers
 	allocating                        allocationBuffer
 	prefetching                       prefetchState
 	key, value                        []byte
@@ -89,14 +91,13 @@ type totals struct {
 func New(config Config) *Ledger {
 	l := newEmpty(config)
 	l.changeFunds(l.accounts.addAccount(swap.Issuer), fundsChange{balance: swap.Supply})
-	l.restoreActivity(nil)
 	return l
 }
 
 func newEmpty(config Config) *Ledger {
 	return &Ledger{
 		config:    config,
-		output:    &outputWriter{},
+		journal:   journal.NewWriter(config.ID),
 		heldSwaps: map[int32]struct{}{},
 		queues:    map[int32]*waitQueue{},
 	}
@@ -105,6 +106,7 @@ func newEmpty(config Config) *Ledger {
 // Apply fires the timeouts up to the entry's time, then executes its requests.
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.history, l.cursor = history, entry.Index
+	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	if entry.FollowsRestore {
 		l.suspendPayments()
 	}
@@ -124,7 +126,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil
 	}
-	l.flushOutput()
+	l.journal.FinishEntry(l.totals.escrow, l.obligations.openCount)
 	l.history = nil
 	return responses
 }

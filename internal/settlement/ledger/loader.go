@@ -12,13 +12,14 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Loader builds a ledger's state from its parts: the header, the accounts in opening
-// order, the open obligations in sequence order, and then the submissions.
+// order, the open obligations in sequence order, and then the submissions and the journal.
 type Loader struct {
 	target, loaded *Ledger
 	lastSequence   uint64
@@ -31,7 +32,6 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		return nil, fmt.Errorf("ledger=%d, expected %d", status.GetLedger(), l.config.ID)
 	}
 	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
-	l.output.eventCursor, l.output.eventTimeMS = status.EventCursor, header.EventTimeMs
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
@@ -55,8 +55,8 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 }
 
 // LoadAccount adds the next account.
-func (d *Loader) LoadAccount(message *pb.AccountSnapshot) error {
-	l, source := d.loaded, message.Account
+func (d *Loader) LoadAccount(source *pb.Account) error {
+	l := d.loaded
 	if err := swap.ValidateID("participant", source.GetParticipant()); err != nil {
 		return err
 	}
@@ -69,16 +69,16 @@ func (d *Loader) LoadAccount(message *pb.AccountSnapshot) error {
 	target.selfLocking, target.suspended, target.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
 	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
 	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
-	l.restoreActivity(message.Activity)
 	return nil
 }
 
-// LoadObligation adds the next open obligation.
-func (d *Loader) LoadObligation(message *pb.Obligation) error {
+// LoadObligation adds the next open obligation. lastPaymentCursor is 0 if the journal has no payment of it.
+func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
 	loaded := obligation{
 		debtor: d.loaded.accounts.findNumber(message.Debtor), creditor: d.loaded.accounts.findNumber(message.Creditor),
 		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
 		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
+		lastPaymentCursor: lastPaymentCursor,
 	}
 	if message.CancelRequested {
 		loaded.flags = flagCancelRequested
@@ -179,11 +179,17 @@ func (d *Loader) loadTombstones(message *pb.TombstoneBucket) error {
 	return nil
 }
 
+// LoadJournal sets the journal, which has the names of the loaded accounts.
+func (d *Loader) LoadJournal(writer *journal.Writer) { d.loaded.journal = writer }
+
 // FinishLoading checks the loaded state, and replaces that of the target with it.
 func (d *Loader) FinishLoading() error {
 	l := d.loaded
 	if total := l.totals.balance + l.totals.escrow; total != swap.Supply {
 		return fmt.Errorf("ledger state has balances plus escrows=%d, expected %d", total, swap.Supply)
+	}
+	if names := l.journal.GetNames(); int(names.GetCount()) != l.accounts.getCount() {
+		return fmt.Errorf("the journal has account_count=%d, expected %d", names.GetCount(), l.accounts.getCount())
 	}
 	getSequence := func(queued queuedLeg) uint64 {
 		_, source := l.getQueuedLeg(queued)
@@ -233,6 +239,10 @@ func (d *Loader) loadField(field protowire.Number, value []byte) error {
 		return loadEncoded(value, d.LoadOpenSubmission)
 	case field == fieldSnapshotTombstones:
 		return loadEncoded(value, d.loadTombstones)
+	case field == fieldSnapshotJournal:
+		writer, err := journal.RestoreWriter(d.loaded.config.ID, value)
+		d.LoadJournal(writer)
+		return err
 	}
 	return fmt.Errorf("unexpected field=%d", field)
 }

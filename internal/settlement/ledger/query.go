@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -72,10 +74,23 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:
 		return l.readStatement(kind.Statement, result)
+	case *pb.LedgerQuery_Payments:
+		return l.listPayments(kind.Payments, result)
+	case *pb.LedgerQuery_AccountNames:
+		names := l.journal.GetNames()
+		step = func(machine.HistoryReader) error {
+			result.AccountNames = names.ListNames(kind.AccountNames.FirstNumber)
+			return nil
+		}
 	default:
 		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "query has no known kind")
 	}
 	return step, err
+}
+
+// GetRenderer returns a renderer of the journal's batches so far.
+func (l *Ledger) GetRenderer() *journal.Renderer {
+	return &journal.Renderer{Ledger: l.config.ID, Names: l.journal.GetNames()}
 }
 
 // GetStatus returns the ledger's clock, totals and watermarks.
@@ -101,7 +116,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
 		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),
 		RevokedTokens:             l.revokedTokens,
-		EventCursor:               l.output.eventCursor,
+		EventCursor:               l.journal.GetEventCursor(),
 	}
 	for ledger := uint32(1); int(ledger) <= l.config.LedgerCount; ledger++ {
 		if ledger != l.config.ID {
@@ -135,12 +150,12 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 
 func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQueryResult) historyStep {
 	ids := query.SubmissionIds
-	var hashlockKey []byte
+	var findEnded func(*journal.View) (string, error)
 	if len(query.Hashlock) == swap.SecretSize {
 		if state := l.swaps.findSwap((*wire.Hash)(query.Hashlock)); state != nil {
 			ids = append(ids, l.swaps.getSubmissionID(state))
 		} else {
-			hashlockKey = appendKey(nil, keyHashlock, string(query.Hashlock))
+			findEnded = l.startHashlockLookup(wire.Hash(query.Hashlock))
 		}
 	}
 	result.Submissions = make([]*pb.SubmissionRecord, len(ids))
@@ -150,29 +165,27 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			result.Submissions[index] = reader.buildRecord(open)
 		}
 	}
-	maxLeadMS := l.retention.maxLeadMS
+	maxLeadMS, view := l.retention.maxLeadMS, l.captureView("")
 	return func(history machine.HistoryReader) error {
+		view.SetHistory(history)
 		// The horizon is read last, because it may advance during the reads.
 		defer func() { result.CompleteFromMs = history.GetHorizonMS() + maxLeadMS }()
-		if hashlockKey != nil {
-			id, err := history.Get(hashlockKey)
+		if findEnded != nil {
+			id, err := findEnded(view)
 			if err != nil {
 				return err
 			}
-			ids, result.Submissions = append(ids, string(id)), append(result.Submissions, nil)
+			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
 		for index, id := range ids {
 			if result.Submissions[index] != nil {
 				continue
 			}
-			value, err := history.Get(appendKey(nil, keySubmission, id))
+			record, err := readSubmission(&view.Lookup, appendKey(nil, keySubmission, id), id)
 			if err != nil {
 				return err
 			}
-			result.Submissions[index] = &pb.SubmissionRecord{}
-			if err := result.Submissions[index].UnmarshalVT(value); err != nil {
-				return err
-			}
+			result.Submissions[index] = cmp.Or(record, &pb.SubmissionRecord{})
 		}
 		return nil
 	}

@@ -135,9 +135,8 @@ func (l *Ledger) applyReveal(sourceLedger uint32, relayed *wire.Reveal) {
 		return
 	}
 	hashlock := sha256.Sum256(relayed.Secret[:])
-	state := l.swaps.findSwap(&hashlock)
-	if state != nil && l.claimLegs(state, &relayed.Secret, relayed.TimeMS, pb.ReleaseCause_RELEASE_CAUSE_RELAY) {
-		l.indexHashlock(state)
+	if state := l.swaps.findSwap(&hashlock); state != nil {
+		l.claimLegs(state, &relayed.Secret, relayed.TimeMS, pb.ReleaseCause_RELEASE_CAUSE_RELAY)
 	}
 }
 

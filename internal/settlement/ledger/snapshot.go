@@ -21,6 +21,7 @@ const (
 	fieldSnapshotObligations = 3
 	fieldSnapshotSubmissions = 4
 	fieldSnapshotTombstones  = 5
+	fieldSnapshotJournal     = 6
 
 	// snapshotBlockBytes is the size from which a block of obligations is written.
 	snapshotBlockBytes = 64 << 10
@@ -47,14 +48,13 @@ func (w *snapshotWriter) writeBytes(field protowire.Number, value []byte) {
 // encodes it as a pb.LedgerSnapshot. Equal states have equal snapshots.
 func (l *Ledger) Snapshot() func(io.Writer) error {
 	header, peers, open := l.buildSnapshotHeader(), l.peers, l.captureOpenState()
-	swaps, activities := l.captureSwaps(open.accounts), l.output.activities.Capture()
+	swaps, encodeJournal := l.captureSwaps(open.accounts), l.journal.CaptureState()
 	var buckets []*pb.TombstoneBucket
 	for _, bucket := range l.tombstones.buckets {
 		buckets = append(buckets,
 			&pb.TombstoneBucket{Number: bucket.number, ExpiresAtMs: bucket.expiresAtMS, Tombstones: bucket.tombstones})
 	}
 	return func(output io.Writer) error {
-		defer activities.Release()
 		for ledger, source := range peers {
 			if source.watermarkMS != 0 || len(source.reveals) > 0 {
 				header.Peers = append(header.Peers, &pb.PeerSnapshot{
@@ -64,10 +64,9 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		}
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
 		writer.writeMessage(fieldSnapshotHeader, header)
-		message := &pb.AccountSnapshot{Account: &pb.Account{}}
+		message := &pb.Account{}
 		for number := range open.accounts.records.GetLength() {
-			open.accounts.names.fillAccount(open.accounts.records.Get(number), 0, message.Account)
-			message.Activity = activities.Get(number).cursors
+			open.accounts.names.fillAccount(open.accounts.records.Get(number), 0, message)
 			writer.writeMessage(fieldSnapshotAccounts, message)
 		}
 		writer.writeObligations(open)
@@ -80,6 +79,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		for _, bucket := range buckets {
 			writer.writeMessage(fieldSnapshotTombstones, bucket)
 		}
+		writer.writeBytes(fieldSnapshotJournal, encodeJournal())
 		return writer.Flush()
 	}
 }
@@ -88,7 +88,6 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 	header := &pb.LedgerSnapshotHeader{
 		FormatVersion: formatVersion,
 		Status:        l.GetStatus(),
-		EventTimeMs:   l.output.eventTimeMS,
 		QueueSequence: l.queueSequence,
 		ResumeAtMs:    l.resumeAtMS,
 		ClusterId:     l.config.ClusterID,

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -11,14 +12,14 @@ import (
 type statementPage struct {
 	query  *pb.StatementQuery
 	result *pb.LedgerQueryResult
-	reader *activityReader
+	view   *journal.View
 	// The page starts skippedCount events into the first batch after afterCursor.
 	afterCursor, skippedCount uint64
 	byteCount                 int
 }
 
 func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
-	page := &statementPage{query: query, result: result, reader: l.newActivityReader(query.Participant)}
+	page := &statementPage{query: query, result: result, view: l.captureView(query.Participant)}
 	if _, err := decodePageToken(query.PageToken, &page.afterCursor, &page.skippedCount); err != nil {
 		return nil, err
 	}
@@ -32,12 +33,12 @@ func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryR
 		result.Statement.OpeningBalance, result.Statement.ClosingBalance = source.balance, source.balance
 	}
 	return func(history machine.HistoryReader) (err error) {
-		if len(query.PageToken) == 0 {
-			if page.afterCursor, err = page.reader.findCursor(history, query.FromMs, query.UntilMs); err != nil {
+		if page.view.SetHistory(history); len(query.PageToken) == 0 {
+			if page.afterCursor, err = page.view.FindCursor(query.FromMs, query.UntilMs); err != nil {
 				return err
 			}
 		}
-		return page.reader.visitBatches(history, page.afterCursor, page.hasRoom, page.addEntries)
+		return page.view.VisitActivity(page.afterCursor, page.hasRoom, page.addEntries)
 	}, nil
 }
 
@@ -50,7 +51,7 @@ func (l *Ledger) resolvePeriod(query *pb.StatementQuery) *pb.Error {
 			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", query.FromMs, query.UntilMs)
 	}
 	if query.UntilMs == 0 {
-		query.UntilMs = max(query.FromMs, l.timeMS, l.output.eventTimeMS+1)
+		query.UntilMs = max(query.FromMs, l.timeMS, l.journal.GetLastTimeMS()+1)
 	}
 	if query.UntilMs > l.timeMS {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
@@ -64,7 +65,7 @@ func (p *statementPage) endBefore(cursor uint64, eventIndex int) {
 }
 
 func (p *statementPage) hasRoom(cursor uint64) bool {
-	if len(p.result.Statement.Entries) >= pb.GetPageSize(p.query.Limit) || p.reader.cost >= maxReadCost {
+	if len(p.result.Statement.Entries) >= pb.GetPageSize(p.query.Limit) || p.view.IsBudgetSpent() {
 		p.endBefore(cursor, 0)
 	}
 	return p.result.NextPageToken == nil

@@ -23,6 +23,7 @@ const (
 	// idRequest, owner, request ID: the first result of any other write.
 	idRequest = 'r'
 	// idSubmission, submission ID: a client's cycle that this ledger took part in and did not refuse.
+	// It has a cursor if the journal alone holds the submission.
 	idSubmission = 's'
 )
 

@@ -10,10 +10,10 @@ type IDImporter struct {
 	History machine.History
 }
 
-// ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed.
-func (i IDImporter) ImportClosedObligation(closed *pb.Obligation) {
+// ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed, and its closing cursor.
+func (i IDImporter) ImportClosedObligation(closed *pb.Obligation, cursor uint64) {
 	i.History.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id),
-		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount), closed.State, 0))
+		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount), closed.State, cursor))
 }
 
 // ImportRequest takes the first 8 bytes, little-endian, of the SHA-256 of the encoded LedgerCommand.

@@ -27,13 +27,15 @@ const (
 type LedgerSnapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Header   *LedgerSnapshotHeader  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Accounts []*AccountSnapshot     `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []*Account             `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// Blocks of the open obligations in a flat encoding, in sequence order.
 	ObligationBlocks [][]byte            `protobuf:"bytes,3,rep,name=obligation_blocks,json=obligationBlocks,proto3" json:"obligation_blocks,omitempty"`
 	Submissions      []*SubmissionRecord `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	TombstoneBuckets []*TombstoneBucket  `protobuf:"bytes,5,rep,name=tombstone_buckets,json=tombstoneBuckets,proto3" json:"tombstone_buckets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The account names of the journal, and the parts of its indexes that are not in history yet.
+	Journal       []byte `protobuf:"bytes,6,opt,name=journal,proto3" json:"journal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
@@ -73,7 +75,7 @@ func (x *LedgerSnapshot) GetHeader() *LedgerSnapshotHeader {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetAccounts() []*AccountSnapshot {
+func (x *LedgerSnapshot) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
 	}
@@ -101,11 +103,17 @@ func (x *LedgerSnapshot) GetTombstoneBuckets() []*TombstoneBucket {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetJournal() []byte {
+	if x != nil {
+		return x.Journal
+	}
+	return nil
+}
+
 type LedgerSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Status        *LedgerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	EventTimeMs   int64                  `protobuf:"varint,3,opt,name=event_time_ms,json=eventTimeMs,proto3" json:"event_time_ms,omitempty"`
 	QueueSequence uint64                 `protobuf:"varint,4,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
 	Peers         []*PeerSnapshot        `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The end of a leased pause, or 0. It applies only in the cluster with cluster_id.
@@ -161,13 +169,6 @@ func (x *LedgerSnapshotHeader) GetStatus() *LedgerStatus {
 		return x.Status
 	}
 	return nil
-}
-
-func (x *LedgerSnapshotHeader) GetEventTimeMs() int64 {
-	if x != nil {
-		return x.EventTimeMs
-	}
-	return 0
 }
 
 func (x *LedgerSnapshotHeader) GetQueueSequence() uint64 {
@@ -334,59 +335,6 @@ func (x *TombstoneBucket) GetTombstones() []byte {
 	return nil
 }
 
-type AccountSnapshot struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account *Account               `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// The cursors of the account's latest event batches, as uvarint differences.
-	Activity      []byte `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AccountSnapshot) Reset() {
-	*x = AccountSnapshot{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AccountSnapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AccountSnapshot) ProtoMessage() {}
-
-func (x *AccountSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AccountSnapshot.ProtoReflect.Descriptor instead.
-func (*AccountSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *AccountSnapshot) GetAccount() *Account {
-	if x != nil {
-		return x.Account
-	}
-	return nil
-}
-
-func (x *AccountSnapshot) GetActivity() []byte {
-	if x != nil {
-		return x.Activity
-	}
-	return nil
-}
-
 // RequestRecord is the history value with the whole first result of a command that has a request_id.
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,7 +345,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +357,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +370,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RequestRecord) GetResult() *LedgerResult {
@@ -432,8 +380,8 @@ func (x *RequestRecord) GetResult() *LedgerResult {
 	return nil
 }
 
-// TimeIndexRecord is the history value for one second of ledger time that has events. It describes the last
-// event batch before that second.
+// TimeIndexRecord is the history value for one second of ledger time that has journal batches. It describes the
+// last batch before that second.
 type TimeIndexRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always present, because a history value cannot be empty.
@@ -445,7 +393,7 @@ type TimeIndexRecord struct {
 
 func (x *TimeIndexRecord) Reset() {
 	*x = TimeIndexRecord{}
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +405,7 @@ func (x *TimeIndexRecord) String() string {
 func (*TimeIndexRecord) ProtoMessage() {}
 
 func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_state_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +418,7 @@ func (x *TimeIndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeIndexRecord.ProtoReflect.Descriptor instead.
 func (*TimeIndexRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TimeIndexRecord) GetPreviousCursor() uint64 {
@@ -492,17 +440,17 @@ var File_cervane_v1_ledger_state_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"\x1dcervane/v1/ledger_state.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xba\x02\n" +
+	"cervane.v1\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xcc\x02\n" +
 	"\x0eLedgerSnapshot\x128\n" +
-	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x127\n" +
-	"\baccounts\x18\x02 \x03(\v2\x1b.cervane.v1.AccountSnapshotR\baccounts\x12+\n" +
+	"\x06header\x18\x01 \x01(\v2 .cervane.v1.LedgerSnapshotHeaderR\x06header\x12/\n" +
+	"\baccounts\x18\x02 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
-	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\"\x88\x03\n" +
+	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xe4\x02\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12\"\n" +
-	"\revent_time_ms\x18\x03 \x01(\x03R\veventTimeMs\x12%\n" +
+	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
 	"\x0equeue_sequence\x18\x04 \x01(\x04R\rqueueSequence\x12.\n" +
 	"\x05peers\x18\x05 \x03(\v2\x18.cervane.v1.PeerSnapshotR\x05peers\x12 \n" +
 	"\fresume_at_ms\x18\x06 \x01(\x03R\n" +
@@ -520,10 +468,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x03 \x01(\fR\n" +
-	"tombstones\"\\\n" +
-	"\x0fAccountSnapshot\x12-\n" +
-	"\aaccount\x18\x01 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12\x1a\n" +
-	"\bactivity\x18\x02 \x01(\fR\bactivity\"G\n" +
+	"tombstones\"G\n" +
 	"\rRequestRecord\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.cervane.v1.LedgerResultR\x06resultJ\x04\b\x01\x10\x02\"}\n" +
 	"\x0fTimeIndexRecord\x12,\n" +
@@ -546,34 +491,32 @@ func file_cervane_v1_ledger_state_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_state_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cervane_v1_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),       // 0: cervane.v1.LedgerSnapshot
 	(*LedgerSnapshotHeader)(nil), // 1: cervane.v1.LedgerSnapshotHeader
 	(*PeerSnapshot)(nil),         // 2: cervane.v1.PeerSnapshot
 	(*TombstoneBucket)(nil),      // 3: cervane.v1.TombstoneBucket
-	(*AccountSnapshot)(nil),      // 4: cervane.v1.AccountSnapshot
-	(*RequestRecord)(nil),        // 5: cervane.v1.RequestRecord
-	(*TimeIndexRecord)(nil),      // 6: cervane.v1.TimeIndexRecord
+	(*RequestRecord)(nil),        // 4: cervane.v1.RequestRecord
+	(*TimeIndexRecord)(nil),      // 5: cervane.v1.TimeIndexRecord
+	(*Account)(nil),              // 6: cervane.v1.Account
 	(*SubmissionRecord)(nil),     // 7: cervane.v1.SubmissionRecord
 	(*LedgerStatus)(nil),         // 8: cervane.v1.LedgerStatus
-	(*Account)(nil),              // 9: cervane.v1.Account
-	(*LedgerResult)(nil),         // 10: cervane.v1.LedgerResult
+	(*LedgerResult)(nil),         // 9: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
-	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
-	4,  // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.AccountSnapshot
-	7,  // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
-	3,  // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
-	8,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
-	2,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
-	9,  // 6: cervane.v1.AccountSnapshot.account:type_name -> cervane.v1.Account
-	10, // 7: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1, // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
+	6, // 1: cervane.v1.LedgerSnapshot.accounts:type_name -> cervane.v1.Account
+	7, // 2: cervane.v1.LedgerSnapshot.submissions:type_name -> cervane.v1.SubmissionRecord
+	3, // 3: cervane.v1.LedgerSnapshot.tombstone_buckets:type_name -> cervane.v1.TombstoneBucket
+	8, // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
+	2, // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
+	9, // 6: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }
@@ -583,14 +526,14 @@ func file_cervane_v1_ledger_state_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cervane_v1_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_state_proto_rawDesc), len(file_cervane_v1_ledger_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// obligationLookup finds one obligation, open or closed.
+type obligationLookup struct {
+	view       *journal.View
+	debtor, id string
+	number     int32
+	// found is nil if the obligation is unknown or has expired. cursor is that of its last payment or its closing.
+	found  *pb.Obligation
+	cursor uint64
+}
+
+func (l *Ledger) startObligationLookup(debtor, id string) *obligationLookup {
+	lookup := &obligationLookup{view: l.captureView(""), debtor: debtor, id: id, number: l.accounts.findNumber(debtor)}
+	if index := l.obligations.findIndex(lookup.number, id); index != compact.None {
+		lookup.found, lookup.cursor = l.describeObligation(index), l.obligations.records.Get(index).lastPaymentCursor
+	}
+	return lookup
+}
+
+func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err error) {
+	if o.view.SetHistory(history); o.found != nil {
+		return nil
+	}
+	// An obligation that was posted after the view may name accounts that the view lacks.
+	if o.found, o.cursor, err = readClosedObligation(&o.view.Lookup, o.number, o.debtor, o.id); o.cursor > o.view.LastCursor {
+		o.found = nil
+	}
+	return err
+}
+
+func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
+	lookup := l.startObligationLookup(query.Debtor, query.Id)
+	return func(history machine.HistoryReader) error {
+		err := lookup.finishLookup(history)
+		if matchesQuery(query, lookup.found) {
+			result.Obligations = []*pb.Obligation{lookup.found}
+		}
+		return err
+	}
+}
+
+// listPayments follows the chain of an obligation's payments. The page token is the next cursor.
+func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	var cursor uint64
+	if _, err := decodePageToken(query.PageToken, &cursor); err != nil {
+		return nil, err
+	}
+	lookup := l.startObligationLookup(query.Debtor, query.Id)
+	return func(history machine.HistoryReader) (err error) {
+		if err := lookup.finishLookup(history); err != nil || lookup.found == nil {
+			return err
+		}
+		if err := machine.AdmitScan(history); err != nil {
+			return err
+		}
+		if result.Obligations = []*pb.Obligation{lookup.found}; cursor == 0 {
+			cursor = lookup.cursor
+		}
+		result.Payments, cursor, err = lookup.view.ListPayments(cursor, uint32(lookup.number), query.Id, pb.GetPageSize(query.Limit))
+		if cursor != 0 {
+			result.NextPageToken = encodePageToken(&cursor)
+		}
+		return err
+	}, nil
+}
