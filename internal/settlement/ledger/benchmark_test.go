@@ -1,21 +1,33 @@
 package ledger_test
 
 import (
-	"fmt"
+	"bytes"
+	"math"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
 	"testing"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// One of 14 ledgers, at 400,000 participants, 3 million open obligations and 80,000 legs/s in entries of 10 ms.
+// The busiest of 14 ledgers after five minutes of 120,000 postings/s, in entries of 20 ms.
 const (
 	benchmarkAccountCount    = 400_000
-	benchmarkObligationCount = 214_000
-	benchmarkBatchSize       = 57
+	benchmarkObligationCount = 3_000_000
+	benchmarkEntryMS         = 20
+	postsPerEntry            = 740
+	legsPerEntry             = 1280
+	// A claim follows its reservation after this many entries.
+	claimDelayEntryCount = 25
 )
 
 // discardingHistory leaves the cost of storage out of a benchmark.
@@ -29,60 +41,206 @@ func (discardingHistory) PrefetchIDs([]machine.IDKey)                      {}
 func (discardingHistory) GetRecord(machine.Stream, uint64) []byte          { return nil }
 func (discardingHistory) PutID(machine.IDKey, machine.IDRecord)            {}
 
-func drawPost(random *rand.Rand, id string) *pb.PostCommand {
-	debtor := random.IntN(benchmarkAccountCount - 1)
-	creditor := debtor + 1 + random.IntN(benchmarkAccountCount-1-debtor)
-	return &pb.PostCommand{Debtor: fmt.Sprint("p", debtor), Id: id, Creditor: fmt.Sprint("p", creditor), Amount: 1000}
+// largeLedger runs uneven traffic on a ledger with benchmarkObligationCount open obligations.
+type largeLedger struct {
+	*ledger.Ledger
+	random                *rand.Rand
+	entryCount, postCount int
+	cycleCount            int
+	// debts holds what legs have not taken yet of each post.
+	debts         []benchmarkDebt
+	pendingClaims [][]any
+	// evictionBuffer is larger than the processor's caches.
+	evictionBuffer []byte
 }
 
-func newLargeLedger(random *rand.Rand) *ledger.Ledger {
-	var messages []any
-	for index := range benchmarkAccountCount {
-		name := fmt.Sprint("p", index)
-		messages = append(messages, &pb.TransferCommand{RequestId: name, Payer: swap.Issuer, Payee: name, Amount: 1e12})
-	}
-	for index := range benchmarkObligationCount {
-		messages = append(messages, drawPost(random, fmt.Sprint("open-", index)))
-	}
-	large := ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount})
-	large.Apply(&machine.Entry{Index: 1, TimeMS: startMS, Requests: []machine.Request{buildRequest(messages)}}, discardingHistory{})
-	return large
+type benchmarkDebt struct {
+	debtor, creditor int32
+	amount           int64
 }
 
-// BenchmarkLeg measures one obligation's post, reservation with lock, and claim.
-func BenchmarkLeg(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 2))
-	large := newLargeLedger(random)
-	var entries []*machine.Entry
-	for first := 0; first < b.N; first += benchmarkBatchSize {
-		var posts, reserves, claims []any
-		for index := first; index < min(first+benchmarkBatchSize, b.N); index++ {
-			post := drawPost(random, fmt.Sprint("obligation-", index))
-			terms := buildTerms(post.Id, post.Amount, 2, 1, 3, 2)
-			posts = append(posts, post)
-			reserves = append(reserves, withLock(buildReserve(terms, 1, post.Debtor, post.Creditor, post.Id)))
-			claims = append(claims, &pb.ClaimCommand{Secret: getSecret(post.Id), SubmissionId: post.Id, FollowUp: true})
+func formatFirm(number int32) string { return "firm-" + strconv.Itoa(int(number)) }
+
+func newLargeLedger() *largeLedger {
+	heap.RequestHugePages()
+	l := &largeLedger{
+		Ledger: ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount}),
+		random: rand.New(rand.NewPCG(1, 2)), evictionBuffer: make([]byte, 48<<20),
+	}
+	var deposits []any
+	for number := range int32(benchmarkAccountCount) {
+		name := formatFirm(number)
+		deposits = append(deposits, &pb.TransferCommand{RequestId: name, Payer: swap.Issuer, Payee: name, Amount: 1e12})
+	}
+	l.applyRequest(buildRequest(deposits))
+	for l.postCount < benchmarkObligationCount {
+		l.applyRequest(l.drawPosts(10_000))
+	}
+	return l
+}
+
+func (l *largeLedger) getTimeMS() int64 { return startMS + int64(l.entryCount/3)*benchmarkEntryMS }
+
+// applyRequest returns the processor time that the calling thread has spent in Apply.
+func (l *largeLedger) applyRequest(request machine.Request) time.Duration {
+	l.entryCount++
+	entry := &machine.Entry{Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: []machine.Request{request}}
+	return measureThreadTime(func() { l.Apply(entry, discardingHistory{}) })
+}
+
+func measureThreadTime(run func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var start, end unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start)
+	run()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end)
+	return time.Duration(end.Nano() - start.Nano())
+}
+
+func (l *largeLedger) evictCaches() {
+	for offset := 0; offset < len(l.evictionBuffer); offset += 64 {
+		l.evictionBuffer[offset]++
+	}
+}
+
+// drawFirm gives 1% of the firms a third of the debts.
+func (l *largeLedger) drawFirm() int32 {
+	return int32(math.Pow(l.random.Float64(), 4) * (benchmarkAccountCount - 1))
+}
+
+func (l *largeLedger) drawPosts(count int) machine.Request {
+	posts := make([]any, count)
+	for index := range posts {
+		debt := benchmarkDebt{debtor: l.drawFirm(), creditor: l.drawFirm(), amount: 1000 + l.random.Int64N(1e6)}
+		if debt.creditor == debt.debtor {
+			debt.creditor++
 		}
-		for _, messages := range [][]any{posts, reserves, claims} {
-			entries = append(entries, &machine.Entry{
-				Index: uint64(len(entries) + 2), TimeMS: startMS, Requests: []machine.Request{buildRequest(messages)},
-			})
+		l.debts, l.postCount = append(l.debts, debt), l.postCount+1
+		posts[index] = &pb.PostCommand{
+			Debtor: formatFirm(debt.debtor), Id: "obligation-" + strconv.Itoa(l.postCount),
+			Creditor: formatFirm(debt.creditor), Amount: debt.amount,
 		}
 	}
-	b.ReportAllocs()
-	b.ResetTimer()
-	for _, entry := range entries {
-		large.Apply(entry, discardingHistory{})
+	return buildRequest(posts)
+}
+
+// drawReserves returns pair legs on random debts, of which two in five take all that is left.
+func (l *largeLedger) drawReserves() machine.Request {
+	var reserves, claims []any
+	for range legsPerEntry {
+		position := l.random.IntN(len(l.debts))
+		debt := l.debts[position]
+		if l.random.IntN(5) < 2 || debt.amount == 1 {
+			l.debts[position], l.debts = l.debts[len(l.debts)-1], l.debts[:len(l.debts)-1]
+		} else {
+			debt.amount /= 2
+			l.debts[position].amount -= debt.amount
+		}
+		l.cycleCount++
+		terms := buildTerms(swap.FinderPrefix+"incarnation/"+strconv.Itoa(l.cycleCount), debt.amount, 2, 1, 3)
+		terms.LeaseUntilMs, terms.FirstTimeoutMs = l.getTimeMS()+leaseMS-startMS, l.getTimeMS()+firstTimeoutMS-startMS
+		reserve := withLock(buildReserve(terms, 1, formatFirm(debt.debtor), formatFirm(debt.creditor), ""))
+		reserve.Leg.Allocations = nil
+		claim := buildClaim(terms.SubmissionId)
+		claim.FollowUp = true
+		reserves, claims = append(reserves, reserve), append(claims, claim)
 	}
-	if discharged := large.GetStatus().DischargedObligationCount; discharged != uint64(b.N) {
-		b.Fatalf("discharged_obligation_count=%d, expected %d", discharged, b.N)
+	l.pendingClaims = append(l.pendingClaims, claims)
+	return buildRequest(reserves)
+}
+
+func (l *largeLedger) takeClaims() (request machine.Request) {
+	if len(l.pendingClaims) > claimDelayEntryCount {
+		request, l.pendingClaims = buildRequest(l.pendingClaims[0]), l.pendingClaims[1:]
+	}
+	return request
+}
+
+// applyTraffic applies one entry each of posts, reservations and claims on cold caches, and adds their times to spent.
+func (l *largeLedger) applyTraffic(spent *[3]time.Duration) {
+	requests := []machine.Request{l.drawPosts(postsPerEntry), l.drawReserves(), l.takeClaims()}
+	l.evictCaches()
+	for index, request := range requests {
+		spent[index] += l.applyRequest(request)
 	}
 }
 
-// BenchmarkSnapshot measures how long a snapshot stops the ledger.
-func BenchmarkSnapshot(b *testing.B) {
-	large := newLargeLedger(rand.New(rand.NewPCG(1, 2)))
+// BenchmarkApply reports the processor time of a post, and of a leg's reservation with lock and its claim.
+func BenchmarkApply(b *testing.B) {
+	large := newLargeLedger()
+	for range 4 * claimDelayEntryCount {
+		large.applyTraffic(new([3]time.Duration))
+	}
+	var spent [3]time.Duration
+	claimedBefore := large.GetStatus().ClaimedLegCount
 	for b.Loop() {
-		large.Snapshot()
+		large.applyTraffic(&spent)
 	}
+	if claimedCount := large.GetStatus().ClaimedLegCount - claimedBefore; claimedCount != uint64(b.N*legsPerEntry) {
+		b.Fatalf("%d legs were claimed, expected %d", claimedCount, b.N*legsPerEntry)
+	}
+	b.ReportMetric(float64(spent[0])/float64(b.N*postsPerEntry), "ns/post")
+	b.ReportMetric(float64(spent[1])/float64(b.N*legsPerEntry), "ns/reserve")
+	b.ReportMetric(float64(spent[2])/float64(b.N*legsPerEntry), "ns/claim")
+}
+
+// BenchmarkCapture reports the processor time for which each read stops a large ledger, that of the
+// rest of the read, and what the read adds to the next second of traffic while it is open.
+func BenchmarkCapture(b *testing.B) {
+	large := newLargeLedger()
+	applySecond := func() time.Duration {
+		var spent [3]time.Duration
+		for range 1000 / benchmarkEntryMS {
+			large.applyTraffic(&spent)
+		}
+		return spent[0] + spent[1] + spent[2]
+	}
+	applySecond()
+	prepareQuery := func(query *pb.LedgerQuery) func() func() (int, error) {
+		return func() func() (int, error) {
+			continuation := large.Query(machine.Request{Payload: pb.Encode(query)})
+			return func() (int, error) {
+				response, err := continuation(memory.NewHistory().GetReader())
+				return len(response), err
+			}
+		}
+	}
+	var snapshot bytes.Buffer
+	for name, capture := range map[string]func() func() (int, error){
+		"snapshot": func() func() (int, error) {
+			write := large.Snapshot()
+			return func() (int, error) {
+				snapshot.Reset()
+				err := write(&snapshot)
+				return snapshot.Len(), err
+			}
+		},
+		"debt_graph": prepareQuery(buildDebtGraphQuery()),
+		"open_state": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}),
+		"list": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{
+			Participant: formatFirm(benchmarkAccountCount / 2), State: pb.ObligationState_OBLIGATION_STATE_OPEN,
+		}}}),
+	} {
+		b.Run(name, func(b *testing.B) { measureCapture(b, capture, applySecond) })
+	}
+}
+
+func measureCapture(b *testing.B, capture func() func() (int, error), applySecond func() time.Duration) {
+	var stopped, read, added time.Duration
+	var size int
+	for b.Loop() {
+		var finish func() (int, error)
+		var err error
+		added -= applySecond()
+		stopped += measureThreadTime(func() { finish = capture() })
+		added += applySecond()
+		if read += measureThreadTime(func() { size, err = finish() }); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for unit, total := range map[string]time.Duration{"stopped-ms": stopped, "read-ms": read, "added-ms": added} {
+		b.ReportMetric(total.Seconds()*1000/float64(b.N), unit)
+	}
+	b.ReportMetric(float64(size)/1e6, "MB")
 }

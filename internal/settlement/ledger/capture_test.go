@@ -3,14 +3,10 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
-	"github.com/cervane/cervane/internal/replication/storage/memory"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -59,48 +55,5 @@ func TestCapturesIgnoreLaterEntries(t *testing.T) {
 	}
 	if !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("open obligations are %v, expected %v", actualIDs, expectedIDs)
-	}
-}
-
-// BenchmarkCapture reports how long each read stops a ledger with 3 million open obligations, beside its whole time.
-func BenchmarkCapture(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 2))
-	large := newLargeLedger(random)
-	for index := uint64(2); large.GetStatus().OpenObligationCount < 3_000_000; index++ {
-		posts := make([]any, 10_000)
-		for offset := range posts {
-			posts[offset] = drawPost(random, fmt.Sprint(index, "-", offset))
-		}
-		large.Apply(
-			&machine.Entry{Index: index, TimeMS: startMS, Requests: []machine.Request{buildRequest(posts)}},
-			discardingHistory{},
-		)
-	}
-	prepareQuery := func(query *pb.LedgerQuery) func() func() error {
-		return func() func() error {
-			continuation := large.Query(machine.Request{Payload: pb.Encode(query)})
-			return func() error { _, err := continuation(memory.NewHistory().GetReader()); return err }
-		}
-	}
-	for name, capture := range map[string]func() func() error{
-		"snapshot": func() func() error {
-			write := large.Snapshot()
-			return func() error { return write(io.Discard) }
-		},
-		"open_state": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}),
-		"list":       prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{Participant: "p7"}}}),
-	} {
-		b.Run(name, func(b *testing.B) {
-			var stopped time.Duration
-			for b.Loop() {
-				startedAt := time.Now()
-				finish := capture()
-				stopped += time.Since(startedAt)
-				if err := finish(); err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(stopped.Seconds()*1000/float64(b.N), "stopped-ms/op")
-		})
 	}
 }
