@@ -72,6 +72,12 @@ groups:
         annotations:
           summary: "The state of {{ $labels.node }} has differed from a peer's."
           runbook: runbook.md#replicasdiverged
+      - alert: ReplicaQuarantined
+        expr: cervane_replica_has_quarantine == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has set aside files that were damaged or differed from its peers'."
+          runbook: runbook.md#replicaquarantined
       - alert: ReplicaStalled
         # A write that never returns adds no sample to the histogram of DiskSlow.
         expr: >-

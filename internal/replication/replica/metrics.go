@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -76,6 +77,9 @@ func newMetrics(node *Node) *metrics {
 		return m
 	}
 	m.collectors = []prometheus.Collector{commands, m.snapshots, m.writeSeconds, m.applySeconds}
+	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept."},
+		func() float64 { return convertBool(storage.HasQuarantine(node.config.getStorageOptions())) }))
 	for _, gauge := range statusGauges {
 		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: metricPrefix + gauge.name, Help: gauge.help},

@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
@@ -45,6 +48,11 @@ func Quarantine(options Options) error {
 func hasEntry(directory disk.Directory, name string) bool {
 	_, err := directory.FS.Stat(directory.GetPath(name))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// HasQuarantine reports whether the data directory holds a quarantine.
+func HasQuarantine(options Options) bool {
+	return hasEntry(disk.Directory{FS: cmp.Or(options.FS, vfs.Default), Path: options.Directory}, quarantineName)
 }
 
 // RemoveEarlierQuarantines deletes every quarantine but the latest. The replica

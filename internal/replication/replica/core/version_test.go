@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -75,5 +76,16 @@ func TestDivergedMemberStopsOnlyIfAMajorityContradictsIt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestSnapshotOfAnUnknownVersionIsRefused(t *testing.T) {
+	var snapshot bytes.Buffer
+	if err := writeSnapshotHeader(&snapshot, Position{Version: machine.OldestVersion + 1}); err != nil {
+		t.Fatal(err)
+	}
+	applier := &Applier{config: ApplierConfig{MaxVersion: machine.OldestVersion}}
+	if err := applier.restoreHeader(&snapshot); !errors.Is(err, ErrUnknownVersion) {
+		t.Errorf("restoreHeader = %v, expected %v", err, ErrUnknownVersion)
 	}
 }
