@@ -1,4 +1,4 @@
-# Decoders that reuse a message and copy no string, for readers of the event streams.
+# Decoders that reuse a message and copy no string, for submissions and for readers of the event streams.
 version: v2
 managed:
   enabled: true
@@ -13,6 +13,7 @@ plugins:
       - features=unmarshal_unsafe+pool
       - pool=github.com/cervane/cervane/proto/cervane/v1.Allocation
       - pool=github.com/cervane/cervane/proto/cervane/v1.Cycle
+      - pool=github.com/cervane/cervane/proto/cervane/v1.CycleSubmission
       - pool=github.com/cervane/cervane/proto/cervane/v1.Leg
       - pool=github.com/cervane/cervane/proto/cervane/v1.LegEvent
       - pool=github.com/cervane/cervane/proto/cervane/v1.ObligationProgress

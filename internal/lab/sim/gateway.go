@@ -208,7 +208,9 @@ func (g *gateway) submitCycle(submission *pb.CycleSubmission, done func(result *
 		})
 	}
 	tracker := g.trackers[w.settings.GetShards().GetFirst(submission.GetSubmissionId())-1]
-	tracker.TrackSubmissions([]*outcome.Waiter{{Submission: submission, Receiver: resultHandler(receive)}})
+	batch := &outcome.Batch{Receiver: resultHandler(receive)}
+	batch.AddSubmission(submission, 0)
+	tracker.TrackBatch(batch)
 }
 
 // lookUpCycle is GetCycle. It reports the answer to the checks, and then calls done with the cycle or nil.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/api/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // An empty item takes 2 or 3 bytes on the wire and about 100 in memory. These
@@ -33,7 +34,25 @@ func (c binaryCodec) Unmarshal(data []byte, message any) error {
 			return errTooManyItems
 		}
 	}
+	if request, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
+		return decodeSubmissions(bytes.Clone(data), request)
+	}
 	return c.BinaryCodec.Unmarshal(data, message)
+}
+
+// fieldSubmissions is the field number of SubmitCyclesRequest.submissions.
+const fieldSubmissions = 1
+
+// decodeSubmissions fills request with pooled messages whose strings alias data. The handler returns them to the pool.
+func decodeSubmissions(data []byte, request *pb.SubmitCyclesRequest) error {
+	return pb.VisitFields(data, func(field protowire.Number, encoded []byte) error {
+		if field != fieldSubmissions {
+			return nil
+		}
+		submission := pb.CycleSubmissionFromVTPool()
+		request.Submissions = append(request.Submissions, submission)
+		return submission.UnmarshalVTUnsafe(encoded)
+	})
 }
 
 // attachEncodedFields adds already encoded fields to message, as unknown

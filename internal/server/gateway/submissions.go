@@ -31,6 +31,7 @@ func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequ
 		if err := plan.addSubmission(uint64(index), submission); err != nil {
 			return nil, addItemContext(err, "submissions", index)
 		}
+		submission.ReturnToVTPool()
 	}
 	results, err := plan.executeCycles(ctx, len(request.Submissions))
 	if err != nil {
@@ -51,6 +52,7 @@ func (g *Gateway) SubmitCycleStream(ctx context.Context, stream *connect.BidiStr
 			if err := plan.addSubmission(index, submission); err != nil {
 				queue.addResults(&pb.SubmitResult{Index: index, Error: err})
 			}
+			submission.ReturnToVTPool()
 		}
 		plan.submitCycles()
 		return len(request.Submissions), nil
@@ -72,14 +74,14 @@ type submissionPlan struct {
 	gateway *Gateway
 	queue   *resultQueue[*pb.SubmitResult]
 	shards  swap.Shards
-	// waiters is indexed by shard - 1.
-	waiters [][]*outcome.Waiter
+	// batches is indexed by shard - 1.
+	batches []outcome.Batch
 }
 
 func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submissionPlan {
 	return submissionPlan{
 		gateway: g, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
-		waiters: make([][]*outcome.Waiter, len(g.shards)),
+		batches: make([]outcome.Batch, len(g.shards)),
 	}
 }
 
@@ -91,21 +93,18 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 	if err := getFirstError(currencyError, swap.ValidateNewID("submission_id", submission.SubmissionId)); err != nil {
 		return err
 	}
-	submission.Currency = ""
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
 		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
 	}
-	shardIndex := p.shards.GetFirst(submission.SubmissionId) - 1
-	waiter := &outcome.Waiter{Submission: submission, Index: index, Receiver: resultReceiver{p.queue}}
-	p.waiters[shardIndex] = append(p.waiters[shardIndex], waiter)
+	batch := &p.batches[p.shards.GetFirst(submission.SubmissionId)-1]
+	batch.Receiver = resultReceiver{p.queue}
+	batch.AddSubmission(submission, index)
 	return nil
 }
 
 func (p submissionPlan) submitCycles() {
-	for shardIndex, waiters := range p.waiters {
-		if len(waiters) > 0 {
-			p.gateway.trackers[shardIndex].TrackSubmissions(waiters)
-		}
+	for shardIndex := range p.batches {
+		p.gateway.trackers[shardIndex].TrackBatch(&p.batches[shardIndex])
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -107,15 +108,16 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 	if !m.entry.NeedsResponses {
 		return nil
 	}
-	amount, first, repeats := submission.Amount, &m.outcome, &m.repeats
+	amount, noWait, first, repeats := submission.Amount, used.Verdict&verdictNoWait != 0, &m.outcome, &m.repeats
 	switch {
 	case used.Cursor == m.cursor:
 		repeats.cursor, repeats.reader = 0, wire.NewOutcomeReader(m.events)
 	case used.Cursor == repeats.cursor:
 	case repeats.readBytes >= maxRepeatReadBytes:
 		// The gateway then asks with a query, which does not delay the log.
-		return &pb.SubmissionResult{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"submission_id=%q has an outcome that shard=%d has not read", submission.ID, m.shard)}
+		unread := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"submission_id=%q has an outcome that shard=%d has not read", submission.ID, m.shard)
+		return &pb.SubmissionResult{Error: cmp.Or(checkRepetition(submission, amount, noWait, used.Digest), unread)}
 	default:
 		record := m.history.GetRecord(machine.StreamEvents, used.Cursor)
 		repeats.cursor, repeats.reader = used.Cursor, wire.NewOutcomeReader(record)
@@ -128,7 +130,7 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 	if isRetained {
 		amount = first.Amount
 	}
-	switch conflict := checkRepetition(submission, amount, used.Verdict&verdictNoWait != 0, used.Digest); {
+	switch conflict := checkRepetition(submission, amount, noWait, used.Digest); {
 	case conflict != nil:
 		return &pb.SubmissionResult{Error: conflict}
 	case isRetained:

@@ -31,7 +31,7 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 		t.logRefusals()
 		due = t.checkWithShard(ctx, due)
 	} else if !t.hasOutageTimedOut() {
-		due = slices.DeleteFunc(due, func(waiter *Waiter) bool { return t.getAge(waiter) < shardTimeout })
+		due = slices.DeleteFunc(due, func(pending *waiter) bool { return t.getAge(pending) < shardTimeout })
 	}
 	if len(due) == 0 {
 		return
@@ -42,8 +42,8 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	})
 }
 
-func (t *Tracker) getAge(waiter *Waiter) time.Duration {
-	return t.environment.GetTime().Sub(waiter.startedAt)
+func (t *Tracker) getAge(pending *waiter) time.Duration {
+	return t.environment.GetTime().Sub(pending.startedAt)
 }
 
 // hasOutageTimedOut reports whether the shard's clock has advanced, but not within
@@ -57,54 +57,59 @@ func (t *Tracker) hasOutageTimedOut() bool {
 }
 
 // listDueWaiters returns the waiters in ID order, and whether a refusal is unlogged.
-func (t *Tracker) listDueWaiters() (due []*Waiter, hasRefusals bool) {
+func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 	now, firstTimeout := t.environment.GetTime(), t.config.GetSettings().FirstTimeout
 	t.mutex.Lock()
 	isShardSilent := now.Sub(t.lastProgressAt) > shardTimeout
-	for _, waiter := range t.waiters {
-		for ; waiter != nil; waiter = waiter.next {
-			if waiter.needsCheck || isShardSilent || now.Sub(waiter.startedAt) > firstTimeout {
-				due = append(due, waiter)
+	if isShardSilent || !now.Before(t.nextScanAt) {
+		t.nextScanAt = now.Add(firstTimeout)
+		for pending := range t.waiters.iterateWaiters() {
+			dueAt := pending.startedAt.Add(firstTimeout)
+			if pending.needsCheck || isShardSilent || now.After(dueAt) {
+				due, dueAt = append(due, pending), now
+			}
+			if dueAt.Before(t.nextScanAt) {
+				t.nextScanAt = dueAt
 			}
 		}
 	}
 	hasRefusals = len(t.unloggedRefusals) > 0
 	t.mutex.Unlock()
-	slices.SortStableFunc(due, func(left, right *Waiter) int {
-		return strings.Compare(left.Submission.SubmissionId, right.Submission.SubmissionId)
+	slices.SortStableFunc(due, func(left, right *waiter) int {
+		return strings.Compare(left.id, right.id)
 	})
 	return due, hasRefusals
 }
 
 // checkWithShard resubmits the cycles that the shard does not know. It returns the
 // waiters that the shard has failed for too long to admit, to answer about or to resolve.
-func (t *Tracker) checkWithShard(ctx context.Context, waiters []*Waiter) (expired []*Waiter) {
+func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
 	hasFailed := false
 	for chunk := range slices.Chunk(waiters, maxIDsPerQuery) {
 		var cycles []*pb.Cycle
 		if !hasFailed {
 			query := &pb.CyclesQuery{SubmissionIds: make([]string, len(chunk))}
-			for index, waiter := range chunk {
-				query.SubmissionIds[index] = waiter.Submission.SubmissionId
+			for index, pending := range chunk {
+				query.SubmissionIds[index] = pending.id
 			}
 			cycles = t.queryCycles(ctx, t.config.Shard, query, queryTimeout)
 			hasFailed = cycles == nil
 		}
-		var unknown []*Waiter
-		for index, waiter := range chunk {
-			switch isRecent := t.getAge(waiter) < 2*shardTimeout; {
+		var unknown []*waiter
+		for index, pending := range chunk {
+			switch isRecent := t.getAge(pending) < 2*shardTimeout; {
 			case index < len(cycles) && isKnown(cycles[index]):
 				// The gateway may reach a ledger that the shard cannot.
-				if !t.updateWaiter(waiter, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
-					expired = append(expired, waiter)
+				if !t.updateWaiter(pending, cycles[index]) && !isRecent && len(cycles[index].AwaitedLedgers) > 0 {
+					expired = append(expired, pending)
 				}
 			case isRecent:
-				unknown = append(unknown, waiter)
+				unknown = append(unknown, pending)
 			default:
-				expired = append(expired, waiter)
-				if waiter.isUndecidedOnLedgers && !hasFailed {
+				expired = append(expired, pending)
+				if pending.isUndecidedOnLedgers && !hasFailed {
 					// An outcome that has expired from history is given only in answer to a submission.
-					unknown = append(unknown, waiter)
+					unknown = append(unknown, pending)
 				}
 			}
 		}
@@ -113,42 +118,43 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*Waiter) (expire
 	return expired
 }
 
-func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiters []*Waiter) {
-	derivations := make([]*derivation, len(waiters))
-	for index, waiter := range waiters {
-		submission := waiter.Submission
+func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiters []*waiter) {
+	derivations, submissions := make([]*derivation, len(waiters)), make([]*pb.CycleSubmission, len(waiters))
+	for index, pending := range waiters {
+		submission := pending.buildSubmission()
+		submissions[index] = submission
 		derivations[index] = &derivation{
 			submissionID: submission.SubmissionId, ledgers: listLedgers(submission), mayAbandon: true,
 		}
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
-	for index, waiter := range waiters {
-		cycle := derivations[index].describeSubmission(waiter.Submission)
-		waiter.isUndecidedOnLedgers = !cycle.Status.IsFinal()
+	for index, pending := range waiters {
+		cycle := derivations[index].describeSubmission(submissions[index])
+		pending.isUndecidedOnLedgers = !cycle.Status.IsFinal()
 		if cycle.Status.IsFinal() {
 			t.config.OnDerived()
-			t.rememberRefusal(waiter.Submission, cycle)
+			t.rememberRefusal(submissions[index], cycle)
 		}
-		t.updateWaiter(waiter, cycle)
+		t.updateWaiter(pending, cycle)
 	}
 }
 
 // updateWaiter answers a waiter if its cycle is final, is another client's, or
 // has reached the outcome bound, and reports whether the waiter has its answer.
-func (t *Tracker) updateWaiter(waiter *Waiter, cycle *pb.Cycle) bool {
-	now := t.environment.GetTime()
+func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
+	now, submission := t.environment.GetTime(), pending.buildSubmission()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
-	case cycle.Status.IsFinal() || !matchesSubmission(cycle, waiter.Submission):
-		t.answerCycleLocked(waiter, cycle, now)
-	case now.Sub(waiter.startedAt) > t.getAnswerBound(waiter.Submission, cycle):
+	case cycle.Status.IsFinal() || !matchesSubmission(cycle, submission):
+		t.answerCycleLocked(pending, cycle, now)
+	case now.Sub(pending.startedAt) > t.getAnswerBound(submission, cycle):
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
-		t.answerLocked(waiter, cycle, nil, now)
+		t.answerLocked(pending, cycle, nil, now)
 	default:
-		waiter.needsCheck = true
+		t.requestCheckLocked(pending)
 	}
-	return waiter.isAnswered
+	return pending.isAnswered
 }
 
 // getAnswerBound returns the time from a submission to its cycle's final timeout

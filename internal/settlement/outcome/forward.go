@@ -16,18 +16,18 @@ func (t *Tracker) getNextTracker(submissionID string) *Tracker {
 }
 
 // forwarding holds the waiters that a shard has passed on to later ones, by shard - 1.
-type forwarding [][]*Waiter
+type forwarding [][]*waiter
 
-// forwardWaiterLocked replaces waiter by one for the next shard, because a running CheckWaiters may still use it.
-func (t *Tracker) forwardWaiterLocked(waiter *Waiter, forwarded *forwarding, now time.Time) {
-	id := waiter.Submission.SubmissionId
+// forwardWaiterLocked replaces a waiter by one for the next shard, because a running CheckWaiters may still use it.
+func (t *Tracker) forwardWaiterLocked(pending *waiter, forwarded *forwarding, now time.Time) {
+	id := pending.id
 	next := t.getNextTracker(id)
 	if next == nil {
-		t.answerLocked(waiter, nil, pb.NewError(codeUnavailable,
+		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
 			"submission_id=%q belongs to a shard that was added after this gateway started", id), now)
 		return
 	}
-	if !t.removeWaiterLocked(waiter) {
+	if !t.removeWaiterLocked(pending) {
 		return
 	}
 	t.config.OnRegistered(-1)
@@ -36,14 +36,16 @@ func (t *Tracker) forwardWaiterLocked(waiter *Waiter, forwarded *forwarding, now
 		*forwarded = make(forwarding, t.layout.Count)
 	}
 	waiters := &(*forwarded)[next.config.Shard-1]
-	*waiters = append(*waiters, &Waiter{Submission: waiter.Submission, Index: waiter.Index, Receiver: waiter.Receiver})
+	*waiters = append(*waiters, &waiter{
+		submission: pending.submission, id: id, idHash: pending.idHash, index: pending.index, receiver: pending.receiver,
+	})
 }
 
 // submitForwarded runs without the mutex.
 func (t *Tracker) submitForwarded(forwarded forwarding) {
 	for index, waiters := range forwarded {
 		if len(waiters) > 0 {
-			t.config.GetTracker(index + 1).TrackSubmissions(waiters)
+			t.config.GetTracker(index + 1).trackWaiters(waiters)
 		}
 	}
 }

@@ -33,14 +33,14 @@ func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 }
 
 // listRefusals returns the unlogged refusals of waiters, which their submissions must not overtake.
-func (t *Tracker) listRefusals(waiters []*Waiter) (refusals []*pb.DerivedRefusal) {
+func (t *Tracker) listRefusals(waiters []*waiter) (refusals []*pb.DerivedRefusal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.unloggedRefusals) == 0 {
 		return nil
 	}
-	for _, waiter := range waiters {
-		if refusal := t.unloggedRefusals[waiter.Submission.SubmissionId]; refusal != nil {
+	for _, pending := range waiters {
+		if refusal := t.unloggedRefusals[pending.id]; refusal != nil {
 			refusals = append(refusals, refusal)
 		}
 	}

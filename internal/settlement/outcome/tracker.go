@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -14,42 +15,14 @@ const (
 	// overload the gateway must refuse first. See journal/overload.md.
 	waiterLimitPercent = 75
 	// maxRequestBytes and maxRequestSubmissions end a request, far below the limits of a replica and a shard.
-	maxRequestBytes        = 256 << 10
-	maxRequestSubmissions  = 2_000
-	typicalSubmissionBytes = 192
+	maxRequestBytes       = 256 << 10
+	maxRequestSubmissions = 2_000
 	// shardTimeout is how long a shard may be unreachable before its submissions
 	// are resolved without it. It is several times the duration of a failover.
 	shardTimeout = 5 * time.Second
 
 	codeUnavailable = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
 )
-
-// Receiver takes the answers to submissions. AddResult must not block.
-type Receiver interface {
-	AddResult(result *pb.SubmitResult)
-}
-
-// Waiter is one submission whose client waits for an answer.
-type Waiter struct {
-	Submission *pb.CycleSubmission
-	// Index is copied to the result.
-	Index    uint64
-	Receiver Receiver
-
-	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
-	isUndecidedOnLedgers bool
-
-	// The tracker's mutex guards the other fields.
-
-	startedAt time.Time
-	// isAccepted is true once the shard has confirmed that the ID stands for this content.
-	isAccepted bool
-	// needsCheck is true if the shard's stream may never carry the outcome.
-	needsCheck bool
-	isAnswered bool
-	// next is another waiter with the same submission ID.
-	next *Waiter
-}
 
 // Settings are the cluster's settings that a Tracker depends on.
 type Settings struct {
@@ -79,8 +52,10 @@ type Tracker struct {
 	config TrackerConfig
 
 	mutex       sync.Mutex
-	waiters     map[string]*Waiter
+	waiters     waiterTable
 	waiterCount int
+	// nextScanAt is a time before which no waiter is due, unless the shard is silent.
+	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
 	unloggedRefusals map[string]*pb.DerivedRefusal
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
@@ -88,20 +63,26 @@ type Tracker struct {
 	// streamTimeMS is the time of the stream's last record, or 0 before its first.
 	streamTimeMS int64
 	outcome      wire.Outcome
-	renderer     wire.Renderer
+	renderer     resultRenderer
 }
 
 // NewTracker returns the Tracker of config.Shard.
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		Resolver: r, config: config,
-		waiters: map[string]*Waiter{}, unloggedRefusals: map[string]*pb.DerivedRefusal{},
+		waiters: waiterTable{}, unloggedRefusals: map[string]*pb.DerivedRefusal{},
 	}
 }
 
-// TrackSubmissions submits the waiters' cycles. Each waiter gets exactly one answer. It is
-// registered first, so its outcome is either in the shard's reply or later in the stream.
-func (t *Tracker) TrackSubmissions(waiters []*Waiter) {
+// TrackBatch submits the cycles of batch. Each gets exactly one answer. It is registered
+// first, so its outcome is either in the shard's reply or later in the stream.
+func (t *Tracker) TrackBatch(batch *Batch) {
+	if len(batch.waiters) > 0 {
+		t.trackWaiters(batch.waiters)
+	}
+}
+
+func (t *Tracker) trackWaiters(waiters []*waiter) {
 	admittedCount := t.registerWaiters(waiters)
 	t.submitToShard(waiters[:admittedCount], true)
 	if admittedCount == len(waiters) {
@@ -109,8 +90,8 @@ func (t *Tracker) TrackSubmissions(waiters []*Waiter) {
 	}
 	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 		"shard=%d has its maximum of %d unanswered submissions on this gateway", t.config.Shard, t.getWaiterLimit())
-	for _, waiter := range waiters[admittedCount:] {
-		waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err})
+	for _, pending := range waiters[admittedCount:] {
+		pending.receiver.AddResult(&pb.SubmitResult{Index: pending.index, Error: err})
 	}
 }
 
@@ -119,29 +100,25 @@ func (t *Tracker) getWaiterLimit() int {
 }
 
 // registerWaiters registers as many waiters as the limit allows, and returns their number.
-func (t *Tracker) registerWaiters(waiters []*Waiter) int {
+func (t *Tracker) registerWaiters(waiters []*waiter) int {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiterCount, 0))]
-	for _, waiter := range waiters {
-		id := waiter.Submission.SubmissionId
-		waiter.startedAt, waiter.next = now, t.waiters[id]
-		t.waiters[id] = waiter
+	for _, pending := range waiters {
+		pending.startedAt = now
+		t.waiters.addWaiter(pending)
 	}
 	t.waiterCount += len(waiters)
 	t.config.OnRegistered(len(waiters))
 	return len(waiters)
 }
 
-func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
-	var submission wire.Submission
-	var scratch []byte
+func (t *Tracker) submitToShard(waiters []*waiter, isFirstAttempt bool) {
 	for len(waiters) > 0 {
 		batch, count := make([]byte, 0, min(len(waiters)*typicalSubmissionBytes, maxRequestBytes)), 0
 		for ; count < min(len(waiters), maxRequestSubmissions) && len(batch) < maxRequestBytes; count++ {
-			scratch = submission.SetMessage(waiters[count].Submission, scratch[:0])
-			batch = wire.AppendSubmission(batch, &submission)
+			batch = wire.AppendEncodedSubmission(batch, waiters[count].submission)
 		}
 		chunk := waiters[:count]
 		waiters = waiters[count:]
@@ -153,12 +130,12 @@ func (t *Tracker) submitToShard(waiters []*Waiter, isFirstAttempt bool) {
 }
 
 func (t *Tracker) handleReply(
-	waiters []*Waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool,
+	waiters []*waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool,
 ) (forwarded forwarding) {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, waiter := range waiters {
+	for index, pending := range waiters {
 		// A new submission that is admitted has no result.
 		var result *pb.SubmissionResult
 		if len(results) > 0 && int(results[0].Index) == index {
@@ -166,17 +143,17 @@ func (t *Tracker) handleReply(
 		}
 		switch {
 		case err != nil && (err.Code == codeUnavailable || !isFirstAttempt):
-			waiter.needsCheck = true
+			t.requestCheckLocked(pending)
 		case err != nil:
-			t.answerLocked(waiter, nil, err, now)
+			t.answerLocked(pending, nil, err, now)
 		case result.GetWrongShard():
-			t.forwardWaiterLocked(waiter, &forwarded, now)
+			t.forwardWaiterLocked(pending, &forwarded, now)
 		case result.GetError().GetCode() == codeUnavailable:
-			waiter.needsCheck = true
+			t.requestCheckLocked(pending)
 		case result.GetError() != nil || result.GetCycle() != nil:
-			t.answerLocked(waiter, result.Cycle, result.Error, now)
+			t.answerLocked(pending, result.Cycle, result.Error, now)
 		default:
-			waiter.isAccepted = true
+			pending.isAccepted = true
 		}
 	}
 	return forwarded
@@ -189,8 +166,7 @@ func (t *Tracker) RestartStream() {
 	t.streamTimeMS = 0
 }
 
-// HandleRecord takes a record of the shard's event stream, or an empty one as a heartbeat. It
-// passes the cycles on in their encoded form: see journal/gateway-data-path.md.
+// HandleRecord takes a record of the shard's event stream, or an empty one as a heartbeat.
 func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
@@ -200,10 +176,14 @@ func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
 	}
 	reader := wire.NewOutcomeReader(record)
 	for reader.ReadOutcome(&t.outcome) {
-		for waiter := t.waiters[t.outcome.ID]; waiter != nil; {
-			next := waiter.next
-			t.answerCycleLocked(waiter, t.renderCycleLocked(waiter), now)
-			waiter = next
+		for pending := t.waiters[compact.HashString(t.outcome.ID)]; pending != nil; pending = pending.next {
+			switch {
+			case pending.id != t.outcome.ID:
+			case pending.isAccepted:
+				t.deliverResultLocked(pending, t.renderer.renderResult(&t.outcome), now)
+			default:
+				t.answerCycleLocked(pending, t.renderer.BuildCycle(&t.outcome), now)
+			}
 		}
 	}
 	return reader.GetError()
@@ -215,62 +195,48 @@ func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
 	}
 	if t.streamTimeMS == 0 {
 		// An earlier waiter's outcome may precede the start of the stream.
-		for _, waiter := range t.waiters {
-			for ; waiter != nil; waiter = waiter.next {
-				waiter.needsCheck = true
-			}
+		for pending := range t.waiters.iterateWaiters() {
+			t.requestCheckLocked(pending)
 		}
 	}
 	t.streamTimeMS = timeMS
 }
 
-// renderCycleLocked returns t.outcome. Its fields are readable only if answerCycleLocked needs them.
-func (t *Tracker) renderCycleLocked(waiter *Waiter) *pb.Cycle {
-	if !waiter.isAccepted {
-		return t.renderer.BuildCycle(&t.outcome)
-	}
-	cycle := &pb.Cycle{}
-	cycle.ProtoReflect().SetUnknown(pb.Encode(t.renderer.RenderCycle(&t.outcome)))
-	return cycle
+func (t *Tracker) requestCheckLocked(pending *waiter) {
+	pending.needsCheck, t.nextScanAt = true, time.Time{}
 }
 
 // answerCycleLocked answers with the cycle that holds the waiter's ID, which may be another client's.
-func (t *Tracker) answerCycleLocked(waiter *Waiter, cycle *pb.Cycle, now time.Time) {
-	if waiter.isAccepted || matchesSubmission(cycle, waiter.Submission) {
-		t.answerLocked(waiter, cycle, nil, now)
+func (t *Tracker) answerCycleLocked(pending *waiter, cycle *pb.Cycle, now time.Time) {
+	if pending.isAccepted || matchesSubmission(cycle, pending.buildSubmission()) {
+		t.answerLocked(pending, cycle, nil, now)
 		return
 	}
 	conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 		"submission_id=%q was used with other fields", cycle.SubmissionId)
-	t.answerLocked(waiter, nil, conflict, now)
+	t.answerLocked(pending, nil, conflict, now)
 }
 
 // answerLocked delivers a waiter's first answer and removes the waiter.
-func (t *Tracker) answerLocked(waiter *Waiter, cycle *pb.Cycle, err *pb.Error, now time.Time) {
-	if t.removeWaiterLocked(waiter) {
-		t.config.OnAnswered(now.Sub(waiter.startedAt))
-		waiter.Receiver.AddResult(&pb.SubmitResult{Index: waiter.Index, Error: err, Cycle: cycle})
+func (t *Tracker) answerLocked(pending *waiter, cycle *pb.Cycle, err *pb.Error, now time.Time) {
+	t.deliverResultLocked(pending, &pb.SubmitResult{Error: err, Cycle: cycle}, now)
+}
+
+func (t *Tracker) deliverResultLocked(pending *waiter, result *pb.SubmitResult, now time.Time) {
+	if t.removeWaiterLocked(pending) {
+		t.config.OnAnswered(now.Sub(pending.startedAt))
+		result.Index = pending.index
+		pending.receiver.AddResult(result)
 	}
 }
 
 // removeWaiterLocked reports whether waiter was still registered.
-func (t *Tracker) removeWaiterLocked(waiter *Waiter) bool {
-	if waiter.isAnswered {
+func (t *Tracker) removeWaiterLocked(pending *waiter) bool {
+	if pending.isAnswered {
 		return false
 	}
-	waiter.isAnswered = true
-	id := waiter.Submission.SubmissionId
-	switch previous := t.waiters[id]; {
-	case previous != waiter:
-		for previous.next != waiter {
-			previous = previous.next
-		}
-		previous.next = waiter.next
-	case waiter.next != nil:
-		t.waiters[id] = waiter.next
-	default:
-		delete(t.waiters, id)
-	}
+	pending.isAnswered = true
+	t.waiters.removeWaiter(pending)
 	t.waiterCount--
 	return true
 }

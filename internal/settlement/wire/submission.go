@@ -66,6 +66,11 @@ func AppendSubmission(batch []byte, submission *Submission) []byte {
 	return submission.AppendFields(startBatch(batch, formatSubmissions))
 }
 
+// AppendEncodedSubmission is AppendSubmission for what AppendFields has encoded.
+func AppendEncodedSubmission(batch, encoded []byte) []byte {
+	return append(startBatch(batch, formatSubmissions), encoded...)
+}
+
 // EncodeSubmissions returns a batch of messages, each of which has at most swap.MaxHops legs.
 func EncodeSubmissions(messages ...*pb.CycleSubmission) (batch []byte) {
 	var submission Submission

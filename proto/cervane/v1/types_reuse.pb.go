@@ -92,6 +92,32 @@ func SwapTermsFromVTPool() *SwapTerms {
 	return vtprotoPool_SwapTerms.Get().(*SwapTerms)
 }
 
+var vtprotoPool_CycleSubmission = sync.Pool{
+	New: func() interface{} {
+		return &CycleSubmission{}
+	},
+}
+
+func (m *CycleSubmission) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Legs {
+			mm.ResetVT()
+		}
+		f0 := m.Legs[:0]
+		m.Reset()
+		m.Legs = f0
+	}
+}
+func (m *CycleSubmission) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_CycleSubmission.Put(m)
+	}
+}
+func CycleSubmissionFromVTPool() *CycleSubmission {
+	return vtprotoPool_CycleSubmission.Get().(*CycleSubmission)
+}
+
 var vtprotoPool_Cycle = sync.Pool{
 	New: func() interface{} {
 		return &Cycle{}
@@ -1999,7 +2025,14 @@ func (m *CycleSubmission) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Legs = append(m.Legs, &Leg{})
+			if len(m.Legs) == cap(m.Legs) {
+				m.Legs = append(m.Legs, &Leg{})
+			} else {
+				m.Legs = m.Legs[:len(m.Legs)+1]
+				if m.Legs[len(m.Legs)-1] == nil {
+					m.Legs[len(m.Legs)-1] = &Leg{}
+				}
+			}
 			if err := m.Legs[len(m.Legs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

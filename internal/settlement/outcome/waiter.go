@@ -1,0 +1,142 @@
+package outcome
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxBlockItems is the number of waiters, or of results, that share an allocation.
+	maxBlockItems = 64
+	// typicalSubmissionBytes and typicalCycleBytes size the blocks of encoded items.
+	typicalSubmissionBytes = 192
+	typicalCycleBytes      = 448
+)
+
+// Receiver takes the answers to submissions. AddResult must not block.
+type Receiver interface {
+	AddResult(result *pb.SubmitResult)
+}
+
+// waiter is one submission whose client waits for an answer. It keeps the submission
+// encoded, because the collector would trace some 25 objects for the message.
+type waiter struct {
+	// submission is the result of wire.Submission.AppendFields, and id aliases it.
+	submission []byte
+	id         string
+	idHash     uint64
+	// index is copied to the result.
+	index    uint64
+	receiver Receiver
+	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
+	isUndecidedOnLedgers bool
+
+	// The tracker's mutex guards the other fields.
+
+	startedAt time.Time
+	// isAccepted is true once the shard has confirmed that the ID stands for this content.
+	isAccepted bool
+	// needsCheck is true if the shard's stream may never carry the outcome.
+	needsCheck bool
+	isAnswered bool
+	// next is another waiter with the same idHash.
+	next *waiter
+}
+
+func (w *waiter) buildSubmission() *pb.CycleSubmission {
+	var submission wire.Submission
+	if err := submission.DecodeFields(w.submission); err != nil {
+		panic(fmt.Sprintf("decode submission_id=%q: %v", w.id, err))
+	}
+	return submission.BuildMessage()
+}
+
+// Batch collects one client's submissions for one shard.
+type Batch struct {
+	Receiver Receiver
+
+	waiters []*waiter
+	// block and encoded are the unused parts of the latest allocations.
+	block            []waiter
+	encoded, scratch []byte
+}
+
+// AddSubmission copies a valid submission, whose result will have index.
+func (b *Batch) AddSubmission(message *pb.CycleSubmission, index uint64) {
+	if len(b.block) == 0 {
+		b.block = make([]waiter, min(len(b.waiters)+1, maxBlockItems))
+		b.encoded = make([]byte, 0, len(b.block)*typicalSubmissionBytes)
+	}
+	var submission wire.Submission
+	b.scratch = submission.SetMessage(message, b.scratch[:0])
+	encoded, added := submission.AppendFields(b.encoded), &b.block[0]
+	*added = waiter{submission: slices.Clip(encoded), id: wire.GetSubmissionID(encoded), index: index, receiver: b.Receiver}
+	added.idHash = compact.HashString(added.id)
+	b.waiters, b.block, b.encoded = append(b.waiters, added), b.block[1:], encoded[len(encoded):]
+}
+
+// waiterTable maps an idHash to the list of its waiters.
+type waiterTable map[uint64]*waiter
+
+func (t waiterTable) addWaiter(added *waiter) {
+	added.next, t[added.idHash] = t[added.idHash], added
+}
+
+func (t waiterTable) removeWaiter(removed *waiter) {
+	switch previous := t[removed.idHash]; {
+	case previous != removed:
+		for previous.next != removed {
+			previous = previous.next
+		}
+		previous.next = removed.next
+	case removed.next != nil:
+		t[removed.idHash] = removed.next
+	default:
+		delete(t, removed.idHash)
+	}
+}
+
+// iterateWaiters yields every waiter, in no particular order.
+func (t waiterTable) iterateWaiters() iter.Seq[*waiter] {
+	return func(yield func(*waiter) bool) {
+		for _, next := range t {
+			for ; next != nil; next = next.next {
+				if !yield(next) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// resultRenderer builds the results that the shard's stream answers.
+type resultRenderer struct {
+	wire.Renderer
+	// block and encoded are the unused parts of the latest allocations.
+	block   []renderedResult
+	encoded []byte
+}
+
+type renderedResult struct {
+	result pb.SubmitResult
+	cycle  pb.Cycle
+}
+
+// renderResult returns a result whose cycle is encoded, as unknown fields: see journal/gateway-data-path.md.
+func (r *resultRenderer) renderResult(outcome *wire.Outcome) *pb.SubmitResult {
+	if len(r.block) == 0 {
+		r.block, r.encoded = make([]renderedResult, maxBlockItems), make([]byte, 0, maxBlockItems*typicalCycleBytes)
+	}
+	rendered := &r.block[0]
+	extended, fields := pb.AppendMessage(r.encoded, r.RenderCycle(outcome))
+	r.block, r.encoded = r.block[1:], extended[len(extended):]
+	rendered.cycle.ProtoReflect().SetUnknown(fields)
+	rendered.result.Cycle = &rendered.cycle
+	return &rendered.result
+}
