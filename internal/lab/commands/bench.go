@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/cases/bench"
 	"github.com/cervane/cervane/internal/lab/replay"
@@ -50,6 +51,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 		Long:  fmt.Sprintf("%s.\nTarget: %s.", benchCase.Summary, benchCase.Target),
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			heap.RequestHugePages()
 			progress := command.ErrOrStderr()
 			if isQuiet {
 				progress = io.Discard

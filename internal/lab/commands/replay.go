@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/lab/replay"
 	"github.com/cervane/cervane/internal/operator/cli"
 	"github.com/cervane/cervane/internal/operator/cluster"
@@ -31,6 +32,7 @@ report.json, and exits with 0 only if the audit passes.`,
 			if options.OutputDirectory == "" {
 				return errors.New("--output is required: name the directory for the results")
 			}
+			heap.RequestHugePages()
 			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
 			var report *replay.Report
 			var err error

@@ -21,13 +21,13 @@ import (
 )
 
 // Day is the input of a run. Its sequences are read once, as they become due.
-// Backlog and Participants may be nil.
+// Backlog may be nil.
 type Day struct {
 	// Accounts are funded, and then Backlog is posted, before at_ms = 0.
 	Accounts iter.Seq[dayfile.Account]
 	Backlog  iter.Seq[dayfile.Event]
 	// Participants become members, with or without an account, so that no post of the day needs the registry.
-	Participants iter.Seq[string]
+	Participants []string
 	// Events is in at_ms order.
 	Events iter.Seq[dayfile.Event]
 	Faults []fault.Fault
@@ -68,7 +68,7 @@ func NewFormat(settings config.Settings) (format dayfile.Format) {
 // NewGeneratedDay returns the day of generator, without any file.
 func NewGeneratedDay(generator *workload.Generator) *Day {
 	return &Day{
-		Participants:    generator.GenerateParticipants(),
+		Participants:    generator.GetNames(),
 		Accounts:        generator.GenerateAccounts(),
 		Backlog:         generator.GenerateBacklog(),
 		Events:          generator.GenerateEvents(),
@@ -112,7 +112,7 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 		return nil, err
 	}
 	day := &Day{
-		Participants:     slices.Values(reader.ListNames()),
+		Participants:     reader.ListNames(),
 		Accounts:         slices.Values(appendTransferPayees(accounts, changes)),
 		Events:           listPostings(book.Obligations),
 		Faults:           faults,

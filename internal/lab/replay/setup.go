@@ -3,14 +3,18 @@ package replay
 import (
 	"context"
 	"fmt"
-	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// maxMemberCalls bounds the concurrent batches of new members.
+const maxMemberCalls = 4
 
 // setUp funds the accounts, starts the agents and posts the backlog. It returns
 // once the finder and the audit have seen all of that, so none of it is measured.
@@ -19,16 +23,17 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.checkCluster(ctx); err != nil {
 		return err
 	}
+	if err := r.addMembers(ctx); err != nil {
+		return err
+	}
 	if err := r.fundAccounts(ctx); err != nil {
 		return err
 	}
 	if err := r.agents.startAll(ctx); err != nil {
 		return err
 	}
-	for post := range getOrEmpty(r.day.Backlog) {
-		if err := r.writer.sendEvent(ctx, post); err != nil {
-			return err
-		}
+	if err := r.postBacklog(ctx); err != nil {
+		return err
 	}
 	if err := r.waitForWrites(ctx); err != nil {
 		return err
@@ -42,11 +47,16 @@ func (r *run) setUp(ctx context.Context) error {
 	return r.waitForAudit(ctx)
 }
 
-func getOrEmpty[T any](sequence iter.Seq[T]) iter.Seq[T] {
-	if sequence == nil {
-		return func(func(T) bool) {}
+func (r *run) postBacklog(ctx context.Context) error {
+	if r.day.Backlog == nil {
+		return nil
 	}
-	return sequence
+	for post := range r.day.Backlog {
+		if err := r.writer.sendEvent(ctx, post); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkCluster refuses a cluster on which the day cannot run as planned.
@@ -69,9 +79,7 @@ func (r *run) checkCluster(ctx context.Context) error {
 func (r *run) fundAccounts(ctx context.Context) error {
 	// A deposit must be positive, so empty accounts are opened by participant.
 	emptyAccounts := map[string][]uint32{}
-	hasAccount := map[string]bool{}
 	for account := range r.day.Accounts {
-		hasAccount[account.Participant] = true
 		if account.Balance == 0 {
 			emptyAccounts[account.Participant] = append(emptyAccounts[account.Participant], account.Ledger)
 		} else if err := r.writer.sendDeposit(ctx, account); err != nil {
@@ -89,13 +97,20 @@ func (r *run) fundAccounts(ctx context.Context) error {
 			return nil
 		})
 	}
-	for participant := range getOrEmpty(r.day.Participants) {
-		if hasAccount[participant] {
-			continue
-		}
+	return group.Wait()
+}
+
+func (r *run) addMembers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxMemberCalls)
+	for participants := range slices.Chunk(r.day.Participants, client.MaxBatchItems) {
 		group.Go(func() error {
-			if _, err := r.client.AddMember(ctx, &pb.AddMemberRequest{Participant: participant}); err != nil {
-				return fmt.Errorf("add member %q: %w", participant, err)
+			response, err := r.client.AddMembers(ctx, &pb.AddMembersRequest{Participants: participants})
+			if err != nil {
+				return fmt.Errorf("add members: %w", err)
+			}
+			if len(response.Rejections) > 0 {
+				return fmt.Errorf("add members: %d are rejected, first %v", len(response.Rejections), response.Rejections[0])
 			}
 			return nil
 		})

@@ -177,16 +177,8 @@ func (g *Generator) GenerateAccounts() iter.Seq[dayfile.Account] {
 	return func(yield func(dayfile.Account) bool) { g.getGrossDebts().visitAccounts(yield) }
 }
 
-// GenerateParticipants returns the participants that owe or are owed something during the day.
-func (g *Generator) GenerateParticipants() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for index, isActive := range g.getGrossDebts().isActive {
-			if isActive && !yield(g.names[index]) {
-				return
-			}
-		}
-	}
-}
+// GetNames returns every participant's name. The caller must not modify the result.
+func (g *Generator) GetNames() []string { return g.names }
 
 func (g *Generator) sumGrossDebts() debtTable {
 	debts := g.newDebtTable()
@@ -205,18 +197,14 @@ func (g *Generator) sumGrossDebts() debtTable {
 type debtTable struct {
 	generator *Generator
 	sums      []int64
-	// isActive marks each debtor and each creditor.
-	isActive []bool
 }
 
 func (g *Generator) newDebtTable() debtTable {
-	count := len(g.names)
-	return debtTable{generator: g, sums: make([]int64, count*g.parameters.LedgerCount), isActive: make([]bool, count)}
+	return debtTable{generator: g, sums: make([]int64, len(g.names)*g.parameters.LedgerCount)}
 }
 
 func (t debtTable) addDebt(posted debt) {
 	t.sums[int(posted.debtor)*t.generator.parameters.LedgerCount+int(posted.ledger)-1] += posted.amount
-	t.isActive[posted.debtor], t.isActive[posted.creditor] = true, true
 }
 
 func (t debtTable) visitAccounts(yield func(dayfile.Account) bool) {

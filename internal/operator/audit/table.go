@@ -78,6 +78,7 @@ func (t *table[Value]) putValue(key fingerprint, value Value) {
 func (t *table[Value]) doubleSize() {
 	previous := t.slots
 	t.slots = make([]tableSlot[Value], max(2*len(previous), minTableSize))
+	clear(t.slots) // A fresh page that is read before it is written faults twice.
 	for _, slot := range previous {
 		if slot.key != 0 {
 			t.slots[t.findIndex(slot.key)] = slot
