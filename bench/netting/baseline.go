@@ -2,7 +2,7 @@ package main
 
 import (
 	"math"
-	"time"
+	"slices"
 
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -10,24 +10,13 @@ import (
 
 // buildProblem returns the day as a graph with one edge for each debt, in posting order.
 func buildProblem(loaded *day, config finder.Config) *graph.Problem {
-	problem := &graph.Problem{LedgerCount: len(config.Ledgers), SetOff: config.SetOff}
-	indexes := map[string]int32{}
-	intern := func(name string) int32 {
-		if _, found := indexes[name]; !found {
-			indexes[name] = int32(problem.ParticipantCount)
-			problem.ParticipantCount++
-			problem.Cash = append(problem.Cash, make([]int64, problem.LedgerCount)...)
-		}
-		return indexes[name]
+	problem := &graph.Problem{
+		ParticipantCount: loaded.names.GetCount(), LedgerCount: len(config.Ledgers), SetOff: config.SetOff,
+		Cash: slices.Clone(loaded.balances),
 	}
-	for _, debt := range loaded.debts {
-		problem.Edges = append(problem.Edges, graph.Edge{
-			Debtor: intern(debt.Debtor), Creditor: intern(debt.Creditor), Ledger: graph.Ledger(debt.Ledger - 1), Capacity: debt.Amount,
-		})
-	}
-	for _, account := range loaded.accounts {
-		index := int(intern(account.Participant))*problem.LedgerCount + int(account.Ledger-1)
-		problem.Cash[index] = account.Balance
+	for _, debt := range loaded.postings {
+		problem.Edges = append(problem.Edges,
+			graph.Edge{Debtor: debt.debtor, Creditor: debt.creditor, Ledger: debt.ledger, Capacity: debt.amount})
 	}
 	return problem
 }
@@ -35,7 +24,7 @@ func buildProblem(loaded *day, config finder.Config) *graph.Problem {
 // netShortestCycles is the baseline: after each posting, it settles the shortest
 // fundable cycle through that debt until there is none.
 func netShortestCycles(problem *graph.Problem) *measurement {
-	result, startTime := &measurement{}, time.Now()
+	result := &measurement{}
 	network := problem.NewNetwork()
 	searcher := graph.NewSearcher(network)
 	for _, edge := range problem.Edges {
@@ -59,6 +48,5 @@ func netShortestCycles(problem *graph.Problem) *measurement {
 			}
 		}
 	}
-	result.duration = time.Since(startTime)
 	return result
 }

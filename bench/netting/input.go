@@ -1,81 +1,84 @@
 package main
 
 import (
-	"flag"
 	"iter"
 	"slices"
-	"strings"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/lab/workload"
+	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 )
 
-type inputOptions struct {
-	file       string
-	parameters workload.Parameters
+type posting struct {
+	amount                 int64
+	debtor, creditor, atMS int32
+	ledger                 graph.Ledger
 }
 
-// day is the input of one run. The first backlogCount debts precede the day.
+// day is the input of one run. The first backlogCount postings precede it.
 type day struct {
-	debts        []dayfile.Obligation
+	names        compact.StringSet
+	postings     []posting
 	backlogCount int
-	accounts     []dayfile.Account
+	// balances is indexed like graph.Problem.Cash.
+	balances []int64
 }
 
-func (o *inputOptions) bindFlags() {
-	o.parameters = workload.NewDefaultParameters()
-	p := &o.parameters
-	flag.StringVar(&o.file, "file", "", "obligations CSV `file`, instead of a generated day; a stream of it lasts -duration")
-	flag.Uint64Var(&p.Seed, "seed", p.Seed, "seed of the generated day")
-	flag.IntVar(&p.ParticipantCount, "participants", p.ParticipantCount, "participant count")
-	flag.DurationVar(&p.Duration, "duration", p.Duration, "length of the day")
-	flag.Float64Var(&p.Rate, "rate", p.Rate, "planted chains a second")
-	flag.DurationVar(&p.Spread, "spread", p.Spread, "period over which a chain is posted")
-	flag.Float64Var(&p.UnequalShare, "unequal", p.UnequalShare, "share of the chains with unequal amounts")
-	flag.Float64Var(&p.UnmatchedShare, "unmatched", p.UnmatchedShare, "share of the debts that belong to no chain")
-	flag.Float64Var(&p.BusyShare, "busy", p.BusyShare, "share of the participants that are busy")
-	flag.Float64Var(&p.HubCycleShare, "hub", p.HubCycleShare, "share of the chains through one participant")
-	flag.Float64Var(&p.Liquidity, "liquidity", p.Liquidity, "each account's balance as a multiple of its debts")
-	flag.IntVar(&p.BacklogCount, "backlog", p.BacklogCount, "acyclic debts that precede the day")
-	flag.BoolVar(&p.MixBacklog, "mix-backlog", p.MixBacklog, "put the backlog between the day's participants")
+func (d *day) addPosting(event dayfile.Event) {
+	debtor, _ := d.names.AddString(event.Participant)
+	creditor, _ := d.names.AddString(event.Counterparty)
+	d.postings = append(d.postings, posting{
+		amount: event.Amount, debtor: debtor, creditor: creditor, atMS: int32(event.AtMS), ledger: graph.Ledger(event.Ledger - 1),
+	})
 }
 
-func (o *inputOptions) loadDay() (*day, error) {
-	if o.file != "" {
-		return o.loadFile()
-	}
-	// Amendments, cancellations and transfers would change the bound during the day.
-	o.parameters.ChangesPerSecond = 0
-	generator, err := workload.New(o.parameters)
-	if err != nil {
+// loadDay reads file or, if that is empty, generates a day. parameters also give a file's liquidity.
+func loadDay(file string, parameters workload.Parameters) (*day, error) {
+	loaded := &day{}
+	var accounts []dayfile.Account
+	if file == "" {
+		// Amendments, cancellations and transfers would change the baseline's input.
+		parameters.ChangesPerSecond = 0
+		generator, err := workload.New(parameters)
+		if err != nil {
+			return nil, err
+		}
+		loaded.backlogCount, accounts = parameters.BacklogCount, slices.Collect(generator.GenerateAccounts())
+		for _, events := range []iter.Seq[dayfile.Event]{generator.GenerateBacklog(), generator.GenerateEvents()} {
+			for event := range events {
+				loaded.addPosting(event)
+			}
+		}
+	} else if err := loaded.loadFile(file, parameters, &accounts); err != nil {
 		return nil, err
 	}
-	loaded := &day{backlogCount: o.parameters.BacklogCount, accounts: slices.Collect(generator.GenerateAccounts())}
-	for _, events := range []iter.Seq[dayfile.Event]{generator.GenerateBacklog(), generator.GenerateEvents()} {
-		for event := range events {
-			// Copies lie in posting order in memory, as the strings of decoded events do.
-			loaded.debts = append(loaded.debts, dayfile.Obligation{
-				ID: event.ID, Debtor: strings.Clone(event.Participant), Creditor: strings.Clone(event.Counterparty),
-				Ledger: event.Ledger, Amount: event.Amount, AtMS: event.AtMS,
-			})
+	loaded.balances = make([]int64, loaded.names.GetCount()*parameters.LedgerCount)
+	for _, account := range accounts {
+		if owner := loaded.names.FindString(account.Participant); owner != compact.None {
+			loaded.balances[int(owner)*parameters.LedgerCount+int(account.Ledger-1)] = account.Balance
 		}
 	}
 	return loaded, nil
 }
 
-func (o *inputOptions) loadFile() (*day, error) {
-	book, err := dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{}).LoadObligations(o.file)
+// loadFile spreads the rows of a file without times over the day's duration.
+func (d *day) loadFile(file string, parameters workload.Parameters, accounts *[]dayfile.Account) error {
+	book, err := dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{}).LoadObligations(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	loaded := &day{}
-	for index, obligation := range book.Obligations {
-		obligation.AtMS = int64(index) * o.parameters.Duration.Milliseconds() / int64(len(book.Obligations))
-		loaded.debts = append(loaded.debts, obligation)
+	hasTimes := slices.ContainsFunc(book.Obligations, func(row dayfile.Obligation) bool { return row.AtMS > 0 })
+	for index, row := range book.Obligations {
+		if !hasTimes {
+			row.AtMS = int64(index) * parameters.Duration.Milliseconds() / int64(len(book.Obligations))
+		}
+		d.addPosting(row.ToEvent())
 	}
-	loaded.accounts, err = dayfile.FundGrossDebts(book.Obligations)
-	for index := range loaded.accounts {
-		loaded.accounts[index].Balance = int64(o.parameters.Liquidity * float64(loaded.accounts[index].Balance))
+	slices.SortStableFunc(d.postings, func(left, right posting) int { return int(left.atMS - right.atMS) })
+	*accounts, err = dayfile.FundGrossDebts(book.Obligations)
+	for index := 0; index < len(*accounts) && parameters.Liquidity != 1; index++ {
+		(*accounts)[index].Balance = int64(parameters.Liquidity * float64((*accounts)[index].Balance))
 	}
-	return loaded, err
+	return err
 }

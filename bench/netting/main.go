@@ -1,157 +1,133 @@
-// Command netting measures the finder alone: the value that it clears against
-// the upper bounds and against netting the shortest cycle after each posting.
+// Command netting measures the finder alone, in virtual time: its CPU time, its delays, and the value that
+// it clears against the upper bound and against netting the shortest cycle after each posting.
 // docs/netting.md lists the command line of each published figure.
 package main
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"os"
 	"runtime/pprof"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/lab/workload"
-	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/netting/graph"
-	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
-const tickMS = 10
-
 type options struct {
-	input       inputOptions
-	isStream    bool
-	hasBaseline bool
-	hasBound    bool
-	profileFile string
-	workerCount int
-	settings    config.Settings
+	file, profileFile                string
+	parameters                       workload.Parameters
+	settings                         config.Settings
+	workerCount                      int
+	isBacklog, hasBaseline, hasBound bool
 }
 
 func main() {
-	if err := run(parseFlags()); err != nil {
+	// The shape selects the defaults of the other flags.
+	if err := run(parseFlags(parseFlags(workload.ShapeChains).parameters.Shape)); err != nil {
 		fmt.Fprintln(os.Stderr, "netting:", err)
 		os.Exit(1)
 	}
 }
 
-func parseFlags() options {
-	parsed := options{settings: config.NewStandardSettings()}
-	parsed.input.bindFlags()
-	flag.BoolVar(&parsed.isStream, "stream", false, "post each debt at its time plus its ledger's commit delay, and not as one backlog")
-	flag.BoolVar(&parsed.hasBaseline, "baseline", false, "also net the shortest cycle after each posting")
-	flag.BoolVar(&parsed.hasBound, "bound", true, "compute the upper bound that respects the balances")
-	flag.DurationVar(&parsed.settings.NettingWindow, "window", parsed.settings.NettingWindow, "netting_window")
-	flag.BoolVar(&parsed.settings.SetOff, "set-off", parsed.settings.SetOff, "set_off")
-	flag.IntVar(&parsed.workerCount, "workers", parsed.settings.BuildFinderConfig("").WorkerCount, "goroutines that search")
-	flag.StringVar(&parsed.profileFile, "cpu-profile", "", "write a CPU profile of the finder to `file`")
-	flag.Parse()
+func parseFlags(shape workload.Shape) *options {
+	parsed := &options{settings: config.NewStandardSettings(), parameters: workload.NewShapeParameters(shape)}
+	flags, p, s := flag.NewFlagSet("netting", flag.ExitOnError), &parsed.parameters, &parsed.settings
+	flags.StringVar(&parsed.file, "file", "", "obligations CSV `file`, instead of a generated day; without at_ms it lasts -duration")
+	flags.StringVar((*string)(&p.Shape), "shape", string(p.Shape), "chains, tiered or sparse")
+	flags.Uint64Var(&p.Seed, "seed", p.Seed, "seed of the generated day")
+	flags.IntVar(&p.ParticipantCount, "participants", p.ParticipantCount, "participant count")
+	flags.DurationVar(&p.Duration, "duration", p.Duration, "length of the day")
+	flags.Float64Var(&p.Rate, "rate", p.Rate, "postings a second; with -shape chains, chains a second")
+	flags.Func("vary", "as --vary of cervane workload generate", func(text string) error {
+		variation, err := workload.ParseVariation(text)
+		p.Variations = append(p.Variations, variation)
+		return err
+	})
+	flags.DurationVar(&p.Spread, "spread", p.Spread, "period over which a chain is posted")
+	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of the activity of dealers or busy participants")
+	flags.Float64Var(&p.UnmatchedShare, "unmatched", p.UnmatchedShare, "share of the debts that belong to no chain")
+	flags.Float64Var(&p.HubCycleShare, "hub", p.HubCycleShare, "share of the chains through one participant")
+	flags.Float64Var(&p.Liquidity, "liquidity", p.Liquidity, "each account's balance as a multiple of its debts")
+	flags.Float64Var(&p.LiquidityRange, "liquidity-range", p.LiquidityRange, "adds to that a uniform draw up to this")
+	flags.IntVar(&p.BacklogCount, "backlog", p.BacklogCount, "acyclic debts that precede the day")
+	flags.BoolVar(&p.MixBacklog, "mix-backlog", p.MixBacklog, "put the backlog between the day's participants")
+	flags.BoolVar(&parsed.isBacklog, "as-backlog", false, "load all debts at the start, as a restarted finder does")
+	flags.BoolVar(&parsed.hasBaseline, "baseline", false, "also net the shortest cycle after each posting")
+	flags.BoolVar(&parsed.hasBound, "bound", false, "also compute the upper bound that respects the balances")
+	flags.DurationVar(&s.NettingWindow, "window", s.NettingWindow, "netting_window")
+	flags.BoolVar(&s.SetOff, "set-off", s.SetOff, "set_off")
+	flags.IntVar(&s.MaxInFlightCycles, "max-in-flight", s.MaxInFlightCycles, "max_in_flight_cycles")
+	flags.IntVar(&parsed.workerCount, "workers", 1, "goroutines that search")
+	flags.StringVar(&parsed.profileFile, "cpu-profile", "", "write a CPU profile of the run to `file`")
+	_ = flags.Parse(os.Args[1:]) // An error exits.
 	return parsed
 }
 
-func run(parsed options) error {
-	// A backlog is planned as in "cervane net", and a stream as in a finder node.
-	if !parsed.isStream {
-		heap.RequestHugePages()
-	}
-	loaded, err := parsed.input.loadDay()
+func run(parsed *options) error {
+	heap.RequestHugePages()
+	loaded, err := loadDay(parsed.file, parsed.parameters)
 	if err != nil {
 		return err
 	}
-	finderConfig := parsed.settings.BuildFinderConfig("")
+	if parsed.isBacklog {
+		loaded.backlogCount = len(loaded.postings)
+	}
+	finderConfig := parsed.settings.BuildFinderConfig(incarnation)
 	finderConfig.WorkerCount = parsed.workerCount
-	result, err := measureFinder(parsed, finderConfig, loaded)
+	stopProfile, err := startProfile(parsed.profileFile)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("obligations=%d finder: %s", len(loaded.debts), result)
-	if parsed.isStream && parsed.input.file == "" && len(result.delaysMS) > 0 {
-		slices.Sort(result.delaysMS)
-		getQuantile := func(share float64) int64 { return result.delaysMS[int(share*float64(len(result.delaysMS)))] }
-		fmt.Printf(" planned_after_ms=%d/%d/%d/%d(p50/p99/p99.5/p99.9)", getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999))
+	result, err := measureFinder(finderConfig, loaded)
+	if stopProfile(); err != nil {
+		return err
 	}
-	problem := buildProblem(loaded, finderConfig)
+	fmt.Printf("postings=%d %s\n", len(loaded.postings), result)
+	result.printDetails()
 	if parsed.hasBound {
-		startTime := time.Now()
-		bound, isExact := graph.ComputeBound(problem)
-		fmt.Printf(" of_bound=%.2f%% (bound=%s exact=%t in %.1fs)",
-			100*result.value/bound.ToFloat(), bound.Format(2), isExact, time.Since(startTime).Seconds())
+		bound, isExact := graph.ComputeBound(buildProblem(loaded, finderConfig))
+		fmt.Printf("  of_bound=%.2f%% exact=%t\n", 100*result.value/bound.ToFloat(), isExact)
 	}
 	if parsed.hasBaseline {
-		baseline := netShortestCycles(problem)
-		fmt.Printf("\n  baseline: %s finder/baseline=%.1f%%", baseline, 100*result.value/baseline.value)
+		baseline := netShortestCycles(buildProblem(loaded, finderConfig))
+		fmt.Printf("  of_baseline=%.2f%% baseline: %s\n", 100*result.value/baseline.value, baseline)
 	}
-	fmt.Println()
 	return nil
 }
 
-// measurement counts what a strategy settled.
+// measurement counts what a strategy settled, and for the finder what that cost.
 type measurement struct {
-	cycleCount, legCount, dischargedCount int
-	value                                 float64
-	duration                              time.Duration
-	// delaysMS holds, for each cycle, the time from the posting of its last debt to its start.
-	delaysMS []int64
+	cycleCount, legCount, dischargedCount, steadyDischargedCount int
+	value                                                        float64
+	// delaysMS holds, for each cycle, the time from the posting of its last obligation to its start.
+	delaysMS               []int32
+	trafficMS, idleAfterMS int64
+	// These are CPU times. finishTime is that of planning after the last posting.
+	decodeTime, applyTime, planTime, encodeTime, finishTime, jobTime time.Duration
+	planWallTime                                                     time.Duration
 }
 
 func (m *measurement) String() string {
-	return fmt.Sprintf("cycles=%d discharged=%d legs/discharge=%.2f seconds=%.2f cycles/s=%.0f",
-		m.cycleCount, m.dischargedCount, float64(m.legCount)/float64(m.dischargedCount),
-		m.duration.Seconds(), float64(m.cycleCount)/m.duration.Seconds())
+	return fmt.Sprintf("cycles=%d discharged=%d legs/discharge=%.2f value=%.5g",
+		m.cycleCount, m.dischargedCount, float64(m.legCount)/float64(m.dischargedCount), m.value)
 }
 
-func (m *measurement) addCycle(cycle *finder.SettledCycle, nowMS int64) {
-	legCount := cycle.Payments[len(cycle.Payments)-1].LegIndex + 1
-	m.cycleCount++
-	m.legCount += legCount
-	m.value += float64(cycle.Amount) * float64(legCount)
-	var lastMS int64
-	for _, payment := range cycle.Payments {
-		lastMS = max(lastMS, workload.ParseScheduledMS(string(payment.ObligationID)))
-		if payment.IsDischarged {
-			m.dischargedCount++
-		}
+func (m *measurement) printDetails() {
+	if m.trafficMS > steadyStateMS {
+		fmt.Printf("  discharged/s=%d after the first minute\n", 1000*int64(m.steadyDischargedCount)/(m.trafficMS-steadyStateMS))
 	}
-	m.delaysMS = append(m.delaysMS, nowMS-lastMS)
-}
-
-func measureFinder(parsed options, finderConfig finder.Config, loaded *day) (*measurement, error) {
-	ctx, result := context.Background(), &measurement{}
-	var nowMS int64
-	offline := finder.NewOffline(finderConfig, func(cycle *finder.SettledCycle) { result.addCycle(cycle, nowMS) })
-	offline.SetBalances(ConvertAccounts(loaded.accounts))
-	backlogCount := len(loaded.debts)
-	if parsed.isStream {
-		backlogCount = loaded.backlogCount
+	if slices.Sort(m.delaysMS); len(m.delaysMS) > 0 {
+		getQuantile := func(share float64) int32 { return m.delaysMS[int(share*float64(len(m.delaysMS)))] }
+		fmt.Printf("  planned_after_ms: p50=%d p99=%d p99.5=%d p99.9=%d idle_after_ms=%d\n",
+			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), m.idleAfterMS)
 	}
-	getArrivalMS := func(debt dayfile.Obligation) int64 {
-		return debt.AtMS + finderConfig.Ledgers[debt.Ledger-1].CommitDelay.Milliseconds()
-	}
-	stream := slices.Clone(loaded.debts[backlogCount:])
-	slices.SortStableFunc(stream, func(left, right dayfile.Obligation) int { return int(getArrivalMS(left) - getArrivalMS(right)) })
-	stopProfile, err := startProfile(parsed.profileFile)
-	if err != nil {
-		return nil, err
-	}
-	defer stopProfile()
-	startTime := time.Now()
-	offline.AddBacklog(ConvertObligations(loaded.debts[:backlogCount]))
-	for ; len(stream) > 0; nowMS += tickMS {
-		dueCount := sort.Search(len(stream), func(index int) bool { return getArrivalMS(stream[index]) > nowMS })
-		offline.Post(ConvertObligations(stream[:dueCount]))
-		stream = stream[dueCount:]
-		if err := offline.Advance(ctx, nowMS); err != nil {
-			return nil, err
-		}
-	}
-	err = offline.Finish(ctx)
-	result.duration = time.Since(startTime)
-	return result, err
+	fmt.Printf("  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f; plan_wall_seconds=%.1f\n",
+		m.decodeTime.Seconds(), m.applyTime.Seconds(), m.planTime.Seconds(), m.encodeTime.Seconds(),
+		m.finishTime.Seconds(), m.jobTime.Seconds(), m.planWallTime.Seconds())
 }
 
 func startProfile(path string) (stop func(), err error) {

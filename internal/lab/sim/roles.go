@@ -210,9 +210,9 @@ func startFinder(p *process) {
 		shard.subscriptions = append(shard.subscriptions, &subscription{
 			subscriber: p, stream: machine.StreamNotices, cursor: shard.reference.index, isActive: isCurrent,
 			handle: func(_ uint64, record []byte) {
-				for _, cycle := range w.decodeCycles(record) {
-					r.finder.ApplyOutcome(cycle)
-				}
+				refusals, err := r.finder.DecodeRefusals(record)
+				w.requireNoError(err)
+				r.finder.ApplyRefusals(refusals)
 			},
 		})
 	}
@@ -225,22 +225,18 @@ func startFinder(p *process) {
 
 func (r *finderRole) followLedger(id uint32, isCurrent func() bool) {
 	w, source := r.world, r.world.ledgers[id-1]
-	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}})
-	source.queryLinearizable(r.caller, query, func(answer []byte) {
+	source.queryLinearizable(r.caller, finder.EncodeOpenStateQuery(), func(answer []byte) {
 		if answer == nil {
 			r.followLedger(id, isCurrent)
 			return
 		}
-		stateCursor, err := finder.DecodeOpenState(id, answer, r.finder.Apply)
+		decoder := r.finder.NewDecoder(id)
+		stateCursor, err := decoder.DecodeOpenState(answer, r.finder.Apply)
 		w.requireNoError(err)
 		source.subscriptions = append(source.subscriptions, &subscription{
 			subscriber: r.process, stream: machine.StreamEvents, cursor: stateCursor, isActive: isCurrent,
 			handle: func(cursor uint64, record []byte) {
-				rendered, err := source.reference.stateMachine.(*ledger.Ledger).GetRenderer().AppendBatch(nil, cursor, record)
-				w.requireNoError(err)
-				input, err := finder.DecodeEvents(id, cursor, rendered)
-				w.requireNoError(err)
-				r.finder.Apply(input)
+				w.requireNoError(decoder.DecodeEvents(cursor, record, r.finder.Apply))
 				r.heardAt[id] = w.now
 			},
 		})
@@ -253,16 +249,17 @@ func (r *finderRole) planCycles() {
 		heardAt, isHeard := r.heardAt[id]
 		r.finder.SetLedgerReachable(id, isHeard && w.now-heardAt < ledgerSilenceTimeout)
 	}
-	for _, submission := range r.finder.Plan(w.now.Milliseconds()) {
+	for _, cycle := range r.finder.Plan(w.now.Milliseconds()) {
 		w.statistics["finder submissions"]++
+		submission := r.finder.BuildSubmission(cycle)
 		w.submitCycle(r.caller, submission, func(result *pb.SubmissionResult) {
 			switch {
 			case result.GetError() != nil && !result.GetError().GetRetryable():
 				w.failRun("finder", "shard rejects submission_id=%s: %v", submission.GetSubmissionId(), result.GetError())
-			case result == nil || result.GetError() != nil:
-				r.finder.ApplyOutcome(&pb.Cycle{SubmissionId: submission.GetSubmissionId()})
-			case result.GetCycle() != nil:
-				r.finder.ApplyOutcome(result.GetCycle())
+			case result == nil:
+				r.finder.ApplyRefusals([]finder.Refusal{{Number: cycle.Number}})
+			default:
+				r.finder.ApplyRefusals(finder.AppendResultRefusal(nil, cycle.Number, result))
 			}
 		})
 	}

@@ -2,117 +2,127 @@ package finder
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
-// A little cash can travel around a few large debts for ever: each cycle's
-// receipts fund the next one. So a cycle is dust if cash limits it to less than
-// 1/dustRatio of its smallest debt, and after maxDustCount such cycles an
-// account's cash counts only from that size on. A transfer into the account or a
-// new debt of the account resets the count.
-const (
-	dustRatio    = 64
-	maxDustCount = 16
-)
+// owedBitCount splits the sum of an account's debts, which can exceed an int64.
+const owedBitCount = 62
 
+// accountRecord has 32 bytes. Its figures include the legs that are held.
 type accountRecord struct {
-	// balance and reserved are the ledger's figures.
-	balance, reserved int64
-	// held is the cash of planned legs that the ledger's figures do not include.
-	held int64
-	// inFlight is the cash of all legs that are planned and not finished.
-	inFlight int64
-	// owed is the free part of the account's debts plus all its legs that are not finished.
-	owed      money.Total
-	dustCount uint8
-	hasCap    bool
+	// free is the balance less reserved funds, and committed is the reserved and escrowed funds.
+	free, committed int64
+	// owed and owedCarry hold the sum of the account's debts and of this finder's open set-off legs.
+	owed      int64
+	owedCarry int32
+	// marks is as for a pair.
+	marks searchMarks
+	// isUnfunded repeats the account's bit in the graph's constraints.
+	isUnfunded, hasLimits bool
 }
 
-type escrowCap struct {
-	limit, escrowed int64
+func (r *accountRecord) addOwed(change int64) {
+	r.owed += change
+	r.owedCarry += int32(r.owed >> owedBitCount)
+	r.owed &= 1<<owedBitCount - 1
 }
 
-// accountTable is indexed by getAccountIndex. The maps hold what few accounts have.
+// accountLimits holds what few accounts have.
+type accountLimits struct {
+	// escrowCap is 0 if there is none.
+	escrowCap int64
+	exposure  int64
+	dust      graph.DustRecord
+}
+
 type accountTable struct {
-	records    compact.Table[accountRecord]
-	caps       map[graph.Account]*escrowCap
-	dustFloors map[graph.Account]int64
-	exposures  map[graph.Account]int64
+	// records has one element for each participant and ledger.
+	records compact.Table[accountRecord]
+	limits  map[graph.Account]*accountLimits
 }
 
-func newAccountTable() accountTable {
-	return accountTable{
-		caps: map[graph.Account]*escrowCap{}, dustFloors: map[graph.Account]int64{}, exposures: map[graph.Account]int64{},
+func (f *Finder) getAccount(account graph.Account) *accountRecord {
+	return f.accounts.records.Get(account.Participant*int32(len(f.ledgers)) + int32(account.Ledger))
+}
+
+func (f *Finder) getLimits(account graph.Account) accountLimits {
+	if f.getAccount(account).hasLimits {
+		return *f.accounts.limits[account]
 	}
+	return accountLimits{}
 }
 
-func (f *Finder) getAccountIndex(account graph.Account) int32 {
-	return account.Participant*int32(len(f.ledgers)) + int32(account.Ledger)
-}
-
-func (f *Finder) getAccountAt(index int32) graph.Account {
-	ledgerCount := int32(len(f.ledgers))
-	return graph.Account{Participant: index / ledgerCount, Ledger: graph.Ledger(index % ledgerCount)}
-}
-
-func (f *Finder) getAccountRecord(account graph.Account) *accountRecord {
-	return f.accounts.records.Get(f.getAccountIndex(account))
-}
-
-// getCashLimits returns what new cycles may take from account by its funds, and by its escrow cap.
-func (f *Finder) getCashLimits(account graph.Account) (byFunds, byCap int64) {
-	record := f.getAccountRecord(account)
-	byFunds = max(record.balance-record.reserved-record.held, 0)
-	if !record.hasCap {
-		return byFunds, byFunds
+func (f *Finder) setLimits(account graph.Account, limits accountLimits) {
+	record := f.getAccount(account)
+	switch isZero := limits == (accountLimits{}); {
+	case record.hasLimits && isZero:
+		delete(f.accounts.limits, account)
+	case record.hasLimits:
+		*f.accounts.limits[account] = limits
+	case !isZero:
+		f.accounts.limits[account] = new(limits)
 	}
-	limit := f.accounts.caps[account]
-	return byFunds, max(limit.limit-limit.escrowed-record.reserved-record.held, 0)
+	record.hasLimits = limits != accountLimits{}
 }
 
-// updateCash publishes a change of account to the network, and retries the
-// cycles that waited for its cash.
-func (f *Finder) updateCash(account graph.Account) {
-	cash := f.limitByExposure(account, min(f.getCashLimits(account)))
-	if f.getAccountRecord(account).dustCount >= maxDustCount && cash < f.accounts.dustFloors[account] {
-		cash = 0
+// getFunds returns what the ledger would grant from an account, by its free funds and its escrow cap.
+func (r *accountRecord) getFunds(escrowCap int64) int64 {
+	if escrowCap > 0 {
+		return max(min(r.free, escrowCap-r.committed), 0)
 	}
-	wasEmpty := f.network.GetCash(account) == 0
-	f.network.SetCash(account, cash)
-	if wasEmpty && cash > 0 {
+	return max(r.free, 0)
+}
+
+// getCash returns what new cycles may take from account.
+func (f *Finder) getCash(account graph.Account) int64 {
+	record := f.getAccount(account)
+	if !record.hasLimits {
+		return record.concealFunds(record.getFunds(0))
+	}
+	limits := f.accounts.limits[account]
+	return limits.dust.LimitCash(limits.limitByExposure(record.concealFunds(record.getFunds(limits.escrowCap))))
+}
+
+// publishAccount tells the graph whether account can pay cash, and retries the cycles that waited for it.
+func (f *Finder) publishAccount(account graph.Account) {
+	record := f.getAccount(account)
+	isOwing := record.owed != 0 || record.owedCarry != 0
+	isUnfunded := isOwing && f.getCash(account) == 0
+	if isUnfunded == record.isUnfunded {
+		return
+	}
+	record.isUnfunded = isUnfunded
+	constraints := f.graph.GetConstraints(account.Participant)
+	constraints.Unfunded ^= account.Ledger.AsSet()
+	if f.graph.SetConstraints(account.Participant, constraints); !isUnfunded {
 		f.queueAccount(account)
 	}
 }
 
 // queueAccount schedules a search for cycles that account pays into, if it has a debt.
 func (f *Finder) queueAccount(account graph.Account) {
-	for range f.network.ListEdges(account) {
-		f.schedule.accounts.push(f.getAccountIndex(account), f.network.GetCash(account))
-		return
+	if record := f.getAccount(account); record.owed != 0 || record.owedCarry != 0 {
+		f.queueSearch(newAccountSearch(account), min(f.getCash(account), record.owed))
 	}
 }
 
-func (f *Finder) setEscrowCap(account graph.Account, limit, escrowed int64) {
-	if f.getAccountRecord(account).hasCap = limit > 0; limit > 0 {
-		f.accounts.caps[account] = &escrowCap{limit: limit, escrowed: escrowed}
-	} else {
-		delete(f.accounts.caps, account)
-	}
+func (f *Finder) setEscrowCap(account graph.Account, escrowCap int64) {
+	limits := f.getLimits(account)
+	limits.escrowCap = escrowCap
+	f.setLimits(account, limits)
 }
 
-// countDust records that the cash of account limited a cycle to less than floor.
-func (f *Finder) countDust(account graph.Account, floor int64) {
-	record := f.getAccountRecord(account)
-	if record.dustCount = min(record.dustCount+1, maxDustCount); record.dustCount == maxDustCount {
-		f.accounts.dustFloors[account] = max(f.accounts.dustFloors[account], floor)
-	}
+// countDust records that the cash of account limited a dust cycle, whose smallest debt is debtLimit.
+func (f *Finder) countDust(account graph.Account, debtLimit int64) {
+	limits := f.getLimits(account)
+	limits.dust = limits.dust.AddCycle(debtLimit)
+	f.setLimits(account, limits)
 }
 
+// resetDust follows a transfer into account or a new debt of it.
 func (f *Finder) resetDust(account graph.Account) {
-	if record := f.getAccountRecord(account); record.dustCount > 0 {
-		record.dustCount = 0
-		delete(f.accounts.dustFloors, account)
-		f.updateCash(account)
+	if limits := f.getLimits(account); limits.dust != (graph.DustRecord{}) {
+		limits.dust = graph.DustRecord{}
+		f.setLimits(account, limits)
 	}
 }

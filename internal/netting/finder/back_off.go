@@ -31,7 +31,9 @@ type backOff struct {
 	// has no mandate, it takes part only in probes, one at a time, from probeAtMS on.
 	isUnresponsive                 bool
 	unresponsiveSinceMS, probeAtMS int64
-	probe                          *flight
+	// probeNumber is that of the probe in flight, if hasProbe.
+	hasProbe    bool
+	probeNumber uint64
 }
 
 // lockReport is the pb.LockRecord of an account that has changed or was loaded.
@@ -67,7 +69,7 @@ func (f *Finder) getBackOffLedgers(participant int32) graph.LedgerSet {
 	case record == nil:
 	case record.misses.IsExcluded(f.nowMS):
 		return graph.AllLedgers
-	case record.isUnresponsive && (record.probe != nil || f.nowMS < record.probeAtMS):
+	case record.isUnresponsive && (record.hasProbe || f.nowMS < record.probeAtMS):
 		return f.participants.selfLocking[participant]
 	}
 	return 0
@@ -146,21 +148,21 @@ func (f *Finder) findProbed(payer graph.Account) *backOff {
 // observeLock ends the probing of a participant that has locked a leg itself.
 func (f *Finder) observeLock(payer graph.Account) {
 	if record := f.findProbed(payer); record != nil {
-		record.isUnresponsive, record.probe = false, nil
+		record.isUnresponsive, record.hasProbe = false, false
 		f.updateBlocked(payer.Participant)
 	}
 }
 
-func (f *Finder) startProbe(payer graph.Account, started *flight) {
+func (f *Finder) startProbe(payer graph.Account, number uint64) {
 	if record := f.findProbed(payer); record != nil {
-		record.probe = started
+		record.hasProbe, record.probeNumber = true, number
 		f.updateBlocked(payer.Participant)
 	}
 }
 
-func (f *Finder) finishProbe(participant int32, finished *flight) {
-	if record := f.backOffs.records[participant]; record != nil && record.probe == finished {
-		record.probe = nil
+func (f *Finder) finishProbe(participant int32, number uint64) {
+	if record := f.backOffs.records[participant]; record != nil && record.hasProbe && record.probeNumber == number {
+		record.hasProbe = false
 		f.updateBlocked(participant)
 	}
 }
@@ -169,7 +171,7 @@ func (f *Finder) describeBackOffs(status *pb.FinderStatus) {
 	var names []string
 	for participant := range f.backOffs.records {
 		if f.getBackOffLedgers(participant) != 0 {
-			names = append(names, f.participants.names[participant])
+			names = append(names, f.getName(participant))
 		}
 	}
 	slices.Sort(names)

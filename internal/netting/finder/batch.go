@@ -1,101 +1,62 @@
 package finder
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
 const (
-	// A job costs time in proportion to the whole graph, so it runs only when
-	// the unsearched edges are 1/batchShare of it.
+	// A job costs time in proportion to the whole graph, so debts are planned
+	// together only if they are 1/batchShare of it.
 	batchShare = 8
-	// sweepWorkRatio starts a sweep once the exhaustive searches since the last
-	// job have cost this many times the edge count, which is more than a sweep costs.
-	sweepWorkRatio = 200
+	// A plan of up to maxQuickDebtCount debts takes milliseconds.
+	maxQuickDebtCount = 2_000
+	// sweepWorkRatio starts a sweep once the deferred searches since the last job have
+	// cost this many times the number of debts, which is more than a sweep costs.
+	sweepWorkRatio = 1_000
 	// maxPlanWaitMS bounds the time for which a plan has the graph to itself.
-	// Searching edge by edge spoils the plan a little, but new debts must not wait for it.
+	// Searching pair by pair spoils the plan a little, but new debts must not wait for it.
 	maxPlanWaitMS = 500
 	// maxReceiptWaitMS bounds the wait of a plan's round for the round before it.
 	maxReceiptWaitMS = 3_000
+	// maxBacklogAgeMS is how long a standby keeps a backlog for planning. By then the active finder has netted it.
+	maxBacklogAgeMS = 3_000
+	// stepCycleCount is the number of a plan's cycles that one call of Plan starts.
+	stepCycleCount = 2_048
+	// stepUncheckedCount is the number of a job's searches that one call of Plan queues.
+	stepUncheckedCount = 16_384
 )
 
-// Job is a computation on a copy of the graph, which can take seconds. It
-// shares no memory with its finder, so the driver may run it on another goroutine.
-//
-// A planning job cuts the maximum circulation into cycles. A sweep only replaces
-// the deferred edges by a smaller set that every cycle passes through.
-type Job struct {
-	isSweep     bool
-	workerCount int
-	// problems has one element for each currency.
-	problems []jobProblem
-	// deferred holds the edges that a sweep took from the queue.
-	deferred []int32
-}
-
-type jobProblem struct {
-	*graph.Problem
-	edgeIndexes []int32
-}
-
-// JobResult is a part of a job's result. It refers to the network's edges.
-type JobResult struct {
-	cycles []graph.PlannedCycle
-	// The last part has the edges that remain to be searched.
-	isLast    bool
-	unchecked []int32
-}
-
-// Run computes the job's result and passes it to emit in parts.
-func (j *Job) Run(emit func(JobResult)) {
-	last := JobResult{isLast: true}
-	for _, problem := range j.problems {
-		var unchecked []int32
-		if j.isSweep {
-			unchecked = graph.FindFeedbackEdges(problem.Problem)
-		} else {
-			unchecked = graph.ComputePlan(problem.Problem, j.workerCount, func(cycles []graph.PlannedCycle) {
-				for index := range cycles {
-					problem.renumberEdges(cycles[index].GetEdges())
-				}
-				emit(JobResult{cycles: cycles})
-			})
-		}
-		problem.renumberEdges(unchecked)
-		last.unchecked = append(last.unchecked, unchecked...)
-	}
-	if j.isSweep && len(j.deferred) < len(last.unchecked) {
-		last.unchecked = j.deferred
-	}
-	emit(last)
-}
-
-func (p jobProblem) renumberEdges(edges []int32) {
-	for position, edge := range edges {
-		edges[position] = p.edgeIndexes[edge]
-	}
-}
-
-// batchState tracks the one job that may run, and the plan that it produced.
+// batchState tracks the one job that may run, and its result.
 type batchState struct {
+	// backlogCount counts the debts that have entered the graph without a search, the last at backlogAtMS.
+	backlogCount int
+	backlogAtMS  int64
+	// needsSweep is true if a cycle may contain no queued search.
+	// wasIncomplete is true if that will be so when a ledger returns.
+	needsSweep, wasIncomplete bool
+	deferredScanCount         int
+
 	job         *Job
 	isTaken     bool
 	startedAtMS int64
+	// unchecked holds the searches that wait for the deferred queue: those of a running sweep, or a job's result.
+	unchecked []queuedSearch
 	// cycles is the rest of the plan.
-	cycles []graph.PlannedCycle
-	// The next round starts when the flights below roundEndNumber have finished, or at roundDeadlineMS.
+	cycles []plannedCycle
+	// The next round starts when the cycles below roundEndNumber have finished, or at roundDeadlineMS.
 	roundEndNumber  uint64
 	roundDeadlineMS int64
-	deferredWork    int
+}
+
+// hasJob reports whether a job is due or running, or its searches are not all queued.
+func (b *batchState) hasJob() bool {
+	return b.job != nil || b.backlogCount > 0 || b.needsSweep || len(b.unchecked) > 0
 }
 
 // hasPlan reports whether a plan is being computed or followed.
 func (b *batchState) hasPlan() bool {
 	return b.job != nil && !b.job.isSweep || len(b.cycles) > 0
-}
-
-// canSearchPending reports whether edges that matured after the last job began may be searched.
-func (f *Finder) canSearchPending() bool {
-	return f.schedule.pending.getLength() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.startedAtMS+maxPlanWaitMS)
 }
 
 // TakeJob returns a job that the driver must run, or nil. Call it after each Plan.
@@ -109,89 +70,124 @@ func (f *Finder) TakeJob() *Job {
 
 // ApplyJobResult accepts the next part of the result of the running job.
 func (f *Finder) ApplyJobResult(result JobResult) {
-	f.batch.cycles = append(f.batch.cycles, result.cycles...)
-	if result.isLast {
-		f.batch.job, f.batch.isTaken, f.batch.deferredWork = nil, false, 0
+	batch := &f.batch
+	if batch.cycles = append(batch.cycles, result.cycles...); !result.isLast {
+		return
 	}
-	for _, index := range result.unchecked {
-		if capacity := f.network.GetEdge(index).Capacity; capacity > 0 {
-			f.schedule.deferred.push(index, capacity)
-		}
+	if batch.job, batch.isTaken, batch.deferredScanCount = nil, false, 0; !result.keepsDeferred {
+		batch.unchecked = result.unchecked
 	}
 }
 
-// isBatchSized reports whether edgeCount unsearched edges justify a job.
-func (f *Finder) isBatchSized(edgeCount int) bool {
-	// Copying the graph also reads the unused slots and every participant.
-	scanCost := (int(f.network.GetEdgeSlotCount()) + len(f.participants.names)) / batchShare
-	return edgeCount > 1 && edgeCount*batchShare >= max(f.network.GetEdgeCount(), scanCost)
+// addToBacklog adds a debt to the graph, and leaves its cycles to the next job.
+func (f *Finder) addToBacklog(added debt) {
+	f.graph.AddLedger(added.Pair, added.ledger)
+	f.batch.backlogCount++
+	f.batch.backlogAtMS = f.nowMS
+}
+
+// finishLoading makes a ledger usable. A job that ran during the loading has left its debts out.
+func (f *Finder) finishLoading(ledger graph.Ledger) {
+	f.batch.backlogAtMS = f.nowMS
+	f.updateUsable(ledger)
+}
+
+// isBatchSized reports whether debtCount unsearched debts justify a planning job.
+func (f *Finder) isBatchSized(debtCount int) bool {
+	// Copying the graph also reads every participant.
+	return debtCount > 1 && debtCount*batchShare >= max(f.debts.GetCount(), f.graph.GetParticipantCount()/batchShare)
+}
+
+// isWorthPlanning reports whether postingCount postings, which leave the window together, should wait for
+// a plan. In a steady stream with a short window they should not, even if a stall has made them many.
+func (f *Finder) isWorthPlanning(postingCount int, isBurst bool) bool {
+	isBatch := isBurst || f.config.NettingWindow.Milliseconds() > chainSpanMS || f.debts.GetCount() <= maxQuickDebtCount
+	return isBatch && f.isActive && f.batch.job == nil && len(f.batch.cycles) == 0 && f.isBatchSized(postingCount)
 }
 
 func (f *Finder) startJobIfDue() {
-	if f.batch.job != nil || len(f.batch.cycles) > 0 {
+	batch := &f.batch
+	if batch.backlogCount > 0 && !f.isActive && f.nowMS > batch.backlogAtMS+maxBacklogAgeMS {
+		batch.backlogCount, batch.needsSweep = 0, true
+	}
+	if !f.isActive || batch.job != nil || len(batch.cycles) > 0 {
 		return
 	}
 	job := &Job{workerCount: f.config.WorkerCount}
 	switch {
-	case f.isBatchSized(f.schedule.pending.getLength()):
-		f.schedule.pending, f.schedule.deferred, f.schedule.accounts = workQueue{}, workQueue{}, workQueue{}
-	case f.schedule.deferred.getLength() > 0 && f.batch.deferredWork > sweepWorkRatio*int(f.network.GetEdgeSlotCount()):
-		job.isSweep, job.deferred = true, f.schedule.deferred.takeAll()
+	case f.isBatchSized(batch.backlogCount):
+		for rest := f.usableLedgers; rest != 0; rest &^= f.getCycleLedgers(rest.GetFirst()) {
+			job.problems = append(job.problems, f.copyProblem(f.getCycleLedgers(rest.GetFirst())))
+		}
+		batch.wasIncomplete = f.usableLedgers.GetCount() < len(f.ledgers)
+	case len(batch.unchecked) > 0 && batch.backlogCount == 0:
+		f.queueUnchecked()
+		return
+	case batch.backlogCount > 0 || batch.needsSweep && f.schedule.getLimitedCount() < reservedTaskCount ||
+		f.isQuiet() && f.schedule.deferred.GetLength() > 0 && batch.deferredScanCount > sweepWorkRatio*f.debts.GetCount():
+		job.isSweep, job.participantCount, job.pairs = true, f.graph.GetParticipantCount(), f.graph.CopyPairs()
+		batch.wasIncomplete = batch.wasIncomplete || f.loadedLedgers.GetCount() < len(f.ledgers)
+		if f.takeDeferred(); batch.backlogCount == 0 && !batch.needsSweep {
+			job.deferredCount = len(batch.unchecked)
+		}
 	default:
 		return
 	}
-	var copied graph.LedgerSet
-	for ledger := range graph.Ledger(len(f.ledgers)) {
-		if ledgers := f.getCycleLedgers(ledger); ledgers&^copied != 0 {
-			copied |= ledgers
-			problem, edgeIndexes := f.network.CopyProblem(ledgers)
-			job.problems = append(job.problems, jobProblem{Problem: problem, edgeIndexes: edgeIndexes})
+	batch.job, batch.startedAtMS, batch.backlogCount, batch.needsSweep = job, f.nowMS, 0, false
+}
+
+// takeDeferred moves the deferred searches to batchState.unchecked.
+func (f *Finder) takeDeferred() {
+	for deferred := &f.schedule.deferred; deferred.GetLength() > 0; {
+		if taken := deferred.PopLargest(); f.removeMark(taken.search, markDeferred) {
+			f.batch.unchecked = append(f.batch.unchecked, taken)
 		}
 	}
-	f.batch.job, f.batch.startedAtMS = job, f.nowMS
 }
 
-func (f *Finder) isAwaitingReceipts() bool {
-	return f.batch.cycles[0].NeedsReceipts && f.flights.oldestNumber < f.batch.roundEndNumber && f.nowMS < f.batch.roundDeadlineMS
+func (f *Finder) queueUnchecked() {
+	count := min(len(f.batch.unchecked), stepUncheckedCount)
+	for _, added := range f.batch.unchecked[:count] {
+		f.deferSearch(added)
+	}
+	if f.batch.unchecked = f.batch.unchecked[count:]; len(f.batch.unchecked) == 0 {
+		f.batch.unchecked = nil
+	}
 }
 
-// followPlan starts the plan's next few cycles, as far as the graph still allows each. It reports false if none is ready.
-func (f *Finder) followPlan() bool {
+func (f *Finder) canFollowPlan() bool {
 	batch := &f.batch
-	if len(batch.cycles) == 0 || f.isAwaitingReceipts() {
-		return false
-	}
-	f.edges = f.edges[:0]
-	for index := range min(prefetchCycleCount, len(batch.cycles)) {
-		f.edges = append(f.edges, batch.cycles[index].GetEdges()...)
-	}
-	f.prefetchFlights(f.edges)
-	for step := f.limitBatchSize(prefetchCycleCount); step > 0 && len(batch.cycles) > 0 && !f.isAwaitingReceipts(); step-- {
-		planned := &batch.cycles[0]
-		f.schedule.work += legWork
-		var amount int64
-		if f.isUsableCycle(&planned.Cycle) {
-			amount = f.startFlight(&planned.Cycle, planned.Amount)
-		}
-		batch.roundEndNumber, batch.roundDeadlineMS = f.flights.getNextNumber(), f.nowMS+maxReceiptWaitMS
-		// A leg's limit on allocations can split a planned cycle into several.
-		if planned.Amount, planned.NeedsReceipts = planned.Amount-amount, false; amount == 0 || planned.Amount == 0 {
-			batch.cycles = batch.cycles[1:]
-		}
-	}
-	if len(batch.cycles) == 0 {
-		batch.cycles = nil
-	}
-	return true
+	return len(batch.cycles) > 0 &&
+		(!batch.cycles[0].needsReceipts || f.cycles.oldestNumber >= batch.roundEndNumber || f.nowMS >= batch.roundDeadlineMS)
 }
 
-// isUsableCycle checks a planned cycle, whose edges may have been removed and their indexes reused.
-func (f *Finder) isUsableCycle(cycle *graph.Cycle) bool {
-	ledgers := f.getCycleLedgers(f.network.GetEdge(cycle.GetEdges()[0]).Ledger)
-	for _, index := range cycle.GetEdges() {
-		if !ledgers.Contains(f.network.GetEdge(index).Ledger) {
-			return false
+// followPlan starts the plan's next cycles, as far as the graph still allows each.
+func (f *Finder) followPlan(share capacityShare, maxCount int) {
+	batch := &f.batch
+	for step := 0; step < maxCount && f.hasCapacity(share) && f.canFollowPlan(); step++ {
+		if step%prefetchCount == 0 {
+			f.prefetchPlan(batch.cycles[:min(prefetchCount, len(batch.cycles))])
+		}
+		planned := &batch.cycles[0]
+		debtLimit, cashLimit := f.getRouteLimits(&planned.Route)
+		if amount := min(debtLimit, cashLimit, planned.amount); amount > 0 {
+			f.startCycle(&planned.Route, amount, debtLimit)
+		}
+		batch.roundEndNumber, batch.roundDeadlineMS = f.cycles.getNextNumber(), f.nowMS+maxReceiptWaitMS
+		if batch.cycles = batch.cycles[1:]; len(batch.cycles) == 0 {
+			batch.cycles = nil
 		}
 	}
-	return f.network.IsSimpleCycle(cycle) && !f.network.IsCycleBlocked(cycle)
+}
+
+func (f *Finder) prefetchPlan(cycles []plannedCycle) {
+	for index := range cycles {
+		for hopIndex := range int(cycles[index].HopCount) {
+			hop := cycles[index].getDebt(hopIndex)
+			f.debts.Prefetch(&f.prefetcher, hop.getKey())
+			f.graph.PrefetchPair(&f.prefetcher, hop.Pair)
+			compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: hop.Debtor, Ledger: hop.ledger}))
+		}
+	}
+	f.prefetcher.Flush()
 }

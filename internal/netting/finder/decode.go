@@ -1,264 +1,225 @@
 package finder
 
 import (
-	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// This file reads the fields that the finder needs straight from the wire form
-// of the messages in events.proto, ledger.proto and types.proto; each case names
-// its field. The generated decoder allocates a dozen objects for each event,
-// which cost as much as applying it.
+// maxInputEventCount splits a large batch into inputs of about a millisecond.
+const maxInputEventCount = 4096
 
-// maxOpenStateEventCount splits a ledger's open state into inputs of about a millisecond.
-const maxOpenStateEventCount = 1024
+type eventKind uint8
 
-// DecodeEvents decodes a record of a ledger's event stream: a LedgerEventBatch,
-// or nothing for a heartbeat. The result aliases record, which must not change.
-// It may be called from any goroutine.
-func DecodeEvents(ledgerID uint32, cursor uint64, record []byte) (*Input, error) {
-	input := newInput(ledgerID, cursor)
-	var err error
-	for fields := (fieldReader{rest: record, err: &err}); fields.readField(); {
-		if fields.number == 5 { // events
-			input.decodeEvent(fields.getMessage())
-		}
+const (
+	// kindDebt changes a debt outside any cycle, and kindLoadedDebt is a debt of the open state.
+	kindDebt eventKind = iota
+	kindLoadedDebt
+	// kindTransfer changes the balance of Debtor by amount.
+	kindTransfer
+	// kindAccount has the account at index number of Input.accounts.
+	kindAccount
+	kindPause
+	kindResume
+	// kindLegGranted reserves or locks a new leg, and kindLegLocked locks a reserved one.
+	kindLegGranted
+	kindLegLocked
+	kindLegClaimed
+	// kindLegReturned refunds or releases a leg.
+	kindLegReturned
+)
+
+// event is one change of a ledger.
+type event struct {
+	pairgraph.Pair
+	amount int64
+	// debtChange is the change of the amount that one leg can carry.
+	debtChange int64
+	// number is that of a leg's cycle, if isOwn.
+	number                      uint64
+	kind                        eventKind
+	isOwn, isSetOff, isCredited bool
+}
+
+// Input is a decoded part of one ledger's state or event stream.
+type Input struct {
+	ledger graph.Ledger
+	// cursor is 0 in all but the last part.
+	cursor      uint64
+	isOpenState bool
+	isLast      bool
+	// header is zero for a heartbeat.
+	header           journal.Header
+	participantCount int
+	events           []event
+	accounts         []journal.Account
+}
+
+var inputPool = sync.Pool{New: func() any { return &Input{} }}
+
+// Decoder turns one ledger's journal into inputs of a finder. It may run on another goroutine than the finder.
+type Decoder struct {
+	finder *Finder
+	ledger graph.Ledger
+	// participants maps an account number to its participant. The issuer has compact.None.
+	participants     []int32
+	participantCount int
+	input            *Input
+
+	reader journal.Reader
+	change journal.ObligationChange
+	leg    journal.Leg
+}
+
+// NewDecoder returns the decoder of a ledger. Call DecodeOpenState once, then
+// DecodeEvents for each later record, and pass every input to Apply in order.
+func (f *Finder) NewDecoder(ledgerID uint32) *Decoder {
+	return &Decoder{finder: f, ledger: getLedger(ledgerID)}
+}
+
+// EncodeOpenStateQuery returns the ledger query whose answer DecodeOpenState reads.
+func EncodeOpenStateQuery() []byte {
+	return pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{AsDebtGraph: true}}})
+}
+
+// DecodeOpenState passes the ledger's open state to visit, and returns the cursor after which its events follow.
+func (d *Decoder) DecodeOpenState(answer []byte, visit func(*Input)) (cursor uint64, err error) {
+	result := &pb.LedgerQueryResult{}
+	if err = result.UnmarshalVT(answer); err == nil && result.Error != nil {
+		err = result.Error
 	}
 	if err != nil {
-		return nil, fmt.Errorf("decode the events of ledger %d at cursor=%d: %w", ledgerID, cursor, err)
+		return 0, fmt.Errorf("decode the open state of ledger %d: %w", getLedgerID(d.ledger), err)
 	}
-	return input, nil
+	return result.Cursor, d.decodeBatch(result.Cursor, true, result.DebtGraph, visit)
 }
 
-// DecodeOpenState passes a ledger's answer to an OpenStateQuery to visit, as a
-// series of inputs that alias encoded. It returns the cursor after which the
-// ledger's events follow. It may be called from any goroutine.
-func DecodeOpenState(ledgerID uint32, encoded []byte, visit func(*Input)) (cursor uint64, err error) {
-	input, isPaused := newInput(ledgerID, 0), false
-	var timeMS int64
-	// The ledger's time follows its accounts.
-	var lockRecords []encodedLockRecord
-	for fields := (fieldReader{rest: encoded, err: &err}); fields.readField(); {
-		switch fields.number {
-		case 1: // error
-			rejection := &pb.Error{}
-			err = errors.Join(rejection, rejection.UnmarshalVT(fields.bytes))
-		case 2: // time_ms
-			timeMS = fields.integer
-		case 3: // cursor
-			cursor = uint64(fields.integer)
-		case 5: // status
-			isPaused = fields.findField(4).integer != 0 // paused
-		case 6: // accounts
-			if record := input.decodeAccount(fields.getMessage()); record.isPresent {
-				lockRecords = append(lockRecords, record)
+// DecodeEvents passes a record of the ledger's event stream, which is empty for a heartbeat, to visit.
+func (d *Decoder) DecodeEvents(cursor uint64, record []byte, visit func(*Input)) error {
+	return d.decodeBatch(cursor, false, record, visit)
+}
+
+func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, visit func(*Input)) error {
+	d.reader.Reset(batch)
+	for hasMore := true; hasMore; {
+		d.input = inputPool.Get().(*Input)
+		input := d.input
+		*input = Input{
+			ledger: d.ledger, isOpenState: isOpenState, header: d.reader.Header,
+			events: input.events[:0], accounts: input.accounts[:0],
+		}
+		var err error
+		for hasMore && err == nil && len(input.events) < maxInputEventCount {
+			if hasMore = d.reader.ReadRecord(); hasMore {
+				err = d.decodeRecord()
 			}
-		case 7: // obligations
-			input.decodeObligation(kindBacklog, fields.getMessage())
 		}
-		if len(input.events) == maxOpenStateEventCount {
-			visit(input)
-			input = newInput(ledgerID, 0)
+		if err == nil {
+			err = d.reader.GetError()
 		}
+		if err != nil {
+			return fmt.Errorf("decode the journal of ledger %d at cursor=%d: %w", getLedgerID(d.ledger), cursor, err)
+		}
+		d.translateAccounts()
+		if input.participantCount = d.participantCount; !hasMore {
+			input.cursor, input.isLast = cursor, true
+		}
+		visit(input)
 	}
-	for _, record := range lockRecords {
-		input.decodeLockRecord(record, timeMS, true)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("decode the open state of ledger %d: %w", ledgerID, err)
-	}
-	input.cursor = cursor
-	input.addEvent(event{kind: kindPause, isPaused: isPaused})
-	input.addEvent(event{kind: kindLoaded})
-	visit(input)
-	return cursor, nil
+	return nil
 }
 
-func (in *Input) decodeEvent(fields fieldReader) {
-	var timeMS int64
-	var lockRecord encodedLockRecord
-	for fields.readField() {
-		switch fields.number {
-		case 1: // time_ms
-			timeMS = fields.integer
-		case 2: // obligation
-			obligation := fields.findField(2)
-			in.decodeObligation(kindObligation, obligation.getMessage())
-		case 3: // transfer
-			in.decodeTransfer(fields.getMessage())
-		case 4: // leg
-			in.decodeLeg(fields.getMessage())
-		case 5: // account
-			lockRecord = in.decodeAccount(fields.getMessage())
-		case 6: // paused
-			in.addEvent(event{kind: kindPause, isPaused: fields.integer != 0})
+func (d *Decoder) decodeRecord() error {
+	reader, input := &d.reader, d.input
+	if reader.Kind == journal.KindAccountOpened {
+		return d.addAccountName(reader.Payer, reader.DecodeName())
+	}
+	for _, number := range [2]uint32{reader.Payer, reader.Payee} {
+		if number != journal.NoAccount && int(number) >= len(d.participants) {
+			return fmt.Errorf("account_number=%d, expected less than %d", number, len(d.participants))
 		}
 	}
-	if lockRecord.isPresent {
-		in.decodeLockRecord(lockRecord, timeMS, false)
-	}
-}
-
-func (in *Input) decodeObligation(kind eventKind, fields fieldReader) {
-	decoded, state := event{kind: kind}, obligationState{}
-	for fields.readField() {
-		switch fields.number {
-		case 2: // debtor
-			decoded.payer.text = fields.getString()
-		case 3: // id
-			state.id.text = fields.getString()
-		case 4: // creditor
-			decoded.payee.text = fields.getString()
-		case 5: // amount
-			state.amount = fields.integer
-		case 6: // pending
-			state.pending = fields.integer
-		case 7: // settled
-			state.settled = fields.integer
-		case 13: // sequence
-			decoded.sequence = uint64(fields.integer)
+	decoded := event{Pair: pairgraph.Pair{Debtor: int32(reader.Payer), Creditor: int32(reader.Payee)}}
+	switch reader.Kind {
+	case journal.KindObligation:
+		reader.DecodeObligation(&d.change)
+		decoded.kind, decoded.debtChange = kindDebt, d.change.NettableChange
+	case journal.KindPair:
+		decoded.kind, decoded.debtChange = kindLoadedDebt, reader.DecodePair()
+	case journal.KindLeg:
+		if !d.decodeLeg(&decoded) {
+			return nil
+		}
+	case journal.KindTransfer:
+		var transfer journal.Transfer
+		reader.DecodeTransfer(&transfer)
+		decoded.kind, decoded.amount = kindTransfer, -transfer.Amount
+		input.events = append(input.events, decoded)
+		decoded.Pair, decoded.amount = decoded.Reverse(), transfer.Amount
+	case journal.KindAccount:
+		decoded.kind, decoded.number = kindAccount, uint64(len(input.accounts))
+		input.accounts = append(input.accounts, journal.Account{})
+		reader.DecodeAccount(&input.accounts[decoded.number])
+	case journal.KindPaused:
+		if decoded.kind = kindResume; reader.DecodePaused() {
+			decoded.kind = kindPause
 		}
 	}
-	in.addObligationEvent(decoded, state)
+	input.events = append(input.events, decoded)
+	return nil
 }
 
-func (in *Input) decodeTransfer(fields fieldReader) {
-	payer, payee := event{kind: kindWithdrawal}, event{kind: kindDeposit}
-	for fields.readField() {
-		switch fields.number {
-		case 2: // payer
-			payer.payer.text = fields.getString()
-		case 3: // payee
-			payee.payer.text = fields.getString()
-		case 5: // payer_balance
-			payer.balance = fields.integer
-		case 6: // payee_balance
-			payee.balance = fields.integer
+func (d *Decoder) addAccountName(number uint32, name string) error {
+	if int(number) > len(d.participants) {
+		return fmt.Errorf("new account_number=%d, expected %d", number, len(d.participants))
+	}
+	participant := compact.None
+	if name != swap.Issuer {
+		participant = d.finder.names.internName(name)
+	}
+	if int(number) == len(d.participants) {
+		d.participants = append(d.participants, participant)
+	}
+	d.participantCount = max(d.participantCount, int(participant)+1)
+	return nil
+}
+
+// decodeLeg reports false for a transition that changes no figure.
+func (d *Decoder) decodeLeg(decoded *event) bool {
+	leg := &d.leg
+	d.reader.DecodeLeg(leg)
+	decoded.amount, decoded.debtChange = leg.Terms.Amount, leg.NettableChange
+	decoded.isSetOff, decoded.isCredited = leg.SetOff, leg.IsCredited
+	decoded.isOwn, decoded.number = leg.Submission.Prefix == d.finder.idPrefix, uint64(leg.Submission.Number)
+	switch {
+	case leg.State == pb.LegClaimed:
+		decoded.kind = kindLegClaimed
+	case !swap.IsOpen(leg.State):
+		decoded.kind = kindLegReturned
+		return leg.PreviousState == pb.LegState_LEG_STATE_RESERVED || leg.PreviousState == pb.LegState_LEG_STATE_LOCKED
+	case leg.PreviousState == pb.LegState_LEG_STATE_RESERVED:
+		decoded.kind = kindLegLocked
+	default:
+		decoded.kind = kindLegGranted
+	}
+	return leg.State != leg.PreviousState && leg.State != pb.LegState_LEG_STATE_QUEUED
+}
+
+// translateAccounts replaces the events' account numbers by participants. In a loop of its own, the cache misses overlap.
+func (d *Decoder) translateAccounts() {
+	for index := range d.input.events {
+		pair := &d.input.events[index].Pair
+		if pair.Debtor != compact.None {
+			pair.Debtor = d.participants[pair.Debtor]
 		}
-	}
-	in.addEvent(payer)
-	in.addEvent(payee)
-}
-
-// encodedLockRecord is an account's lock_record, whose meaning depends on the ledger's time.
-type encodedLockRecord struct {
-	isPresent   bool
-	participant string
-	fields      fieldReader
-}
-
-func (in *Input) decodeLockRecord(record encodedLockRecord, timeMS int64, isLoaded bool) {
-	report := &lockReport{isLoaded: isLoaded}
-	for fields := record.fields; fields.readField(); {
-		switch fields.number {
-		case 1: // miss_count
-			report.missCount = uint32(fields.integer)
-		case 2: // missed_at_ms
-			report.missAgeMS = timeMS - fields.integer
-		case 3: // unresponsive
-			report.isUnresponsive = fields.integer != 0
-		}
-	}
-	in.addEvent(event{kind: kindLockRecord, payer: key{text: record.participant}, lockReport: report})
-}
-
-func (in *Input) decodeAccount(fields fieldReader) (lockRecord encodedLockRecord) {
-	decoded := event{kind: kindAccount}
-	for fields.readField() {
-		switch fields.number {
-		case 2: // participant
-			decoded.payer.text = fields.getString()
-		case 3: // balance
-			decoded.balance = fields.integer
-		case 4: // reserved
-			decoded.reserved = fields.integer
-		case 5: // escrowed
-			decoded.escrowed = fields.integer
-		case 6: // self_locking
-			decoded.isSelfLocking = fields.integer != 0
-		case 7: // suspended
-			decoded.isSuspended = fields.integer != 0
-		case 8: // escrow_cap
-			decoded.escrowCap = fields.integer
-		case 12: // lock_record
-			lockRecord = encodedLockRecord{isPresent: true, fields: fields.getMessage()}
-		}
-	}
-	in.addEvent(decoded)
-	lockRecord.participant = decoded.payer.text
-	return lockRecord
-}
-
-func (in *Input) decodeLeg(fields fieldReader) {
-	decoded := event{kind: kindLeg}
-	// Allocations and their progress are parallel lists, which fill the same elements.
-	firstIndex := len(in.obligations)
-	allocationIndex, progressIndex := firstIndex, firstIndex
-	var cash int64
-	var isSetOff, wasLocked bool
-	for fields.readField() {
-		switch fields.number {
-		case 1: // terms
-			submissionID := fields.findField(2)
-			decoded.submissionID, cash = submissionID.getString(), fields.findField(4).integer // amount
-		case 2: // leg
-			for leg := fields.getMessage(); leg.readField(); {
-				switch leg.number {
-				case 2: // payer
-					decoded.payer.text = leg.getString()
-				case 3: // payee
-					decoded.payee.text = leg.getString()
-				case 4: // allocations
-					obligationID := leg.findField(1)
-					in.extendObligations(&allocationIndex).id = newKey(obligationID.getString())
-				case 5: // set_off
-					isSetOff = leg.integer != 0
-				}
-			}
-		case 3: // status
-			decoded.state = pb.LegState(fields.findField(2).integer) // state
-		case 4: // previous_state
-			wasLocked = pb.LegState(fields.integer) == pb.LegState_LEG_STATE_LOCKED
-		case 6: // payer_balance
-			decoded.balance = fields.integer
-		case 7: // payer_reserved
-			decoded.reserved = fields.integer
-		case 8: // payee_balance
-			decoded.payeeBalance = fields.integer
-		case 9: // credited
-			decoded.isCredited = fields.integer > 0
-		case 10: // obligations
-			in.extendObligations(&progressIndex).decodeProgress(fields.getMessage())
-		}
-	}
-	if isLocked := decoded.state == pb.LegState_LEG_STATE_LOCKED; isLocked != wasLocked && !isSetOff {
-		if decoded.escrowed = cash; wasLocked {
-			decoded.escrowed = -cash
-		}
-	}
-	decoded.obligations = in.obligations[firstIndex:]
-	in.addEvent(decoded)
-}
-
-// extendObligations returns the element at *index, appending it if it is new, and advances *index.
-func (in *Input) extendObligations(index *int) *obligationState {
-	if *index++; *index > len(in.obligations) {
-		in.obligations = append(in.obligations, obligationState{})
-	}
-	return &in.obligations[*index-1]
-}
-
-func (s *obligationState) decodeProgress(fields fieldReader) {
-	for fields.readField() {
-		switch fields.number {
-		case 1: // amount
-			s.amount = fields.integer
-		case 2: // pending
-			s.pending = fields.integer
-		case 3: // settled
-			s.settled = fields.integer
+		if pair.Creditor != compact.None {
+			pair.Creditor = d.participants[pair.Creditor]
 		}
 	}
 }

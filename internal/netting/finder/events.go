@@ -5,133 +5,173 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
-	"github.com/cervane/cervane/internal/settlement/swap"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/internal/settlement/journal"
 )
 
-// Apply updates the view with input, which the caller must not use again. For
-// each ledger, pass the inputs of its open state once, then those of every
-// later record of its event stream, in order.
+// prefetchCount is the number of elements whose memory is loaded together.
+const prefetchCount = 64
+
+// Apply updates the view with input, which the caller must not use again.
 func (f *Finder) Apply(input *Input) {
-	for batch := range slices.Chunk(input.events, prefetchBatchSize) {
-		f.prefetchEvents(batch)
+	for f.graph.GetParticipantCount() < input.participantCount {
+		f.addParticipant()
+	}
+	for batch := range slices.Chunk(input.events, prefetchCount) {
+		f.prefetchEvents(input.ledger, batch)
 		for index := range batch {
-			f.applyEvent(&batch[index])
+			f.applyEvent(input, &batch[index])
 		}
 	}
 	state := &f.ledgers[input.ledger]
 	state.cursor, state.heardAtMS = max(state.cursor, input.cursor), f.nowMS
-	input.returnToPool()
+	if input.header != (journal.Header{}) {
+		state.openObligationCount = uint64(input.header.OpenObligationCount)
+	}
+	if input.isOpenState && input.isLast {
+		state.isLoaded = true
+		f.loadedLedgers |= input.ledger.AsSet()
+		f.finishLoading(input.ledger)
+	}
+	inputPool.Put(input)
 }
 
-func (f *Finder) applyEvent(e *event) {
-	switch e.kind {
-	case kindObligation:
-		f.applyObligation(e)
-	case kindBacklog:
-		payer := f.internPayer(e)
-		f.publishBacklogEdge(f.setRemainder(f.addObligation(payer, e), &e.obligations[0]))
-		f.updateCash(payer)
-	case kindWithdrawal:
-		f.setBalance(f.internPayer(e), e.balance)
-	case kindDeposit:
-		account := f.internPayer(e)
-		f.setBalance(account, e.balance)
-		f.resetDust(account)
-	case kindAccount:
-		account := f.internPayer(e)
-		f.getAccountRecord(account).reserved = e.reserved
-		f.setEscrowCap(account, e.escrowCap, e.escrowed)
-		f.setSuspended(account, e.isSuspended)
-		f.setSelfLocking(account, e.isSelfLocking)
-		f.setBalance(account, e.balance)
-	case kindLockRecord:
-		f.queueLockReport(f.internParticipant(e.payer), *e.lockReport)
-	case kindLeg:
-		f.applyLeg(e)
-	case kindPause:
-		f.ledgers[e.ledger].isPaused = e.isPaused
-		f.updateUsable(e.ledger)
-	case kindLoaded:
-		f.ledgers[e.ledger].isLoaded = true
-		f.updateUsable(e.ledger)
-	}
-}
-
-func (f *Finder) internPayer(e *event) graph.Account {
-	return graph.Account{Participant: f.internParticipant(e.payer), Ledger: e.ledger}
-}
-
-func (f *Finder) setBalance(account graph.Account, balance int64) {
-	f.getAccountRecord(account).balance = balance
-	f.updateCash(account)
-}
-
-func (f *Finder) applyObligation(e *event) {
-	payer, state := f.internPayer(e), &e.obligations[0]
-	index := f.findObligation(payer, state.id)
-	if index == compact.None {
-		index = f.addObligation(payer, e)
-		f.resetDust(payer)
-	}
-	if f.publishEdge(f.setRemainder(index, state)); state.isClosed() {
-		f.closeObligation(index)
-	}
-	f.updateCash(payer)
-}
-
-func (f *Finder) setRemainder(index int32, state *obligationState) (edgeIndex int32) {
-	return f.changeObligation(index, state.getRemainder()-f.debts.obligations.Get(index).remainder, 0)
-}
-
-// applyLeg takes over the ledger's figures after a leg's transition. If the leg
-// is this finder's, its hold changes in the same step, so that no amount is
-// counted twice or seems free in between.
-func (f *Finder) applyLeg(e *event) {
-	payer, own := f.internPayer(e), f.flights.findBySubmissionID(e.submissionID)
-	if own != nil {
-		// A refunded or released leg is reserved again if the coordinator makes another attempt.
-		f.setLegHeld(own.findLeg(payer.Participant), e.state == pb.LegState_LEG_STATE_REFUNDED || e.state == pb.LegState_LEG_STATE_RELEASED)
-	}
-	f.applyLegObligations(payer, e.obligations)
-	record := f.getAccountRecord(payer)
-	if record.reserved = e.reserved; record.hasCap {
-		f.accounts.caps[payer].escrowed += e.escrowed
-	}
-	f.setBalance(payer, e.balance)
-	if e.isCredited {
-		f.setBalance(graph.Account{Participant: f.internParticipant(e.payee), Ledger: e.ledger}, e.payeeBalance)
-	}
-	if e.state == pb.LegState_LEG_STATE_LOCKED {
-		f.observeLock(payer)
-	}
-	if own != nil && e.state == pb.LegState_LEG_STATE_CLAIMED {
-		// Releasing now, and not with the last leg, finds the leg's obligations in the cache.
-		f.releaseLeg(own.findLeg(payer.Participant))
-		if own.claimedCount++; own.claimedCount == len(own.legs) {
-			f.flights.settledCount++
-			f.finishFlight(own)
-		}
-	}
-}
-
-func (f *Finder) applyLegObligations(payer graph.Account, states []obligationState) {
-	var buffer [swap.MaxAllocations]int32
-	closed, edge := buffer[:0], compact.None
-	for position := range states {
-		state := &states[position]
-		index := f.findObligation(payer, state.id)
-		if index == compact.None {
+func (f *Finder) prefetchEvents(ledger graph.Ledger, events []event) {
+	for index := range events {
+		e := &events[index]
+		if e.Debtor == compact.None {
 			continue
 		}
-		if edge = f.setRemainder(index, state); state.isClosed() {
-			closed = append(closed, index)
+		if e.isOwn {
+			if cycle := f.cycles.findCycle(e.number); cycle != nil {
+				compact.Prefetch(&f.prefetcher, cycle)
+			}
+			if e.kind == kindLegGranted && e.debtChange == -e.amount {
+				continue
+			}
+		}
+		compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: e.Debtor, Ledger: ledger}))
+		if e.isCredited {
+			compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: e.Creditor, Ledger: ledger}))
+		}
+		if e.debtChange != 0 {
+			f.debts.Prefetch(&f.prefetcher, debt{e.Pair, ledger}.getKey())
+		}
+		if e.kind == kindDebt {
+			f.window.prefetchPosting(&f.prefetcher, e.Pair, e.debtChange)
+		} else if e.debtChange != 0 {
+			f.graph.PrefetchPair(&f.prefetcher, e.Pair)
 		}
 	}
-	if edge != compact.None {
-		f.publishEdge(edge)
+	f.prefetcher.Flush()
+}
+
+func (f *Finder) applyEvent(input *Input, e *event) {
+	changed := debt{e.Pair, input.ledger}
+	switch {
+	case e.kind == kindPause || e.kind == kindResume:
+		f.ledgers[input.ledger].isPaused = e.kind == kindPause
+		f.updateUsable(input.ledger)
+	case e.Debtor == compact.None:
+	case e.kind == kindDebt:
+		if f.changeDebt(changed, e.debtChange); e.debtChange > 0 {
+			f.resetDust(changed.getPayer())
+			f.addPosting(changed, e.debtChange)
+		}
+		f.publishAccount(changed.getPayer())
+	case e.kind == kindLoadedDebt:
+		f.changeDebt(changed, e.debtChange)
+		f.publishAccount(changed.getPayer())
+		f.addToBacklog(changed)
+	case e.kind == kindTransfer:
+		if f.getAccount(changed.getPayer()).free += e.amount; e.amount > 0 {
+			f.resetDust(changed.getPayer())
+		}
+		f.publishAccount(changed.getPayer())
+	case e.kind == kindAccount:
+		f.applyAccount(changed.getPayer(), &input.accounts[e.number], input)
+	default:
+		f.applyLeg(changed, e)
 	}
-	for _, index := range closed {
-		f.closeObligation(index)
+}
+
+func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, input *Input) {
+	if record := f.getAccount(account); input.isOpenState {
+		record.free, record.committed = figures.Balance-figures.Reserved, figures.Reserved+figures.Escrowed
+	}
+	f.setEscrowCap(account, figures.EscrowCap)
+	f.setSuspended(account, figures.Suspended)
+	f.setSelfLocking(account, figures.SelfLocking)
+	f.publishAccount(account)
+	if figures.HasLockRecord {
+		report := lockReport{missCount: figures.MissCount, isUnresponsive: figures.Unresponsive, isLoaded: input.isOpenState}
+		if figures.MissedAtMS != 0 {
+			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
+		}
+		f.queueLockReport(account.Participant, report)
+	}
+}
+
+// legChange is what a leg's transition or a hold adds to the view.
+type legChange struct {
+	debt, free, committed int64
+}
+
+// addGrant adds the cash of a granted leg or, with a negative amount, of a returned one.
+func (c *legChange) addGrant(cash int64) {
+	c.free -= cash
+	c.committed += cash
+}
+
+// applyLeg applies a leg's transition. If the leg is this finder's, its hold changes
+// in the same step, so that no amount is counted twice or seems free in between.
+// The grant of such a leg therefore usually changes nothing.
+func (f *Finder) applyLeg(paid debt, e *event) {
+	change, cash := legChange{debt: e.debtChange}, e.amount
+	if e.isSetOff {
+		cash = 0
+	}
+	var own *cycleRecord
+	var hop hopSet
+	if e.isOwn {
+		if own = f.cycles.findCycle(e.number); own != nil {
+			hop = own.findHop(paid.Debtor)
+		}
+	}
+	switch e.kind {
+	case kindLegGranted:
+		change.addGrant(cash)
+		own.setHeld(hop, false, &change)
+	case kindLegLocked:
+		f.observeLock(paid.getPayer())
+	case kindLegReturned:
+		// The leg is granted again if the coordinator makes another attempt.
+		change.addGrant(-cash)
+		own.setHeld(hop, true, &change)
+	case kindLegClaimed:
+		change.committed -= cash
+		if own != nil {
+			f.closeLeg(own, hop, &change)
+		}
+	}
+	if change != (legChange{}) || e.kind == kindLegClaimed {
+		f.applyLegChange(paid, change)
+	}
+	if payee := (graph.Account{Participant: paid.Creditor, Ledger: paid.ledger}); e.isCredited {
+		f.getAccount(payee).free += e.amount
+		f.publishAccount(payee)
+	}
+	if hop != 0 && own.openHops == 0 {
+		f.cycles.settledCount++
+		f.finishCycle(e.number)
+	}
+}
+
+func (f *Finder) applyLegChange(paid debt, change legChange) {
+	record := f.getAccount(paid.getPayer())
+	record.free += change.free
+	record.committed += change.committed
+	isOpened := f.changeDebt(paid, change.debt)
+	if f.publishAccount(paid.getPayer()); isOpened {
+		f.linkDebt(paid, f.getDebtAmount(paid))
 	}
 }

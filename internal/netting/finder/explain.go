@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -12,65 +13,100 @@ import (
 // explainScanLimit keeps an explanation from delaying planning by more than a few milliseconds.
 const explainScanLimit = 1_000_000
 
-// Explain returns the reason why an obligation is still open, or nil if the view holds no such open obligation.
-func (f *Finder) Explain(ledgerID uint32, debtor, id string) *pb.ObligationExplanation {
-	participant := f.participants.findByName(newKey(debtor))
-	if participant == compact.None || ledgerID < 1 || int(ledgerID) > len(f.ledgers) {
+// Explain returns the reason why an open obligation is not settled, or nil if the view does not hold it yet.
+func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplanation {
+	pair := pairgraph.Pair{Debtor: f.findParticipant(request.Debtor), Creditor: f.findParticipant(request.Creditor)}
+	if min(pair.Debtor, pair.Creditor) == compact.None || request.Ledger < 1 || int(request.Ledger) > len(f.ledgers) {
 		return nil
 	}
-	index := f.findObligation(graph.Account{Participant: participant, Ledger: getLedger(ledgerID)}, newKey(id))
-	if index == compact.None {
-		return nil
-	}
-	obligation := f.debts.obligations.Get(index)
-	edge := f.network.GetEdge(obligation.edge)
-	result := &pb.ObligationExplanation{Remainder: obligation.getFree(), Creditor: f.participants.names[edge.Creditor]}
-	if result.Remainder == 0 {
+	owed := debt{pair, getLedger(request.Ledger)}
+	result := &pb.ObligationExplanation{Remainder: request.Remainder, Creditor: request.Creditor}
+	if amount := f.getDebtAmount(owed); amount == 0 || result.Remainder == 0 {
+		if result.Remainder > 0 && !f.isInFlight(owed) {
+			return nil
+		}
+		result.Remainder = 0
 		result.Cause, result.Message = pb.OpenCause_OPEN_CAUSE_IN_FLIGHT, "Cycles in flight cover the whole unsettled amount."
 		return result
+	} else if amount < result.Remainder && f.isInFlight(owed) {
+		result.Remainder = amount
 	}
-	edges := f.network.FindShortestCycle(obligation.edge, f.ledgers[edge.Ledger].sameCurrency)
-	result.HopCount = uint32(len(edges))
+	view := f.newFullView(f.ledgers[owed.ledger].sameCurrency)
+	payers := view.findShortestCycle(pair)
+	result.HopCount = uint32(len(payers))
 	switch {
-	case len(edges) == 0:
+	case len(payers) == 0:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_NO_CYCLE
 		result.Message = fmt.Sprintf("No chain of %s debts leads from %s back to %s.",
-			f.config.Ledgers[edge.Ledger].Currency, result.Creditor, debtor)
-	case len(edges) > swap.MaxHops:
+			f.config.Ledgers[owed.ledger].Currency, request.Creditor, request.Debtor)
+	case len(payers) > swap.MaxHops:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS
-		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", len(edges), swap.MaxHops)
+		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", len(payers), swap.MaxHops)
 	default:
-		f.explainCycle(result, edges)
+		route := f.chooseExplainedRoute(view, owed, payers)
+		f.explainRoute(result, &route)
 	}
 	return result
 }
 
-// explainCycle describes a fundable cycle through edges[0] if there is one, and otherwise what blocks edges.
-func (f *Finder) explainCycle(result *pb.ObligationExplanation, edges []int32) {
-	first := f.network.GetEdge(edges[0])
-	cycle := f.pool.FindCycles([]graph.Query{{
-		Payer: first.GetPayerAccount(), Edge: edges[0], Ledgers: f.getCycleLedgers(first.Ledger),
-		MinAmount: 1, ScanLimit: explainScanLimit,
-	}})[0].Cycle
-	if len(cycle.GetEdges()) == 0 {
-		for _, index := range edges {
-			cycle.Append(index)
+func (f *Finder) isInFlight(owed debt) bool {
+	for position := range f.cycles.records.GetLength() {
+		record := f.cycles.records.Get(position)
+		for hopIndex := range int(record.HopCount) {
+			if record.openHops&getHop(hopIndex) != 0 && record.getDebt(hopIndex) == owed {
+				return true
+			}
 		}
 	}
-	result.HopCount = uint32(len(cycle.GetEdges()))
+	return false
+}
+
+// chooseExplainedRoute returns a fundable cycle through owed if there is one, and otherwise one through payers.
+func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32) Route {
+	var path pairgraph.Path
+	searcher, ledgers := f.workers[0].searcher, f.getCycleLedgers(owed.ledger)
+	query := pairgraph.Query{First: owed.Pair, FirstLedgers: owed.ledger.AsSet(), Ledgers: ledgers, ScanLimit: explainScanLimit}
+	if searcher.FindCycle(query) == graph.OutcomeFound {
+		path = searcher.Path
+	} else {
+		path.HopCount = uint8(copy(path.Payers[:], payers))
+	}
+	choices := ledgerChoices{owed.ledger.AsSet()}
+	for hopIndex := 1; hopIndex < int(path.HopCount); hopIndex++ {
+		pair := path.GetPair(hopIndex)
+		for creditor, pairLedgers := range view.listArcs(pair.Debtor, pairgraph.Forward) {
+			if creditor == pair.Creditor {
+				choices[hopIndex] |= pairLedgers
+			}
+		}
+		if usable := choices[hopIndex] & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor); usable != 0 {
+			choices[hopIndex] = usable
+		}
+	}
+	return f.chooseWidestLedgers(&path, &choices)
+}
+
+// explainRoute describes route, and what blocks it.
+func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
+	result.HopCount = uint32(route.HopCount)
 	result.Cause = pb.OpenCause_OPEN_CAUSE_SCHEDULED
 	result.Message = fmt.Sprintf("A fundable cycle of %d hops exists and waits for the finder.", result.HopCount)
-	for hopIndex, index := range cycle.GetEdges() {
-		edge := f.network.GetEdge(index)
+	for hopIndex := range int(route.HopCount) {
+		hop := route.getDebt(hopIndex)
 		result.Cycle = append(result.Cycle, &pb.ExplainedHop{
-			Ledger: getLedgerID(edge.Ledger), Payer: f.participants.names[edge.Debtor], Payee: f.participants.names[edge.Creditor],
-			Remainder: edge.Capacity, AvailableFunds: min(f.getCashLimits(edge.GetPayerAccount())),
+			Ledger: getLedgerID(hop.ledger), Payer: f.getName(hop.Debtor), Payee: f.getName(hop.Creditor),
+			Remainder:      f.getDebtAmount(hop),
+			AvailableFunds: f.getAccount(hop.getPayer()).getFunds(f.getLimits(hop.getPayer()).escrowCap),
 		})
 		if result.Cause != pb.OpenCause_OPEN_CAUSE_SCHEDULED {
 			continue
 		}
-		if found := f.findBlocker(edge, f.network.NeedsCash(&cycle, hopIndex)); found != nil {
-			result.Cause, result.BlockingParticipant, result.BlockingLedger = found.cause, found.participant, getLedgerID(edge.Ledger)
+		found := f.findBlocker(hop)
+		if found == nil && f.getCashHops(route)&getHop(hopIndex) != 0 {
+			found = f.findCashBlocker(hop.getPayer())
+		}
+		if found != nil {
+			result.Cause, result.BlockingParticipant, result.BlockingLedger = found.cause, found.participant, getLedgerID(hop.ledger)
 			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 		}
 	}
@@ -82,36 +118,46 @@ type blocker struct {
 	description string
 }
 
-// findBlocker returns what keeps edge from being paid now, or nil.
-func (f *Finder) findBlocker(edge graph.Edge, needsCash bool) *blocker {
-	ledgerID, payer := getLedgerID(edge.Ledger), f.participants.names[edge.Debtor]
-	if f.ledgers[edge.Ledger].isPaused {
+// findBlocker returns what keeps hop from being paid now, apart from cash, or nil.
+func (f *Finder) findBlocker(hop debt) *blocker {
+	ledgerID := getLedgerID(hop.ledger)
+	if f.ledgers[hop.ledger].isPaused {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED, "", fmt.Sprintf("ledger %d is paused", ledgerID)}
 	}
-	if !f.usableLedgers.Contains(edge.Ledger) {
+	if !f.usableLedgers.Contains(hop.ledger) {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, "", fmt.Sprintf("ledger %d is unreachable", ledgerID)}
 	}
-	for _, participant := range []int32{edge.Debtor, edge.Creditor} {
-		if name := f.participants.names[participant]; f.participants.suspended[participant].Contains(edge.Ledger) {
-			return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, name, fmt.Sprintf("%s is suspended on ledger %d", name, ledgerID)}
+	for _, participant := range []int32{hop.Debtor, hop.Creditor} {
+		if name := f.getName(participant); f.participants.suspended[participant].Contains(hop.ledger) {
+			description := fmt.Sprintf("%s is suspended on ledger %d", name, ledgerID)
+			return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, name, description}
 		}
 	}
-	if f.network.GetBlocked(edge.Debtor).Contains(edge.Ledger) {
+	if payer := f.getName(hop.Debtor); f.getBlocked(hop.Debtor).Contains(hop.ledger) {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, payer, payer + " did not lock its leg in time"}
 	}
-	// The funds that an exposure withholds follow when its cycles end.
-	if payer := edge.GetPayerAccount(); !needsCash || f.network.GetCash(payer) > 0 || f.accounts.exposures[payer] > 0 {
+	return nil
+}
+
+// findCashBlocker returns what keeps account from paying cash now, or nil.
+func (f *Finder) findCashBlocker(account graph.Account) *blocker {
+	record, limits := f.getAccount(account), f.getLimits(account)
+	payer, ledgerID := f.getName(account.Participant), getLedgerID(account.Ledger)
+	found := &blocker{cause: pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, participant: payer}
+	switch funds := record.getFunds(limits.escrowCap); {
+	case f.getCash(account) > 0:
 		return nil
-	}
-	switch byFunds, byCap := f.getCashLimits(edge.GetPayerAccount()); {
-	case byFunds == 0:
-		return &blocker{pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, payer, fmt.Sprintf("%s has no free funds on ledger %d", payer, ledgerID)}
-	case byCap < byFunds:
-		return &blocker{pb.OpenCause_OPEN_CAUSE_ESCROW_CAP, payer, fmt.Sprintf("%s is at its escrow cap on ledger %d", payer, ledgerID)}
-	case f.getAccountRecord(edge.GetPayerAccount()).inFlight > 0:
+	case record.free <= 0:
+		found.description = fmt.Sprintf("%s has no free funds on ledger %d", payer, ledgerID)
+	case funds == 0:
+		found.cause = pb.OpenCause_OPEN_CAUSE_ESCROW_CAP
+		found.description = fmt.Sprintf("%s is at its escrow cap on ledger %d", payer, ledgerID)
+	case limits.dust.LimitCash(funds) > 0 && record.committed > 0:
+		// The funds that rounding withholds follow when the account's cycles end.
 		return nil
 	default:
-		return &blocker{pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS, payer,
-			fmt.Sprintf("the free funds of %s on ledger %d cover less than 1/%d of it", payer, ledgerID, dustRatio)}
+		found.description = fmt.Sprintf("the free funds of %s on ledger %d cover less than 1/%d of it",
+			payer, ledgerID, graph.DustRatio)
 	}
+	return found
 }

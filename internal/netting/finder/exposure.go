@@ -1,89 +1,72 @@
 package finder
 
 import (
-	"math"
 	"math/bits"
 
 	"github.com/cervane/cervane/internal/netting/graph"
-	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-// A participant without a mandate sees a cycle's amount before it commits to
-// anything, so that amount must not reveal another payer's free funds. The legs
-// of one account in such cycles are its exposure. Together they use its funds
-// only as rounded down to disclosedBitCount bits, so that no choice of debts, and
-// no sum over concurrent cycles, tells more. The rest follows once they have settled.
+// No cycle's amount may reveal another payer's free funds to a participant that does not pay.
 //
-// A participant with a mandate can also see an amount without paying, by cancelling
-// its debt within the commit delay. So all legs in flight from one account together
-// use its funds only as rounded down to mandatedBitCount bits, unless the funds
-// cover all of its debts and so limit no cycle.
+// A participant with a mandate can see an amount by cancelling its debt within the commit delay. So all
+// legs in flight from one account together use its funds only as rounded down to mandatedBitCount bits,
+// unless the funds cover all of its debts and so limit no cycle.
+//
+// A participant without a mandate sees every amount before it commits to anything. The legs of one account
+// in such cycles are its exposure. Together they use its funds only as rounded down to exposedBitCount bits.
+//
+// No choice of debts, and no sum over concurrent cycles, tells more. The rest follows once they have settled.
 const (
-	disclosedBitCount = 3
-	mandatedBitCount  = 6
+	mandatedBitCount = 6
+	exposedBitCount  = 3
 )
 
-func roundFundsDown(funds int64, bitCount int) int64 {
-	hiddenBitCount := max(bits.Len64(uint64(funds))-bitCount, 0)
-	return funds >> hiddenBitCount << hiddenBitCount
+// roundFundsDown returns what is left of funds if their sum with inFlight is rounded down to bitCount bits.
+func roundFundsDown(funds, inFlight int64, bitCount int) int64 {
+	hiddenBitCount := max(bits.Len64(uint64(funds+inFlight))-bitCount, 0)
+	return max((funds+inFlight)>>hiddenBitCount<<hiddenBitCount-inFlight, 0)
 }
 
-// limitByExposure returns the part of cash that new cycles may take from account.
-func (f *Finder) limitByExposure(account graph.Account, cash int64) int64 {
-	record := f.getAccountRecord(account)
-	if funds := cash + record.inFlight; !f.usesExactFunds && funds < record.owed.GetCapped(math.MaxInt64) {
-		cash = max(roundFundsDown(funds, mandatedBitCount)-record.inFlight, 0)
+// concealFunds returns the part of the account's funds that any new cycle may take.
+func (r *accountRecord) concealFunds(funds int64) int64 {
+	if funds >= r.owed && r.owedCarry == 0 {
+		return funds
 	}
-	if exposure := f.accounts.exposures[account]; exposure > 0 {
-		return max(roundFundsDown(cash+exposure, disclosedBitCount)-exposure, 0)
+	return roundFundsDown(funds, r.committed, mandatedBitCount)
+}
+
+func (l *accountLimits) limitByExposure(cash int64) int64 {
+	if l.exposure > 0 {
+		return roundFundsDown(cash, l.exposure, exposedBitCount)
 	}
 	return cash
 }
 
 // getExposedCash is the cash of account for a leg that adds to its exposure.
 func (f *Finder) getExposedCash(account graph.Account) int64 {
-	if f.accounts.exposures[account] > 0 {
-		return f.network.GetCash(account)
+	if f.getLimits(account).exposure > 0 {
+		return f.getCash(account)
 	}
-	return roundFundsDown(f.network.GetCash(account), disclosedBitCount)
+	return roundFundsDown(f.getCash(account), 0, exposedBitCount)
 }
 
 func (f *Finder) addExposure(account graph.Account, amount int64) {
-	if f.accounts.exposures[account] += amount; f.accounts.exposures[account] == 0 {
-		delete(f.accounts.exposures, account)
-	}
+	limits := f.getLimits(account)
+	limits.exposure += amount
+	f.setLimits(account, limits)
 }
 
-// cycleRisk is what the payers that may decline to lock imply for one cycle.
-type cycleRisk struct {
-	// maxAmount is swap.ProbeAmount for a probe.
-	maxAmount int64
-	// exposedHops has a bit for each hop that adds to its payer's exposure, and
-	// cashLimit is the least cash of those.
-	exposedHops uint8
-	cashLimit   int64
-}
-
-func (f *Finder) assessRisk(cycle *graph.Cycle) cycleRisk {
-	risk, edges := cycleRisk{maxAmount: math.MaxInt64, cashLimit: math.MaxInt64}, cycle.GetEdges()
+// assessRisk returns the hops of route whose payers' funds another payer could
+// see without locking, and whether route may only be a probe.
+func (f *Finder) assessRisk(route *Route) (exposedHops hopSet, isProbe bool) {
 	if len(f.participants.selfLocking) == 0 {
-		return risk
+		return 0, false
 	}
-	var uncommittedHops uint8
-	for hopIndex, index := range edges {
-		payer := f.network.GetEdge(index).GetPayerAccount()
-		if _, mayDecline := f.participants.selfLocking[payer.Participant]; mayDecline {
-			uncommittedHops |= 1 << hopIndex
-			if f.findProbed(payer) != nil {
-				risk.maxAmount = swap.ProbeAmount
-			}
+	for hopIndex, payer := range route.GetPayers() {
+		if _, mayDecline := f.participants.selfLocking[payer]; mayDecline {
+			exposedHops |= ^getHop(hopIndex)
+			isProbe = isProbe || f.findProbed(route.getDebt(hopIndex).getPayer()) != nil
 		}
 	}
-	for hopIndex, index := range edges {
-		if uncommittedHops&^(1<<hopIndex) != 0 && f.network.NeedsCash(cycle, hopIndex) {
-			risk.exposedHops |= 1 << hopIndex
-			risk.cashLimit = min(risk.cashLimit, f.getExposedCash(f.network.GetEdge(index).GetPayerAccount()))
-		}
-	}
-	return risk
+	return exposedHops, isProbe
 }

@@ -1,20 +1,24 @@
 // Package finder keeps the debt graph of all ledgers and decides which cycles
 // to settle. It performs no I/O and reads no clock: its driver supplies ledger
-// state, events, outcomes and the time, and submits what Plan returns. A Finder
+// state, events, refusals and the time, and submits what Plan returns. A Finder
 // is not safe for concurrent use.
 //
 // Its view is a hint (S9): the ledgers' figures, less the legs that it has
-// planned and not yet seen on a ledger.
+// planned and not yet seen on a ledger. It has one amount for each debtor,
+// creditor and ledger, called a debt, and nothing for an obligation.
 //
-// Invariant: every fundable cycle contains an edge or an account that is queued
-// for a search. Once the queues are empty, no fundable cycle is left.
+// Invariant: every fundable cycle contains a debt that waits for the netting
+// window, or a pair or an account that is queued for a search, unless a job is
+// due or running. Once there are none of those, no fundable cycle is left.
 package finder
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,18 +41,18 @@ type Config struct {
 	NettingWindow time.Duration
 	// MaxInFlight bounds the cycles that are submitted and not finished.
 	MaxInFlight int
-	// FlightTimeout is the time after which a submitted cycle can no longer
+	// CycleTimeout is the time after which a submitted cycle can no longer
 	// reserve anything, so that the finder may forget it without an outcome.
-	FlightTimeout time.Duration
-	// WorkerCount is the number of goroutines that one batch of searches may
-	// use. It changes no result. Below 2, the finder starts no goroutine.
+	CycleTimeout time.Duration
+	// WorkerCount is the number of goroutines that may search. Below 2, the
+	// finder starts no goroutine and is deterministic.
 	WorkerCount int
 }
 
 type ledgerState struct {
 	// sameCurrency holds the ledgers that may share a cycle with this one.
 	sameCurrency                  graph.LedgerSet
-	cursor                        uint64
+	cursor, openObligationCount   uint64
 	isLoaded, isPaused, isUnheard bool
 	heardAtMS                     int64
 	// refusedUntilMS is nonzero while the ledger is avoided because a coordinator could not reach it.
@@ -57,44 +61,49 @@ type ledgerState struct {
 
 // Finder is the cycle finder.
 type Finder struct {
-	config  Config
-	ledgers []ledgerState
-	// usableLedgers holds the ledgers that accept new cycles.
-	usableLedgers graph.LedgerSet
-	isActive      bool
-	// usesExactFunds is true offline, where no participant sees a cycle before it settles.
-	usesExactFunds bool
-	nowMS          int64
+	config Config
+	// idPrefix and names are safe for concurrent use.
+	idPrefix string
+	names    nameTable
 
-	network      *graph.Network
-	pool         *graph.Pool
+	ledgers []ledgerState
+	// usableLedgers holds the ledgers that accept new cycles, and loadedLedgers those whose state is known.
+	usableLedgers, loadedLedgers graph.LedgerSet
+	isActive                     bool
+	nowMS                        int64
+
+	graph *pairgraph.Graph
+	// While workers search, commitMutex guards the changes of graph, and the five tables below.
+	commitMutex  sync.Mutex
+	debts        compact.Map[int64]
+	accounts     accountTable
 	participants participantTable
 	backOffs     backOffTable
-	accounts     accountTable
-	debts        debtTable
-	flights      flightTable
-	schedule     schedule
-	batch        batchState
+	cycles       cycleTable
 
-	// Scratch memory.
+	window   windowState
+	schedule schedule
+	batch    batchState
+	workers  []*worker
+
 	prefetcher compact.Prefetcher
-	edges      []int32
-	queries    []graph.Query
 }
 
 // New returns a standby finder that has loaded no ledger.
 func New(config Config) *Finder {
-	network := graph.NewNetwork(len(config.Ledgers), config.SetOff)
 	f := &Finder{
 		config:       config,
+		idPrefix:     swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:      make([]ledgerState, len(config.Ledgers)),
-		network:      network,
-		pool:         graph.NewPool(network, config.WorkerCount),
+		graph:        pairgraph.New(config.SetOff),
+		debts:        compact.Map[int64]{LocalBitCount: ledgerBitCount},
+		accounts:     accountTable{limits: map[graph.Account]*accountLimits{}},
 		participants: newParticipantTable(),
 		backOffs:     backOffTable{records: map[int32]*backOff{}},
-		accounts:     newAccountTable(),
-		flights:      flightTable{idPrefix: swap.FinderPrefix + config.Incarnation + "/"},
-		schedule:     newSchedule(len(config.Ledgers)),
+		window:       windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
+	}
+	for range max(config.WorkerCount, 1) {
+		f.workers = append(f.workers, &worker{finder: f, searcher: pairgraph.NewSearcher(f.graph)})
 	}
 	for index, ledger := range config.Ledgers {
 		for otherIndex, other := range config.Ledgers {
@@ -117,30 +126,22 @@ func (f *Finder) SetLedgerReachable(ledgerID uint32, isReachable bool) {
 	f.updateUsable(getLedger(ledgerID))
 }
 
-// Plan advances the time to nowMS and returns new cycles to submit. It does a
-// few milliseconds of work; call it again at once while HasWork is true, and
-// otherwise after each input and every 10 ms or so. nowMS may have any origin
-// and must not decrease.
-func (f *Finder) Plan(nowMS int64) []*pb.CycleSubmission {
-	return f.buildSubmissions(f.planFlights(nowMS))
-}
-
 // GetStatus describes the view and the work that is left.
 func (f *Finder) GetStatus() *pb.FinderStatus {
 	status := &pb.FinderStatus{
 		Active:              f.isActive,
-		ParticipantCount:    uint64(len(f.participants.names)),
-		OpenObligationCount: uint64(f.debts.openCount),
-		InFlightCycleCount:  uint64(f.flights.count),
-		PendingSearchCount:  uint64(f.schedule.getLength() + len(f.batch.cycles)),
-		SubmittedCycleCount: f.flights.getNextNumber(),
-		SettledCycleCount:   f.flights.settledCount,
-		RefusedCycleCount:   f.flights.refusedCount,
-		StaleCycleCount:     f.flights.staleCount,
+		ParticipantCount:    uint64(f.graph.GetParticipantCount()),
+		InFlightCycleCount:  uint64(f.cycles.inFlightCount),
+		PendingSearchCount:  uint64(f.window.postings.GetCount() + f.schedule.getLength() + len(f.batch.cycles)),
+		SubmittedCycleCount: f.cycles.getNextNumber(),
+		SettledCycleCount:   f.cycles.settledCount,
+		RefusedCycleCount:   f.cycles.refusedCount,
+		StaleCycleCount:     f.cycles.staleCount,
 	}
-	status.Idle = f.isActive && status.InFlightCycleCount == 0 && status.PendingSearchCount == 0 && f.batch.job == nil
+	status.Idle = f.isActive && status.InFlightCycleCount == 0 && status.PendingSearchCount == 0 && !f.batch.hasJob()
 	for index, ledger := range f.ledgers {
 		status.Idle = status.Idle && ledger.isLoaded
+		status.OpenObligationCount += ledger.openObligationCount
 		status.Ledgers = append(status.Ledgers, &pb.FinderLedgerStatus{
 			Ledger: uint32(index + 1), Cursor: ledger.cursor, Loaded: ledger.isLoaded,
 			Reachable: !ledger.isUnheard && ledger.refusedUntilMS == 0, Paused: ledger.isPaused,
@@ -150,25 +151,15 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 	return status
 }
 
-// updateUsable recomputes whether ledger accepts new cycles. Every cycle that
-// a returning ledger makes fundable contains one of its edges.
+// updateUsable recomputes whether ledger accepts new cycles.
 func (f *Finder) updateUsable(ledger graph.Ledger) {
 	state := &f.ledgers[ledger]
 	isUsable := state.isLoaded && !state.isPaused && !state.isUnheard && state.refusedUntilMS == 0
 	if isUsable == f.usableLedgers.Contains(ledger) {
 		return
 	}
-	f.usableLedgers ^= ledger.AsSet()
-	if !isUsable {
-		return
-	}
-	for index := range f.network.GetEdgeSlotCount() {
-		if edge := f.network.GetEdge(index); edge.Ledger == ledger && edge.Capacity > 0 {
-			f.schedule.arrivals.push(index, edge.Capacity)
-			if edge.Layer == graph.LayerMature && !f.schedule.pending.contains(index) {
-				f.schedule.deferred.push(index, edge.Capacity)
-			}
-		}
+	if f.usableLedgers ^= ledger.AsSet(); isUsable {
+		f.repeatIncompleteSearches()
 	}
 }
 

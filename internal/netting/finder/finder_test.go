@@ -1,16 +1,14 @@
 package finder_test
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -116,51 +114,18 @@ func TestNewDebtsDoNotWaitForRunningJob(t *testing.T) {
 	f.expectCleared(30)
 }
 
-// Two hubs with 60,000 edges each put the cycle beyond the first scan limit.
+// Two hubs with 20,000 arcs each put the cycle beyond the first scan limit.
 func TestCycleBehindHubsIsFoundByExhaustiveSearch(t *testing.T) {
-	var backlog []finder.Obligation
-	addDebt := func(debtor, creditor string, amount int64) {
-		backlog = append(backlog, finder.Obligation{ID: fmt.Sprint(len(backlog)), Ledger: 1, Debtor: debtor, Creditor: creditor, Amount: amount})
-	}
-	for index := range 60_000 {
-		addDebt("b", fmt.Sprint("lender", index), 1000)
-		addDebt(fmt.Sprint("borrower", index), "a", 1000)
-	}
-	addDebt("b", "c", 5)
-	addDebt("c", "a", 6)
-	var amounts []int64
-	offline := finder.NewOffline(newConfig(), func(cycle *finder.SettledCycle) { amounts = append(amounts, cycle.Amount) })
-	offline.AddBacklog(slices.Values(backlog))
-	backlogErr := offline.Finish(t.Context())
-	offline.Post(slices.Values([]finder.Obligation{{ID: "last", Ledger: 1, Debtor: "a", Creditor: "b", Amount: 7}}))
-	if err := errors.Join(backlogErr, offline.Finish(t.Context())); err != nil || !slices.Equal(amounts, []int64{5}) {
-		t.Errorf("amounts=%v err=%v, expected one cycle of 5", amounts, err)
-	}
-}
-
-func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var backlog []finder.Obligation
+	f := newFixture(t, newConfig())
 	for index := range 20_000 {
-		debtor := random.IntN(2000)
-		backlog = append(backlog, finder.Obligation{
-			ID: fmt.Sprint(index), Ledger: 1, Debtor: fmt.Sprint(debtor), Creditor: fmt.Sprint((debtor + 1 + random.IntN(1999)) % 2000),
-			Amount: 1 + random.Int64N(1_000_000),
-		})
+		f.postObligation(1, "b", fmt.Sprint("lender", index), 1000)
+		f.postObligation(1, fmt.Sprint("borrower", index), "a", 1000)
 	}
-	var amounts [2][]int64
-	for variant, workerCount := range []int{1, 4} {
-		config := newConfig()
-		config.WorkerCount = workerCount
-		offline := finder.NewOffline(config, func(cycle *finder.SettledCycle) { amounts[variant] = append(amounts[variant], cycle.Amount) })
-		offline.AddBacklog(slices.Values(backlog))
-		if err := offline.Finish(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if len(amounts[0]) == 0 || !slices.Equal(amounts[0], amounts[1]) {
-		t.Errorf("1 worker settled %d cycles and 4 settled %d, expected the same ones", len(amounts[0]), len(amounts[1]))
-	}
+	f.postObligation(1, "b", "c", 5)
+	f.postObligation(1, "c", "a", 6)
+	f.expectCleared(0)
+	f.postObligation(1, "a", "b", 7)
+	f.expectCleared(15)
 }
 
 func TestBatchClearsMoreThanShortestCycle(t *testing.T) {
@@ -176,17 +141,16 @@ func TestBatchClearsMoreThanShortestCycle(t *testing.T) {
 
 func TestLegPaysOldestObligationsFirst(t *testing.T) {
 	f := newFixture(t, newConfig())
-	first, second := f.postFunded(1, "a", "b", 10), f.postFunded(1, "a", "b", 25)
-	f.postFunded(1, "a", "b", 30)
+	f.postFunded(1, "a", "b", 10)
+	second, third := f.postFunded(1, "a", "b", 25), f.postFunded(1, "a", "b", 30)
 	f.postFunded(2, "b", "a", 30)
 	f.expectCleared(60)
-	legs := f.settled[0].Legs
-	actual := legs[slices.IndexFunc(legs, func(leg *pb.Leg) bool { return leg.Payer == "a" })]
-	expected := &pb.Leg{Ledger: 1, Payer: "a", Payee: "b", Allocations: []*pb.Allocation{
-		{ObligationId: first, Amount: 10}, {ObligationId: second, Amount: 20},
-	}}
-	if !proto.Equal(actual, expected) {
-		t.Errorf("leg = %v, expected %v", actual, expected)
+	actual := map[string]int64{}
+	for _, obligation := range f.getOpenState(1).Obligations {
+		actual[obligation.Id] = obligation.Settled
+	}
+	if expected := map[string]int64{second: 20, third: 0}; !maps.Equal(actual, expected) {
+		t.Errorf("the open obligations have the settled amounts %v, expected %v", actual, expected)
 	}
 }
 
@@ -274,13 +238,13 @@ func TestLargeAmountsGoFirstAndSmallOnesDoNotStarve(t *testing.T) {
 	}
 }
 
-func TestCycleWithoutOutcomeIsPlannedAgainAfterFlightTimeout(t *testing.T) {
+func TestCycleWithoutOutcomeIsPlannedAgainAfterCycleTimeout(t *testing.T) {
 	f := newFixture(t, newConfig())
 	f.postObligation(1, "a", "b", 10)
 	f.postObligation(1, "b", "a", 10)
 	f.runStep()
 	f.queued = nil
-	f.nowMS += f.config.FlightTimeout.Milliseconds() - 2*stepMS
+	f.nowMS += f.config.CycleTimeout.Milliseconds() - 2*stepMS
 	f.runStep()
 	f.expectQueued()
 	f.expectCleared(20)
@@ -333,7 +297,7 @@ func TestExplainNamesCause(t *testing.T) {
 			id := f.postFunded(1, "a", "b", 10)
 			testCase.prepare(f)
 			f.expectCleared(0)
-			actual := f.finder.Explain(1, "a", id)
+			actual := f.explainObligation(1, id)
 			if actual.Cause != testCase.expectedCause || actual.BlockingParticipant != testCase.expectedParticipant ||
 				actual.BlockingLedger != testCase.expectedLedger {
 				t.Errorf("Explain = %v, expected participant=%q ledger=%d", actual, testCase.expectedParticipant, testCase.expectedLedger)
@@ -349,7 +313,7 @@ func TestExplainFollowsObligationThroughEscrowCap(t *testing.T) {
 	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "b", EscrowCap: proto.Int64(5)})
 	expectCause := func(expected pb.OpenCause) {
 		t.Helper()
-		if actual := f.finder.Explain(1, "a", id); actual.GetCause() != expected {
+		if actual := f.explainObligation(1, id); actual.GetCause() != expected {
 			t.Fatalf("Explain = %v, expected %s", actual, expected)
 		}
 	}

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -24,6 +27,7 @@ const (
 type testLedger struct {
 	*ledger.Ledger
 	history *memory.History
+	decoder *finder.Decoder
 	// The finder has seen the entries up to deliveredIndex, of index.
 	index, deliveredIndex uint64
 }
@@ -50,7 +54,7 @@ type fixture struct {
 func newConfig() finder.Config {
 	return finder.Config{
 		Ledgers: slices.Repeat([]finder.LedgerConfig{{Currency: "USD"}}, 3),
-		SetOff:  true, MaxInFlight: 1000, FlightTimeout: time.Minute,
+		SetOff:  true, MaxInFlight: 1000, CycleTimeout: time.Minute,
 	}
 }
 
@@ -73,7 +77,9 @@ func (f *fixture) restartFinder() {
 	f.config.Incarnation = f.newID()
 	f.finder = finder.New(f.config)
 	for index, source := range f.ledgers {
-		if _, err := finder.DecodeOpenState(uint32(index+1), f.queryOpenState(uint32(index+1)), f.finder.Apply); err != nil {
+		source.decoder = f.finder.NewDecoder(uint32(index + 1))
+		answer := f.queryLedger(uint32(index+1), finder.EncodeOpenStateQuery())
+		if _, err := source.decoder.DecodeOpenState(answer, f.finder.Apply); err != nil {
 			f.t.Fatal(err)
 		}
 		source.deliveredIndex = source.index
@@ -89,9 +95,9 @@ func (f *fixture) decodeMessage(encoded []byte, message interface{ UnmarshalVT([
 	}
 }
 
-func (f *fixture) queryOpenState(ledgerID uint32) []byte {
-	source, query := f.ledgers[ledgerID-1], &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
-	encoded, err := source.Query(machine.Request{Caller: machine.RoleFinder, Payload: pb.Encode(query)})(source.history.GetReader())
+func (f *fixture) queryLedger(ledgerID uint32, query []byte) []byte {
+	source := f.ledgers[ledgerID-1]
+	encoded, err := source.Query(machine.Request{Caller: machine.RoleFinder, Payload: query})(source.history.GetReader())
 	if err != nil {
 		f.t.Fatalf("query ledger %d: %v", ledgerID, err)
 	}
@@ -100,7 +106,8 @@ func (f *fixture) queryOpenState(ledgerID uint32) []byte {
 
 func (f *fixture) getOpenState(ledgerID uint32) *pb.LedgerQueryResult {
 	result := &pb.LedgerQueryResult{}
-	f.decodeMessage(f.queryOpenState(ledgerID), result)
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
+	f.decodeMessage(f.queryLedger(ledgerID, pb.Encode(query)), result)
 	return result
 }
 
@@ -159,12 +166,9 @@ func (f *fixture) setPaused(ledgerID uint32, paused bool) {
 func (f *fixture) deliverEvents(ledgerID uint32) {
 	source := f.ledgers[ledgerID-1]
 	deliver := func(cursor uint64, record []byte) bool {
-		rendered, _ := source.GetRenderer().AppendBatch(nil, cursor, record)
-		input, err := finder.DecodeEvents(ledgerID, cursor, rendered)
-		if err != nil {
+		if err := source.decoder.DecodeEvents(cursor, record, f.finder.Apply); err != nil {
 			f.t.Fatal(err)
 		}
-		f.finder.Apply(input)
 		return true
 	}
 	if err := source.history.GetReader().ReadRecords(machine.StreamEvents, source.deliveredIndex, deliver); err != nil {
@@ -183,8 +187,14 @@ func (f *fixture) planCycles() {
 		currencies = append(currencies, described.Currency)
 	}
 	for hasWork := true; hasWork; hasWork = f.finder.HasWork() {
-		for _, submission := range f.finder.Plan(f.nowMS) {
-			if err := swap.ValidateSubmission(submission, currencies); err != nil {
+		for _, cycle := range f.finder.Plan(f.nowMS) {
+			submission := f.finder.BuildSubmission(cycle)
+			// A client's submission also has to name obligations.
+			allocated := proto.CloneOf(submission)
+			for _, leg := range allocated.Legs {
+				leg.Allocations = []*pb.Allocation{{ObligationId: "any", Amount: submission.Amount}}
+			}
+			if err := swap.ValidateSubmission(allocated, currencies); err != nil {
 				f.t.Fatalf("submission %v is invalid: %v", submission, err)
 			}
 			f.queued = append(f.queued, submission)
@@ -239,10 +249,15 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 			}
 			f.cancelWithReason(started, status.Reason, false)
 			f.refusedCount++
-			f.finder.ApplyOutcome(&pb.Cycle{
+			outcome := wire.ConvertCycle(&pb.Cycle{
 				SubmissionId: submission.SubmissionId, Status: pb.CycleStatus_CYCLE_STATUS_REFUSED,
 				Reason: status.Reason, Legs: submission.Legs, BlockingLegIndex: &legIndex,
 			})
+			refusals, err := f.finder.DecodeRefusals(wire.AppendOutcome(nil, &outcome))
+			if err != nil {
+				f.t.Fatal(err)
+			}
+			f.finder.ApplyRefusals(refusals)
 			return nil
 		}
 	}
@@ -299,4 +314,17 @@ func (f *fixture) expectCleared(expected int64) {
 	if actual != expected {
 		f.t.Fatalf("value cleared=%d in %v, expected %d", actual, f.settled, expected)
 	}
+}
+
+// explainObligation asks the finder as a gateway does. It returns nil if the obligation is not open.
+func (f *fixture) explainObligation(ledgerID uint32, id string) *pb.ObligationExplanation {
+	for _, obligation := range f.getOpenState(ledgerID).Obligations {
+		if obligation.Id == id {
+			return f.finder.Explain(&pb.FinderExplainRequest{
+				Ledger: ledgerID, Debtor: obligation.Debtor, Id: id, Creditor: obligation.Creditor,
+				Remainder: obligation.Amount - obligation.Pending - obligation.Settled,
+			})
+		}
+	}
+	return nil
 }

@@ -1,16 +1,17 @@
 package finder
 
 import (
-	"strings"
-
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
-// participantTable interns participant names, and records who is left out of cycles.
+// queuedCounts counts the queued searches that concern one participant.
+type queuedCounts struct {
+	pairCount, accountCount int32
+}
+
+// participantTable records who is left out of cycles.
 type participantTable struct {
-	names     []string
-	byName    compact.HashIndex
+	queued    []queuedCounts
 	suspended map[int32]graph.LedgerSet
 	// selfLocking holds the ledgers on which a participant has no mandate. One that
 	// gives it back keeps its entry, because it can withdraw it under a planned cycle.
@@ -21,26 +22,10 @@ func newParticipantTable() participantTable {
 	return participantTable{suspended: map[int32]graph.LedgerSet{}, selfLocking: map[int32]graph.LedgerSet{}}
 }
 
-// findByName returns the index of a participant, or compact.None.
-func (t *participantTable) findByName(name key) int32 {
-	for index := range t.byName.Find(name.hash) {
-		if t.names[index] == name.text {
-			return index
-		}
-	}
-	return compact.None
-}
-
-func (f *Finder) internParticipant(name key) int32 {
-	index := f.participants.findByName(name)
-	if index == compact.None {
-		index = f.network.AddParticipant()
-		f.participants.byName.Insert(name.hash, index)
-		// The text aliases an encoded record.
-		f.participants.names = append(f.participants.names, strings.Clone(name.text))
-		f.accounts.records.Extend((index+1)*int32(len(f.ledgers)) - 1)
-	}
-	return index
+func (f *Finder) addParticipant() {
+	f.graph.AddParticipant()
+	f.participants.queued = append(f.participants.queued, queuedCounts{})
+	f.accounts.records.Extend(int32(f.graph.GetParticipantCount()*len(f.ledgers) - 1))
 }
 
 func (f *Finder) setSuspended(account graph.Account, isSuspended bool) {
@@ -62,12 +47,20 @@ func (f *Finder) setSelfLocking(account graph.Account, isSelfLocking bool) {
 // updateBlocked recomputes the ledgers on which participant is left out, and
 // queues the participant's accounts if it returns on any.
 func (f *Finder) updateBlocked(participant int32) {
-	blocked := f.participants.suspended[participant] | f.getBackOffLedgers(participant)
-	hasReturned := f.network.GetBlocked(participant)&^blocked != 0
-	f.network.SetBlocked(participant, blocked)
-	if hasReturned {
+	constraints := f.graph.GetConstraints(participant)
+	previous := constraints.Blocked
+	constraints.Blocked = f.participants.suspended[participant] | f.getBackOffLedgers(participant)
+	if f.graph.SetConstraints(participant, constraints); previous&^constraints.Blocked != 0 {
 		for ledger := range graph.Ledger(len(f.ledgers)) {
 			f.queueAccount(graph.Account{Participant: participant, Ledger: ledger})
 		}
 	}
+}
+
+// getBlocked returns the ledgers on which participant may neither pay nor be paid.
+func (f *Finder) getBlocked(participant int32) graph.LedgerSet {
+	if f.graph.IsConstrained(participant) {
+		return f.graph.GetConstraints(participant).Blocked
+	}
+	return 0
 }

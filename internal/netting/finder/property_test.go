@@ -131,7 +131,7 @@ func (r *randomRun) finishRun() {
 		r.t.Fatalf("the view has %d open obligations, expected %d", actual, len(open))
 	}
 	for _, obligation := range open {
-		explanation := r.finder.Explain(obligation.Ledger, obligation.Debtor, obligation.Id)
+		explanation := r.explainObligation(obligation.Ledger, obligation.Id)
 		if explanation.GetRemainder() != obligation.Amount-obligation.Settled || explanation.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
 			r.t.Fatalf("obligation %v is explained as %v", obligation, explanation)
 		}

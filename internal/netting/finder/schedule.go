@@ -1,242 +1,195 @@
 package finder
 
 import (
-	"math"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
-// Work is counted in the unit of graph.Query.ScanLimit, a few nanoseconds.
+// Work is counted in scanned arcs, each of which takes a few nanoseconds.
 const (
-	// planWorkLimit keeps one call of Plan to a few milliseconds.
-	planWorkLimit = 400_000
-	// legWork is the cost of a hash look-up that misses the cache, or of planning one leg.
-	legWork = 100
 	// firstScanLimit keeps a search around hubs from delaying the other debts.
-	firstScanLimit = 50_000
-	// finalScanLimit exceeds the breadth-first search of any graph that fits in
-	// memory. It only stops the enumeration of paths in a graph built to defeat it.
-	finalScanLimit = 200_000_000
-	// minSearchBatchSize keeps the workers busy even with the costliest searches.
-	minSearchBatchSize = 8
-	// A cycle of mature edges takes several times the legs for each debt that it
-	// discharges, so such cycles start only below half the in-flight limit. When
-	// the cluster slows down, they yield to matching cycles. So that they cannot
-	// starve, they get one batch after being refused matureTurnInterval times.
-	matureTurnInterval = 16
+	firstScanLimit = 8_000
+	// stepScanCount is the work of one worker in one call of Plan.
+	stepScanCount = 1_000_000
+	// minWorkerScanCount is the work that pays for waking one more goroutine.
+	minWorkerScanCount = 500_000
+	// minTaskScanCount is the cost of a search apart from its scans.
+	minTaskScanCount = 250
+	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS,
+	// which is about a third of a core. After quietPeriodMS without any, they get every worker.
+	deferredScansPerMS = 100_000
+	quietPeriodMS      = 250
 )
 
-// schedule holds the searches that are due, in order of priority.
-type schedule struct {
-	// arrivals holds edges that grew, for a search by equal amount.
-	arrivals workQueue
-	// timers holds the edges of LayerRecent, by ledger, oldest first.
-	timers        []compact.Queue[maturityTimer]
-	lastArrivalMS int64
-	// extensions holds the edges of LayerRecent that wait beyond the window.
-	extensions compact.Queue[maturityTimer]
-	stallEndMS int64
-	// pending holds mature edges, and accounts holds accounts that got cash or
-	// were unblocked, for a search up to firstScanLimit.
-	pending, accounts workQueue
-	// deferred holds mature edges for an exhaustive search.
-	deferred workQueue
+// capacityShare is the part of Config.MaxInFlight, in eighths, up to which one kind of cycle starts.
+// When the cluster slows down, the cycles that discharge less for each leg yield to the others.
+type capacityShare int
 
-	// work is the cost of the current call of Plan.
-	work             int
-	refusedTurnCount int
-}
+const (
+	// shareAll is for cycles of equal amounts, and for the few searches that every step reserves.
+	shareAll    capacityShare = 8
+	shareSearch capacityShare = 7
+	// shareBackground is for deferred searches and for a job's plan.
+	shareBackground capacityShare = 4
 
-func newSchedule(ledgerCount int) schedule {
-	return schedule{timers: make([]compact.Queue[maturityTimer], ledgerCount)}
-}
+	reservedTaskCount = 32
+	// oldestFirstInterval makes every fourth step start with the oldest searches and with the plan.
+	oldestFirstInterval = 4
+)
 
-func (s *schedule) getLength() int {
-	return s.arrivals.getLength() + s.getTimerCount() + s.extensions.GetLength() + s.getMatureLength()
-}
-
-func (s *schedule) getTimerCount() (count int) {
-	for ledger := range s.timers {
-		count += s.timers[ledger].GetLength()
+func (f *Finder) getCapacity(share capacityShare) int {
+	if !f.isActive {
+		return 0
 	}
-	return count
+	return (f.config.MaxInFlight*int(share)+7)/8 - f.cycles.inFlightCount
 }
 
-func (s *schedule) getMatureLength() int {
-	return s.pending.getLength() + s.accounts.getLength() + s.deferred.getLength()
+func (f *Finder) hasCapacity(share capacityShare) bool {
+	return f.getCapacity(share) > 0
 }
 
 // HasWork reports whether Plan can make progress without new input or the passing of time.
 func (f *Finder) HasWork() bool {
-	switch {
-	case !f.canStartFlight():
-		return false
-	case f.schedule.arrivals.getLength() > 0:
-		return true
-	case !f.canStartMatureFlight():
-		return false
-	case f.canSearchPending():
-		return true
-	case len(f.batch.cycles) > 0:
-		return !f.isAwaitingReceipts()
-	default:
-		return !f.batch.hasPlan() && f.schedule.getMatureLength() > 0
-	}
+	return f.hasCapacity(shareSearch) && f.canSearchLimited() ||
+		f.hasCapacity(shareBackground) && (f.canFollowPlan() || f.canSearchDeferred())
 }
 
-func (f *Finder) canStartFlight() bool {
-	return f.isActive && f.flights.count < f.config.MaxInFlight
+// IsWaitingForTime reports whether Plan may have something to do later, even if no input arrives.
+func (f *Finder) IsWaitingForTime() bool {
+	return f.window.postings.GetCount() > 0 || f.cycles.refusals.GetLength() > 0 ||
+		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || len(f.batch.cycles) > 0)
 }
 
-func (f *Finder) canStartMatureFlight() bool {
-	return f.isActive && 2*f.flights.count < f.config.MaxInFlight
+// SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
+func (f *Finder) SetTime(nowMS int64) {
+	credit := f.schedule.deferredScanCredit + int(min(nowMS-f.nowMS, quietPeriodMS))*deferredScansPerMS
+	f.nowMS, f.schedule.deferredScanCredit = nowMS, min(credit, stepScanCount)
 }
 
-func (f *Finder) canContinue() bool {
-	return f.schedule.work < planWorkLimit && f.canStartFlight()
-}
-
-// planFlights returns the flights that it starts. The result is valid until the next call.
-func (f *Finder) planFlights(nowMS int64) []*flight {
-	f.nowMS, f.schedule.work, f.flights.started = nowMS, 0, f.flights.started[:0]
-	f.expireFlights()
-	f.advanceBackOffs()
-	if f.schedule.refusedTurnCount >= matureTurnInterval && f.canStartFlight() {
-		f.netMatureBatch()
-	}
-	for f.schedule.arrivals.getLength() > 0 && f.canContinue() {
-		f.netMatchingCycles(f.popEdges(&f.schedule.arrivals, prefetchBatchSize))
-	}
-	f.closeWindow()
-	if f.schedule.refusedTurnCount++; f.canContinue() {
-		f.startJobIfDue()
-	}
-	for f.canContinue() && f.canStartMatureFlight() && f.netMatureBatch() {
-	}
-	return f.flights.started
-}
-
-// limitBatchSize keeps a batch, in which each element may start a flight, within the in-flight limit.
-func (f *Finder) limitBatchSize(size int) int {
-	return min(size, f.config.MaxInFlight-f.flights.count)
-}
-
-// popEdges takes a batch from queue. The result is valid until the next call.
-func (f *Finder) popEdges(queue *workQueue, size int) []int32 {
-	f.edges = f.edges[:0]
-	for range min(f.limitBatchSize(size), queue.getLength()) {
-		f.edges = append(f.edges, queue.pop())
-	}
-	return f.edges
-}
-
-// netMatchingCycles plans a cycle of equal amounts through each of edges that has one.
-func (f *Finder) netMatchingCycles(edges []int32) {
-	f.prefetchFlights(f.network.PrefetchMatchingCycles(&f.prefetcher, edges))
-	for _, index := range edges {
-		cycle, amount := f.network.FindMatchingCycle(index, f.getCycleLedgers(f.network.GetEdge(index).Ledger))
-		if f.schedule.work += legWork; amount > 0 {
-			f.startFlight(&cycle, amount)
-		}
-	}
-}
-
-// netMatureBatch serves the queues and the batch plan in order of priority. It reports false if none is ready.
-func (f *Finder) netMatureBatch() bool {
+// Plan calls SetTime and returns new cycles to submit, which the caller may keep. It does
+// a few milliseconds of work; call it again at once while HasWork is true, every 10 ms or
+// so while inputs arrive or IsWaitingForTime is true, and otherwise every 100 ms.
+func (f *Finder) Plan(nowMS int64) []Cycle {
 	schedule := &f.schedule
-	schedule.refusedTurnCount = 0
-	switch {
-	case f.canSearchPending():
-		f.netEdges(&schedule.pending, firstScanLimit)
-		if !f.batch.hasPlan() {
-			f.netAccounts()
-		}
-	case f.batch.hasPlan():
-		return f.followPlan()
-	case schedule.accounts.getLength() > 0:
-		f.netAccounts()
-	case schedule.deferred.getLength() > 0:
-		before := schedule.work
-		f.netEdges(&schedule.deferred, finalScanLimit)
-		f.batch.deferredWork += schedule.work - before
-	default:
-		return false
+	f.SetTime(nowMS)
+	f.expireRefusals()
+	f.expireCycles()
+	f.advanceBackOffs()
+	f.maintainStandbyQueue()
+	if schedule.stepCount++; schedule.stepCount%oldestFirstInterval == 0 {
+		f.runLimitedSearches(shareAll, true)
+		f.followPlan(shareAll, reservedTaskCount)
 	}
-	return true
+	f.netMatchingCycles()
+	f.closeWindow()
+	f.startJobIfDue()
+	f.runLimitedSearches(shareSearch, false)
+	if !f.hasCapacity(shareSearch) {
+		f.runLimitedSearches(shareAll, false)
+	}
+	f.followPlan(shareBackground, stepCycleCount)
+	f.runDeferredSearches()
+	f.graph.RemoveEmptyPairs()
+	started := slices.Clone(f.cycles.started)
+	f.cycles.started = f.cycles.started[:0]
+	return started
 }
 
-// getSearchBatchSize sizes a batch from queue to about planWorkLimit. The cost
-// of a search differs by orders of magnitude between graphs and between queues.
-func (f *Finder) getSearchBatchSize(queue *workQueue) int {
-	return min(f.pool.GetBatchSize(), max(planWorkLimit/max(queue.meanWork, 1), minSearchBatchSize))
+// canSearchLimited lets a plan have the graph to itself for a short time.
+func (f *Finder) canSearchLimited() bool {
+	return f.schedule.getLimitedCount() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.startedAtMS+maxPlanWaitMS)
 }
 
-// netEdges plans one cycle through each edge of a batch from queue, and queues an edge again if it may have more.
-func (f *Finder) netEdges(queue *workQueue, scanLimit int) {
-	edges := f.popEdges(queue, f.getSearchBatchSize(queue))
-	f.netMatchingCycles(edges)
-	f.queries = f.queries[:0]
-	for _, index := range edges {
-		if edge := f.network.GetEdge(index); edge.Capacity > 0 && edge.Layer == graph.LayerMature {
-			f.queries = append(f.queries, graph.Query{
-				Payer: edge.GetPayerAccount(), Edge: index, MinAmount: 1, ScanLimit: scanLimit,
-			})
-		}
+func (f *Finder) isQuiet() bool {
+	return f.nowMS >= f.schedule.lastLimitedStepMS+quietPeriodMS
+}
+
+func (f *Finder) canSearchDeferred() bool {
+	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() && f.schedule.getLimitedCount() == 0 &&
+		(f.isQuiet() || f.schedule.deferredScanCredit > 0)
+}
+
+// runLimitedSearches serves the quiet and the busy queue in turns.
+func (f *Finder) runLimitedSearches(share capacityShare, takesOldest bool) {
+	schedule := &f.schedule
+	if !f.canSearchLimited() || !f.hasCapacity(share) {
+		return
 	}
-	for position, result := range f.netQueuedQueries(queue) {
-		index := f.queries[position].Edge
-		if capacity := f.network.GetEdge(index).Capacity; result.Outcome == graph.OutcomeFound && capacity > 0 {
-			queue.push(index, capacity)
-		} else if result.Outcome == graph.OutcomeLimited && scanLimit < finalScanLimit {
-			f.schedule.deferred.push(index, capacity)
+	taskCount := len(f.workers) * stepScanCount / max(schedule.meanScanCounts[0], minTaskScanCount)
+	if share == shareAll {
+		taskCount = reservedTaskCount
+	}
+	taskCount = min(taskCount, f.getCapacity(share))
+	tasks := schedule.tasks[:0]
+	for turn := 0; len(tasks) < taskCount && schedule.getLimitedCount() > 0; turn++ {
+		queue := &schedule.quiet
+		if queue.GetLength() == 0 || schedule.busy.GetLength() > 0 && turn%2 == 1 {
+			queue = &schedule.busy
 		}
+		tasks = append(tasks, task{queuedSearch: queue.popSearch(takesOldest)})
+		f.countQueued(tasks[len(tasks)-1].search, -1)
+	}
+	schedule.lastLimitedStepMS = f.nowMS
+	f.runSearches(tasks, markQueued, share)
+}
+
+func (f *Finder) runDeferredSearches() {
+	schedule := &f.schedule
+	if !f.canSearchDeferred() || !f.hasCapacity(shareBackground) {
+		return
+	}
+	scanCount := schedule.deferredScanCredit
+	if f.isQuiet() {
+		scanCount = len(f.workers) * stepScanCount
+	}
+	taskCount := 1 + scanCount/max(schedule.meanScanCounts[1], firstScanLimit/8)
+	tasks := schedule.tasks[:0]
+	for range min(taskCount, f.getCapacity(shareBackground), schedule.deferred.GetLength()) {
+		tasks = append(tasks, task{queuedSearch: schedule.deferred.popSearch(false)})
+	}
+	scanCount = f.runSearches(tasks, markDeferred, shareBackground)
+	f.batch.deferredScanCount += scanCount
+	if !f.isQuiet() {
+		schedule.deferredScanCredit -= scanCount
 	}
 }
 
-// netAccounts plans one cycle that each of a batch of queued accounts pays into.
-func (f *Finder) netAccounts() {
-	f.queries = f.queries[:0]
-	for range min(f.limitBatchSize(f.getSearchBatchSize(&f.schedule.accounts)), f.schedule.accounts.getLength()) {
-		account := f.getAccountAt(f.schedule.accounts.pop())
-		f.queries = append(f.queries, graph.Query{
-			Payer: account, Edge: compact.None, MinAmount: 1, ScanLimit: firstScanLimit,
-		})
+// runSearches runs tasks, which had mark, queues those again that have not ended, and returns their work.
+func (f *Finder) runSearches(tasks []task, mark searchMarks, share capacityShare) (scanCount int) {
+	schedule, scanLimit, meanScanCount := &f.schedule, firstScanLimit, &f.schedule.meanScanCounts[0]
+	if schedule.tasks = tasks; mark == markDeferred {
+		scanLimit, meanScanCount = graph.MaxScanLimit, &schedule.meanScanCounts[1]
 	}
-	for position, result := range f.netQueuedQueries(&f.schedule.accounts) {
-		if account := f.queries[position].Payer; result.Outcome == graph.OutcomeFound {
-			f.queueAccount(account)
-		} else if result.Outcome == graph.OutcomeLimited {
-			for index := range f.network.ListEdges(account) {
-				f.schedule.deferred.push(index, f.network.GetEdge(index).Capacity)
+	live := tasks[:0]
+	for batch := range slices.Chunk(tasks, prefetchCount) {
+		for _, next := range batch {
+			if next.Creditor != compact.None {
+				f.graph.PrefetchPair(&f.prefetcher, next.Pair)
+			}
+		}
+		f.prefetcher.Flush()
+		for _, next := range batch {
+			if f.removeMark(next.search, mark) {
+				live = append(live, next)
 			}
 		}
 	}
-}
-
-// netQueuedQueries is netQueries for elements of queue, whose mean cost it records.
-func (f *Finder) netQueuedQueries(queue *workQueue) []graph.Result {
-	before := f.schedule.work
-	results := f.netQueries()
-	if len(results) > 0 {
-		queue.meanWork = (queue.meanWork + (f.schedule.work-before)/len(results)) / 2
+	if len(live) == 0 {
+		return 0
 	}
-	return results
-}
-
-// netQueries runs f.queries together, then starts each cycle that the ones before it have left intact.
-func (f *Finder) netQueries() []graph.Result {
-	for index := range f.queries {
-		f.queries[index].Ledgers = f.getCycleLedgers(f.queries[index].Payer.Ledger)
-	}
-	results := f.pool.FindCycles(f.queries)
-	f.edges = graph.ListFoundEdges(f.edges[:0], results)
-	f.prefetchFlights(f.edges)
-	for index := range results {
-		result := &results[index]
-		if f.schedule.work += result.ScanCount; result.Outcome == graph.OutcomeFound && f.canStartFlight() && f.network.IsCurrent(result) {
-			f.startFlight(&result.Cycle, math.MaxInt64)
+	scanCount = f.runWorkers(live, scanLimit, share, len(live)*max(*meanScanCount, minTaskScanCount))
+	*meanScanCount = (3**meanScanCount + scanCount/len(live)) / 4
+	for _, done := range live {
+		switch {
+		case done.outcome == graph.OutcomeFound && mark == markQueued:
+			f.queueSearch(done.search, done.amount)
+		case done.outcome == graph.OutcomeFound || done.outcome == graph.OutcomeLimited && mark == markQueued:
+			f.deferSearch(done.queuedSearch)
+		case f.loadedLedgers != f.usableLedgers && f.addMark(done.search, markIncomplete):
+			schedule.incomplete = append(schedule.incomplete, done.queuedSearch)
 		}
 	}
-	return results
+	return scanCount
 }

@@ -60,7 +60,7 @@ func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 		// The rest of the coordinators' limit stays free for cycles that operators submit.
 		MaxInFlight: max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
 		// No lease outlasts the first timeout, on a clock that may be skewed against the coordinator's.
-		FlightTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
+		CycleTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
 	}
 	for _, ledger := range s.GetLedgers() {
 		result.Ledgers = append(result.Ledgers,

@@ -93,7 +93,10 @@ func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligati
 	if obligation.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		return response, nil
 	}
-	explanation, err := g.askFinders(ctx, &pb.FinderExplainRequest{Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id})
+	explanation, err := g.askFinders(ctx, &pb.FinderExplainRequest{
+		Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id, Creditor: obligation.Creditor,
+		Remainder: obligation.Amount - obligation.Pending - obligation.Settled,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -93,6 +93,7 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 		}
 		if r.holdsLease.Swap(holdsLease) != holdsLease {
 			r.environment.Logger.Info("finder changed its state", "active", holdsLease)
+			r.view.Load().wakePlanner()
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (r *finderRole) ExplainObligation(ctx context.Context, request *pb.FinderEx
 	var duration time.Duration
 	err := view.executeInput(context.WithoutCancel(ctx), func() {
 		startTime := time.Now()
-		result = view.core.Explain(request.Ledger, request.Debtor, request.Id)
+		result = view.core.Explain(request)
 		duration = time.Since(startTime)
 	})
 	if err != nil {

@@ -1,62 +1,57 @@
 package node
 
 import (
+	"slices"
+
+	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/replica"
-	"github.com/cervane/cervane/internal/settlement/swap"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxFinderRequestBytes keeps a request far below the replica's payload limit
-// and, at 100 bytes or more for each submission, below the shard's count limit.
-const maxFinderRequestBytes = 512 << 10
+const (
+	// maxFinderBatchCount keeps a request with the longest names below the replica's payload limit.
+	maxFinderBatchCount = 1_000
+	// typicalSubmissionBytes sizes the buffer of a batch.
+	typicalSubmissionBytes = 96
+)
 
+// sendSubmissions gives the batches to the shards in turn, and skips those without a leader.
 func (v *finderView) sendSubmissions() error {
-	for {
+	for shardIndex := 0; ; {
 		select {
 		case <-v.stopped:
 			return nil
-		case submissions := <-v.submissions:
-			byShard, sizes := make([][]*pb.CycleSubmission, len(v.shards)), make([]int, len(v.shards))
-			for _, submission := range submissions {
-				index := swap.GetShard(submission.SubmissionId, len(v.shards)) - 1
-				byShard[index] = append(byShard[index], submission)
-				if sizes[index] += max(submission.SizeVT(), 100); sizes[index] >= maxFinderRequestBytes {
-					v.sendRequest(index, byShard[index])
-					byShard[index], sizes[index] = nil, 0
+		case cycles := <-v.submissions:
+			for batch := range slices.Chunk(cycles, maxFinderBatchCount) {
+				for range v.shards {
+					if shardIndex = (shardIndex + 1) % len(v.shards); v.shards[shardIndex].client.HasLeader() {
+						break
+					}
 				}
-			}
-			for index, rest := range byShard {
-				if len(rest) > 0 {
-					v.sendRequest(index, rest)
-				}
+				v.sendBatch(v.shards[shardIndex].client, batch)
 			}
 		}
 	}
 }
 
-func (v *finderView) sendRequest(shardIndex int, submissions []*pb.CycleSubmission) {
-	payload := pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)})
-	v.shards[shardIndex].client.Submit(payload, replica.PriorityNormal, func(encoded []byte, err error) {
+func (v *finderView) sendBatch(shard *replica.Client, cycles []finder.Cycle) {
+	batch := v.core.AppendSubmissions(make([]byte, 0, typicalSubmissionBytes*len(cycles)), cycles)
+	shard.Submit(pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch}), replica.PriorityNormal, func(encoded []byte, err error) {
 		response, err := decodeShardResponse(encoded, err)
-		var failed []*pb.Cycle
-		if err != nil {
-			for _, submission := range submissions {
-				failed = append(failed, &pb.Cycle{SubmissionId: submission.SubmissionId})
-			}
+		var refusals []finder.Refusal
+		for index := 0; err != nil && index < len(cycles); index++ {
+			refusals = append(refusals, finder.Refusal{Number: cycles[index].Number})
 		}
 		for _, result := range response.GetResults() {
-			if submissionID := submissions[result.Index].SubmissionId; result.Error != nil {
-				v.role.environment.Logger.Error("shard rejected a finder's submission",
-					"submission_id", submissionID, "cause", result.Error)
-				failed = append(failed, &pb.Cycle{SubmissionId: submissionID})
-			} else if result.Cycle != nil {
-				failed = append(failed, result.Cycle)
+			number := cycles[result.Index].Number
+			if result.Error != nil {
+				v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number, "cause", result.Error)
 			}
+			refusals = finder.AppendResultRefusal(refusals, number, result)
 		}
-		if len(failed) > 0 {
+		if len(refusals) > 0 {
 			// The callback must not block. The in-flight limit bounds these goroutines.
-			go v.postInput(func() { v.applyOutcomes(failed) })
+			go v.postInput(func() { v.core.ApplyRefusals(refusals) })
 		}
 	})
 }

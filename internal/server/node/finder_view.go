@@ -16,13 +16,13 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/settlement/journal"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	finderTickInterval = 5 * time.Millisecond
+	// Inputs collect for finderTickInterval, because batches cost less for each event.
+	finderTickInterval = 10 * time.Millisecond
+	finderIdleInterval = 100 * time.Millisecond
 	// finderInputCapacity bounds the decoded batches that wait for the planning
 	// goroutine. A full queue stalls the subscriptions, which resume from disk.
 	finderInputCapacity = 256
@@ -39,8 +39,10 @@ type finderView struct {
 	settings    *config.Settings
 	core        *finder.Finder
 	inputs      chan func()
-	submissions chan []*pb.CycleSubmission
+	submissions chan []finder.Cycle
 	stopped     chan struct{}
+	// wakeUp ends the wait of an idle planning goroutine. A heartbeat does not.
+	wakeUp chan struct{}
 	// isStarted is set once every source is heard or has no leader.
 	isStarted, hearsLedger atomic.Bool
 	// status is a recent status, for readers that must not wait.
@@ -65,8 +67,9 @@ func newFinderView(role *finderRole) *finderView {
 		role:        role,
 		core:        finder.New(settings.BuildFinderConfig(newIncarnation())),
 		inputs:      make(chan func(), finderInputCapacity),
-		submissions: make(chan []*pb.CycleSubmission, finderInputCapacity),
+		submissions: make(chan []finder.Cycle, finderInputCapacity),
 		stopped:     make(chan struct{}),
+		wakeUp:      make(chan struct{}, 1),
 	}
 	for _, client := range role.environment.GetLedgerClients() {
 		view.ledgers = append(view.ledgers, finderSource{client: client})
@@ -106,44 +109,49 @@ func (v *finderView) waitForConfigChange(ctx context.Context) error {
 	return nil
 }
 
-// postInput queues input for the planning goroutine. It waits while the queue is full.
-func (v *finderView) postInput(input func()) {
+// queueInput queues input for the planning goroutine's next step. It waits while the queue is full.
+func (v *finderView) queueInput(input func()) {
 	select {
 	case v.inputs <- input:
 	case <-v.stopped:
 	}
 }
 
+// postInput is queueInput for an input that an idle planning goroutine must not delay.
+func (v *finderView) postInput(input func()) {
+	v.queueInput(input)
+	v.wakePlanner()
+}
+
+func (v *finderView) wakePlanner() {
+	select {
+	case v.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
 func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
-	source := &v.ledgers[ledger-1]
-	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}
-	encoded, err := source.client.Query(ctx, pb.Encode(query), replica.Linearizable)
+	source, decoder := &v.ledgers[ledger-1], v.core.NewDecoder(ledger)
+	answer, err := source.client.Query(ctx, finder.EncodeOpenStateQuery(), replica.Linearizable)
 	if err != nil {
 		return fmt.Errorf("query the open state of ledger %d: %w", ledger, err)
 	}
-	cursor, err := finder.DecodeOpenState(ledger, encoded, func(input *finder.Input) {
+	cursor, err := decoder.DecodeOpenState(answer, func(input *finder.Input) {
 		v.postInput(func() { v.core.Apply(input) })
 	})
 	if err != nil {
 		return err
 	}
-	names, renderer := journal.NewNameCache(ledger, source.client.QueryLinearizable), &journal.Renderer{}
 	return source.client.Subscribe(ctx, machine.StreamEvents, cursor, func(cursor uint64, _ int64, record []byte) error {
-		if err := names.PrepareRenderer(ctx, renderer, record); err != nil {
-			return err
-		}
-		rendered, err := renderer.AppendBatch(make([]byte, 0, 4*len(record)), cursor, record)
-		if err != nil {
-			return err
-		}
-		input, err := finder.DecodeEvents(ledger, cursor, rendered)
-		if err == nil {
-			v.postInput(func() {
+		return decoder.DecodeEvents(cursor, record, func(input *finder.Input) {
+			v.queueInput(func() {
 				v.core.Apply(input)
 				source.heardAt = v.now
 			})
-		}
-		return err
+			if len(record) > 0 {
+				v.wakePlanner()
+			}
+		})
 	})
 }
 
@@ -154,6 +162,7 @@ func (v *finderView) executeInput(ctx context.Context, input func()) error {
 		select {
 		case inputs <- func() { input(); close(done) }:
 			inputs = nil
+			v.wakePlanner()
 		case <-done:
 			return nil
 		case <-v.stopped:
@@ -166,59 +175,66 @@ func (v *finderView) executeInput(ctx context.Context, input func()) error {
 
 func (v *finderView) followShard(ctx context.Context, source *finderSource) error {
 	return source.client.Subscribe(ctx, machine.StreamNotices, replica.CursorTip, func(cursor uint64, _ int64, record []byte) error {
-		cycles, err := wire.DecodeCycles(record)
+		refusals, err := v.core.DecodeRefusals(record)
 		if err != nil {
 			return fmt.Errorf("decode a shard's notices at cursor=%d: %w", cursor, err)
 		}
-		v.postInput(func() {
-			v.applyOutcomes(cycles)
+		v.queueInput(func() {
+			v.core.ApplyRefusals(refusals)
 			source.heardAt = v.now
 		})
 		return nil
 	})
 }
 
-func (v *finderView) applyOutcomes(cycles []*pb.Cycle) {
-	for _, cycle := range cycles {
-		v.core.ApplyOutcome(cycle)
-	}
-}
-
-// planCycles alternates between all waiting inputs and one bounded step of
-// planning. It lets inputs collect for a tick, because batches cost less for
-// each event, and the shards and ledgers batch at least as long.
+// planCycles alternates between all waiting inputs and one bounded step of planning.
 func (v *finderView) planCycles() error {
 	v.startTime = time.Now()
-	ticker := time.NewTicker(finderTickInterval)
-	defer ticker.Stop()
+	v.now = v.startTime
+	timer := time.NewTimer(0)
 	var statusTime time.Time
-	for {
-		if !v.core.HasWork() && len(v.inputs) == 0 {
-			<-ticker.C
-		}
-		select {
-		case <-v.stopped:
-			return nil
-		default:
-		}
+	for v.waitForStep(timer) {
 		v.now = time.Now()
+		v.core.SetTime(v.now.Sub(v.startTime).Milliseconds())
 		for range len(v.inputs) {
 			(<-v.inputs)()
 		}
 		v.checkSources()
 		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
-		if v.now.Sub(statusTime) > finderLeaseInterval {
+		if v.now.Sub(statusTime) >= finderIdleInterval {
 			statusTime = v.now
 			v.status.Store(v.core.GetStatus())
 		}
 	}
+	return nil
 }
 
-func (v *finderView) dispatchWork(submissions []*pb.CycleSubmission, job *finder.Job) {
-	if len(submissions) > 0 {
+// waitForStep returns when the next step is due, and reports false if the view has stopped.
+func (v *finderView) waitForStep(timer *time.Timer) bool {
+	interval, wakeUp := finderIdleInterval, v.wakeUp
+	switch {
+	case v.core.HasWork() || len(v.inputs) > finderInputCapacity/2:
+		interval = 0
+	case v.core.IsWaitingForTime():
+		interval, wakeUp = finderTickInterval, nil
+	}
+	timer.Reset(interval - time.Since(v.now))
+	select {
+	case <-timer.C:
+	case <-wakeUp:
+		// Further inputs follow at the pace of ticks.
+		time.Sleep(finderTickInterval - time.Since(v.now))
+	case <-v.stopped:
+		return false
+	}
+	return true
+}
+
+func (v *finderView) dispatchWork(cycles []finder.Cycle, job *finder.Job) {
+	if len(cycles) > 0 {
 		select {
-		case v.submissions <- submissions:
+		case v.submissions <- cycles:
 		case <-v.stopped:
 		}
 	}

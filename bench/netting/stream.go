@@ -1,0 +1,207 @@
+package main
+
+import (
+	"errors"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/cervane/cervane/internal/netting/finder"
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	tickMS = 10
+	// messageDelayMS is added to a commit delay for the transport and the shard's log.
+	messageDelayMS = 30
+	// maxStepsPerTick stands for the work that fits in a tick.
+	maxStepsPerTick = 3
+	// steadyStateMS starts the part of the day over which the rate of discharges is measured.
+	steadyStateMS = 60_000
+	incarnation   = "bench"
+)
+
+// settlement is a cycle in flight.
+type settlement struct {
+	finder.Cycle
+	submissionID                   string
+	plannedAtMS                    int64
+	lastPostingMS, dischargedCount int32
+	unlockedCount                  uint8
+}
+
+type legStep struct {
+	cycle    *settlement
+	hopIndex int
+	isClaim  bool
+}
+
+// tickEvents holds what the ledgers commit in one tick.
+type tickEvents struct {
+	postings []posting
+	legs     []legStep
+}
+
+// stream runs a finder in virtual time, against ledgers that settle every cycle after their commit delays.
+type stream struct {
+	config   finder.Config
+	finder   *finder.Finder
+	ledgers  []modelLedger
+	decoders []*finder.Decoder
+	nowMS    int64
+	endMS    int64
+	due      map[int64]*tickEvents
+	inputs   []*finder.Input
+	batch    []byte
+	result   measurement
+}
+
+func (s *stream) getDelayMS(ledger graph.Ledger) int64 {
+	return s.config.Ledgers[ledger].CommitDelay.Milliseconds()
+}
+
+func (s *stream) getEvents(atMS int64) *tickEvents {
+	tick := max(atMS, s.nowMS)/tickMS + 1
+	if s.due[tick] == nil {
+		s.due[tick] = &tickEvents{}
+	}
+	return s.due[tick]
+}
+
+// measureCPU adds the process's CPU time during run to total.
+func measureCPU(total *time.Duration, run func()) {
+	getTime := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	startTime := getTime()
+	run()
+	*total += getTime() - startTime
+}
+
+func measureFinder(config finder.Config, loaded *day) (*measurement, error) {
+	s := &stream{
+		config: config, finder: finder.New(config), ledgers: make([]modelLedger, len(config.Ledgers)), due: map[int64]*tickEvents{},
+	}
+	for index := range s.ledgers {
+		s.decoders = append(s.decoders, s.finder.NewDecoder(uint32(index+1)))
+		state := s.ledgers[index].loadOpenState(loaded, graph.Ledger(index), len(s.ledgers))
+		if _, err := s.decoders[index].DecodeOpenState(pb.Encode(&pb.LedgerQueryResult{DebtGraph: state}), s.finder.Apply); err != nil {
+			return nil, err
+		}
+	}
+	s.finder.SetActive(true)
+	postings := loaded.postings[loaded.backlogCount:]
+	if len(postings) > 0 {
+		s.endMS = int64(postings[len(postings)-1].atMS)
+	}
+	for ; len(postings) > 0 || len(s.due) > 0 || !s.finder.GetStatus().Idle; s.nowMS += tickMS {
+		for ; len(postings) > 0 && int64(postings[0].atMS) <= s.nowMS; postings = postings[1:] {
+			events := s.getEvents(int64(postings[0].atMS) + s.getDelayMS(postings[0].ledger))
+			events.postings = append(events.postings, postings[0])
+		}
+		if err := errors.Join(s.commitEvents(), s.deliverEvents()); err != nil {
+			return nil, err
+		}
+		s.planCycles()
+	}
+	s.result.trafficMS, s.result.idleAfterMS = s.endMS, s.nowMS-s.endMS
+	return &s.result, nil
+}
+
+func (s *stream) commitEvents() error {
+	for index := range s.ledgers {
+		s.ledgers[index].encoder.BeginBatch(journal.Header{TimeMS: s.nowMS})
+	}
+	events := s.due[s.nowMS/tickMS]
+	if delete(s.due, s.nowMS/tickMS); events == nil {
+		return nil
+	}
+	for _, posted := range events.postings {
+		s.ledgers[posted.ledger].postObligation(posted)
+	}
+	for _, step := range events.legs {
+		cycle, hopCount := step.cycle, int(step.cycle.HopCount)
+		ledger, pair := cycle.Ledgers[step.hopIndex], cycle.GetPair(step.hopIndex)
+		leg := journal.Leg{
+			Payer: uint32(pair.Debtor), Payee: uint32(pair.Creditor), LockedAtMS: s.nowMS,
+			SetOff:     s.config.SetOff && cycle.Ledgers[(step.hopIndex+hopCount-1)%hopCount] == ledger,
+			IsCredited: step.isClaim && (!s.config.SetOff || cycle.Ledgers[(step.hopIndex+1)%hopCount] != ledger),
+		}
+		leg.Terms.SubmissionID, leg.Terms.Amount, leg.Terms.HopCount = cycle.submissionID, cycle.Amount, cycle.HopCount
+		if step.isClaim {
+			s.ledgers[ledger].claimLeg(&leg)
+		} else if err := s.ledgers[ledger].lockLeg(&leg, cycle); err != nil {
+			return err
+		} else if cycle.unlockedCount--; cycle.unlockedCount == 0 {
+			s.scheduleClaims(cycle)
+		}
+	}
+	return nil
+}
+
+// scheduleClaims follows the last lock. The secret is revealed on the fastest ledger, and then claims the other legs.
+func (s *stream) scheduleClaims(cycle *settlement) {
+	revealDelayMS := s.getDelayMS(cycle.Ledgers[0])
+	for _, ledger := range cycle.Ledgers[:cycle.HopCount] {
+		revealDelayMS = min(revealDelayMS, s.getDelayMS(ledger))
+	}
+	var settledAtMS int64
+	for hopIndex, ledger := range cycle.Ledgers[:cycle.HopCount] {
+		atMS := s.nowMS + 2*messageDelayMS + revealDelayMS + s.getDelayMS(ledger)
+		events := s.getEvents(atMS)
+		events.legs, settledAtMS = append(events.legs, legStep{cycle, hopIndex, true}), max(settledAtMS, atMS)
+	}
+	result := &s.result
+	result.cycleCount++
+	result.legCount += int(cycle.HopCount)
+	result.value += float64(cycle.Amount) * float64(cycle.HopCount)
+	if result.dischargedCount += int(cycle.dischargedCount); settledAtMS >= steadyStateMS && settledAtMS < s.endMS {
+		result.steadyDischargedCount += int(cycle.dischargedCount)
+	}
+	result.delaysMS = append(result.delaysMS, int32(cycle.plannedAtMS)-cycle.lastPostingMS)
+}
+
+func (s *stream) deliverEvents() (err error) {
+	measureCPU(&s.result.decodeTime, func() {
+		for index, decoder := range s.decoders {
+			err = errors.Join(err, decoder.DecodeEvents(uint64(s.nowMS), s.ledgers[index].encoder.GetBatch(),
+				func(input *finder.Input) { s.inputs = append(s.inputs, input) }))
+		}
+	})
+	measureCPU(&s.result.applyTime, func() {
+		for _, input := range s.inputs {
+			s.finder.Apply(input)
+		}
+	})
+	s.inputs = s.inputs[:0]
+	return err
+}
+
+func (s *stream) planCycles() {
+	for step := 0; step == 0 || step < maxStepsPerTick && s.finder.HasWork(); step++ {
+		var cycles []finder.Cycle
+		planTime, startTime := &s.result.planTime, time.Now()
+		if s.nowMS > s.endMS {
+			planTime = &s.result.finishTime
+		}
+		measureCPU(planTime, func() { cycles = s.finder.Plan(s.nowMS) })
+		s.result.planWallTime += time.Since(startTime)
+		measureCPU(&s.result.encodeTime, func() { s.batch = s.finder.AppendSubmissions(s.batch[:0], cycles) })
+		if job := s.finder.TakeJob(); job != nil {
+			measureCPU(&s.result.jobTime, func() { job.Run(s.finder.ApplyJobResult) })
+		}
+		for _, cycle := range cycles {
+			started := &settlement{Cycle: cycle, plannedAtMS: s.nowMS, unlockedCount: cycle.HopCount}
+			started.submissionID = swap.FinderPrefix + incarnation + "/" + strconv.FormatUint(cycle.Number, 10)
+			for hopIndex, ledger := range cycle.Ledgers[:cycle.HopCount] {
+				events := s.getEvents(s.nowMS + messageDelayMS + s.getDelayMS(ledger))
+				events.legs = append(events.legs, legStep{cycle: started, hopIndex: hopIndex})
+			}
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package finder
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+)
+
+const (
+	// oldestPopInterval makes every fourth pop take the oldest search, so that
+	// small amounts are delayed under overload but never starve.
+	oldestPopInterval = 4
+	// maxQuietCount is the most searches that the participants of a quiet search have queued.
+	maxQuietCount = 2
+	// standbyRetentionMS is how long a standby keeps a search for its takeover. It
+	// covers the lease and the window. The active finder has done the older ones.
+	standbyRetentionMS = 1_500
+)
+
+// search looks for the cycles through a pair, on any of its ledgers. If the
+// creditor is compact.None, it looks for those that one account pays into.
+type search struct {
+	debt
+}
+
+func newAccountSearch(account graph.Account) search {
+	return search{debt{pairgraph.Pair{Debtor: account.Participant, Creditor: compact.None}, account.Ledger}}
+}
+
+// searchMarks tells which collections hold the search of a pair or an account. Each holds it at most once.
+type searchMarks = pairgraph.Marks
+
+const (
+	markQueued searchMarks = 1 << iota
+	markDeferred
+	markIncomplete
+)
+
+// searchQueue yields large amounts first.
+type searchQueue struct {
+	graph.SizeQueue[queuedSearch]
+	popCount int
+}
+
+type queuedSearch struct {
+	search
+	amount int64
+}
+
+func (q *searchQueue) popSearch(takesOldest bool) queuedSearch {
+	if q.popCount++; takesOldest || q.popCount%oldestPopInterval == 0 {
+		return q.PopOldest()
+	}
+	return q.PopLargest()
+}
+
+// schedule holds the searches that are due.
+type schedule struct {
+	// quiet and busy hold the searches with a scan limit, and get equal turns. A search is
+	// quiet if few others concern its participants, so a bulk import does not delay the other firms.
+	quiet, busy searchQueue
+	// deferred holds the searches that have reached that limit, or that a job has left.
+	deferred searchQueue
+	// incomplete holds the searches that ran without a ledger, until one becomes usable.
+	incomplete []queuedSearch
+	// standby replaces quiet and busy in a standby.
+	standby compact.Queue[standbySearch]
+
+	stepCount int
+	// meanScanCounts is a moving average of the cost of one search, with and without a scan limit.
+	meanScanCounts [2]int
+	// deferredScanCredit is the work that deferred searches may still do beside the others.
+	deferredScanCredit int
+	lastLimitedStepMS  int64
+	tasks              []task
+}
+
+type standbySearch struct {
+	queuedSearch
+	queuedAtMS int64
+}
+
+func (s *schedule) getLimitedCount() int {
+	return s.quiet.GetLength() + s.busy.GetLength()
+}
+
+func (s *schedule) getLength() int {
+	return s.getLimitedCount() + s.deferred.GetLength() + s.standby.GetLength()
+}
+
+// addMark reports false if marked has mark already, or is a pair without a ledger.
+func (f *Finder) addMark(marked search, mark searchMarks) bool {
+	if marked.Creditor != compact.None {
+		return f.graph.AddMark(marked.Pair, mark)
+	}
+	record := f.getAccount(marked.getPayer())
+	if record.marks&mark != 0 {
+		return false
+	}
+	record.marks |= mark
+	f.participants.queued[marked.Debtor].accountCount++
+	return true
+}
+
+// removeMark reports false if marked is a pair that has lost its ledgers.
+func (f *Finder) removeMark(marked search, mark searchMarks) bool {
+	if marked.Creditor != compact.None {
+		return f.graph.RemoveMark(marked.Pair, mark)
+	}
+	f.getAccount(marked.getPayer()).marks &^= mark
+	f.participants.queued[marked.Debtor].accountCount--
+	return true
+}
+
+// countQueued adds change to the counts of a search's participants, and returns the larger count.
+func (f *Finder) countQueued(counted search, change int32) int32 {
+	debtor := &f.participants.queued[counted.Debtor]
+	if debtor.pairCount += change; counted.Creditor == compact.None {
+		return debtor.pairCount
+	}
+	creditor := &f.participants.queued[counted.Creditor]
+	creditor.pairCount += change
+	return max(debtor.pairCount, creditor.pairCount)
+}
+
+// queueSearch schedules a search with a scan limit. amount is its priority.
+func (f *Finder) queueSearch(added search, amount int64) {
+	if !f.isActive {
+		f.schedule.standby.Push(standbySearch{queuedSearch{added, amount}, f.nowMS})
+		return
+	}
+	if !f.addMark(added, markQueued) {
+		return
+	}
+	queue := &f.schedule.busy
+	if f.countQueued(added, 1) <= maxQuietCount {
+		queue = &f.schedule.quiet
+	}
+	queue.Push(queuedSearch{added, amount}, amount)
+}
+
+func (f *Finder) deferSearch(deferred queuedSearch) {
+	if f.addMark(deferred.search, markDeferred) {
+		f.schedule.deferred.Push(deferred, deferred.amount)
+	}
+}
+
+// repeatIncompleteSearches follows the return of a ledger. Every cycle that it makes
+// fundable contains a pair or an account whose search has not run with that ledger.
+func (f *Finder) repeatIncompleteSearches() {
+	for _, repeated := range f.schedule.incomplete {
+		if f.removeMark(repeated.search, markIncomplete) {
+			f.queueSearch(repeated.search, repeated.amount)
+		}
+	}
+	f.schedule.incomplete = nil
+	f.batch.needsSweep = f.batch.needsSweep || f.batch.wasIncomplete
+	f.batch.wasIncomplete = false
+}
+
+// maintainStandbyQueue queues the recent searches after a takeover, and leaves the older ones to a sweep.
+func (f *Finder) maintainStandbyQueue() {
+	for standby := &f.schedule.standby; standby.GetLength() > 0; standby.Pop() {
+		switch oldest := standby.Get(0); {
+		case f.isActive:
+			f.queueSearch(oldest.search, oldest.amount)
+		case oldest.queuedAtMS+standbyRetentionMS < f.nowMS:
+			f.batch.needsSweep = true
+		default:
+			return
+		}
+	}
+}

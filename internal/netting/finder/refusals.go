@@ -1,0 +1,123 @@
+package finder
+
+import (
+	"strings"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// refusalHoldMS is how long a refused cycle keeps its holds. Meanwhile the
+	// event that made it stale arrives, and its cancelled legs are released.
+	// It also bounds the rate of retries.
+	refusalHoldMS = 500
+	// ledgerRetryMS is how long a ledger is avoided after a coordinator reports it unavailable.
+	ledgerRetryMS = 1_000
+)
+
+// Refusal describes a cycle that finished without settling, or whose submission failed without an answer.
+type Refusal struct {
+	Number uint64
+	Reason pb.RefusalReason
+	// BlockingPayer pays the leg that caused the refusal. It is empty if there is no such leg.
+	BlockingPayer string
+}
+
+type refusalHold struct {
+	number      uint64
+	releaseAtMS int64
+}
+
+// DecodeRefusals returns this finder's cycles in a record of a shard's notice stream. It is safe for concurrent use.
+func (f *Finder) DecodeRefusals(record []byte) (refusals []Refusal, err error) {
+	var outcome wire.Outcome
+	reader := wire.NewOutcomeReader(record)
+	for reader.ReadOutcome(&outcome) {
+		if id := journal.SplitSubmissionID(outcome.ID); id.Prefix == f.idPrefix {
+			refusals = appendRefusal(refusals, uint64(id.Number), &outcome)
+		}
+	}
+	return refusals, reader.GetError()
+}
+
+// AppendResultRefusal adds the refusal of the cycle with number, if a shard's answer to its submission is one.
+func AppendResultRefusal(refusals []Refusal, number uint64, result *pb.SubmissionResult) []Refusal {
+	switch {
+	case result.Error != nil:
+		return append(refusals, Refusal{Number: number})
+	case result.Cycle != nil:
+		return appendRefusal(refusals, number, new(wire.ConvertCycle(result.Cycle)))
+	}
+	return refusals
+}
+
+func appendRefusal(refusals []Refusal, number uint64, outcome *wire.Outcome) []Refusal {
+	if outcome.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		return refusals
+	}
+	refusal := Refusal{Number: number, Reason: outcome.Reason}
+	if outcome.BlockingLeg != wire.NoLeg && uint8(outcome.BlockingLeg) < outcome.HopCount {
+		refusal.BlockingPayer = strings.Clone(outcome.Legs[outcome.BlockingLeg].Payer)
+	}
+	return append(refusals, refusal)
+}
+
+// ApplyRefusals takes note of cycles that will not settle. The finder learns of settlements from the ledgers.
+func (f *Finder) ApplyRefusals(refusals []Refusal) {
+	for _, refusal := range refusals {
+		f.applyRefusal(refusal)
+	}
+}
+
+func (f *Finder) applyRefusal(refusal Refusal) {
+	refused := f.cycles.findCycle(refusal.Number)
+	if refused == nil || refused.openHops == 0 || refused.isRefused {
+		return
+	}
+	refused.isRefused = true
+	f.cycles.refusedCount++
+	f.cycles.refusals.Push(refusalHold{number: refusal.Number, releaseAtMS: f.nowMS + refusalHoldMS})
+	blocking := graph.Account{Participant: compact.None}
+	blockingPayer := f.findParticipant(refusal.BlockingPayer)
+	for hopIndex, payer := range refused.GetPayers() {
+		if payer == blockingPayer {
+			blocking = refused.getDebt(hopIndex).getPayer()
+		}
+	}
+	isStale := refusal.Reason == pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE ||
+		refusal.Reason == pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+	if isStale {
+		f.cycles.staleCount++
+	}
+	switch {
+	case blocking.Participant == compact.None:
+	case isStale:
+		f.countRetraction(refused, blocking.Participant)
+	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT:
+		// The lock record from a slow ledger can arrive after the refusal's hold has ended.
+		f.queueLockReport(blocking.Participant, lockReport{isUnresponsive: true})
+	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE:
+		f.ledgers[blocking.Ledger].refusedUntilMS = f.nowMS + ledgerRetryMS
+		f.updateUsable(blocking.Ledger)
+	}
+}
+
+// expireRefusals frees the cycles and the ledgers whose time after a refusal has passed.
+func (f *Finder) expireRefusals() {
+	for holds := &f.cycles.refusals; holds.GetLength() > 0 && holds.Peek().releaseAtMS <= f.nowMS; {
+		number := holds.Pop().number
+		if refused := f.cycles.findCycle(number); refused != nil && refused.openHops != 0 {
+			f.finishCycle(number)
+		}
+	}
+	for index := range f.ledgers {
+		if ledger := &f.ledgers[index]; ledger.refusedUntilMS != 0 && ledger.refusedUntilMS <= f.nowMS {
+			ledger.refusedUntilMS = 0
+			f.updateUsable(graph.Ledger(index))
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package finder
+
+import (
+	"math"
+
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// hopSet has bit i set if it contains the hop at index i.
+type hopSet uint8
+
+func getHop(hopIndex int) hopSet {
+	return 1 << hopIndex
+}
+
+// Route is a cycle of participants with the ledger of each hop.
+type Route struct {
+	pairgraph.Path
+	Ledgers [swap.MaxHops]graph.Ledger
+}
+
+func (r *Route) getDebt(hopIndex int) debt {
+	return debt{r.GetPair(hopIndex), r.Ledgers[hopIndex]}
+}
+
+func (r *Route) addHop(payer graph.Account) {
+	r.Ledgers[r.HopCount] = payer.Ledger
+	r.AddPayer(payer.Participant)
+}
+
+// getCashHops returns the hops of route whose payers pay with cash, and not by set-off.
+func (f *Finder) getCashHops(route *Route) (cashHops hopSet) {
+	previous := route.Ledgers[route.HopCount-1]
+	for hopIndex, ledger := range route.Ledgers[:route.HopCount] {
+		if !f.config.SetOff || ledger != previous {
+			cashHops |= getHop(hopIndex)
+		}
+		previous = ledger
+	}
+	return cashHops
+}
+
+// getRouteLimits returns the least debt on route, or 0 if a hop is unusable, and the
+// least cash of the accounts that it draws on. Its amount is at most the smaller one.
+func (f *Finder) getRouteLimits(route *Route) (debtLimit, cashLimit int64) {
+	debtLimit, cashLimit = math.MaxInt64, math.MaxInt64
+	cashHops, ledgers := f.getCashHops(route), f.getCycleLedgers(route.Ledgers[0])
+	for hopIndex := range int(route.HopCount) {
+		hop := route.getDebt(hopIndex)
+		if !(ledgers &^ f.getBlocked(hop.Debtor) &^ f.getBlocked(hop.Creditor)).Contains(hop.ledger) {
+			return 0, 0
+		}
+		if debtLimit = min(debtLimit, f.getDebtAmount(hop)); cashHops&getHop(hopIndex) != 0 {
+			cashLimit = min(cashLimit, f.getCash(hop.getPayer()))
+		}
+	}
+	return debtLimit, cashLimit
+}
+
+// ledgerChoices holds, for each hop of a path, the ledgers that it may use.
+type ledgerChoices [swap.MaxHops]graph.LedgerSet
+
+// listChoices returns the ledgers of the graph that are among ledgers, and false if a hop has none.
+func (f *Finder) listChoices(path *pairgraph.Path, ledgers graph.LedgerSet) (choices ledgerChoices, isComplete bool) {
+	for hopIndex := range int(path.HopCount) {
+		pair := path.GetPair(hopIndex)
+		choices[hopIndex] = f.graph.GetLedgers(pair) & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor)
+		if choices[hopIndex] == 0 {
+			return choices, false
+		}
+	}
+	return choices, true
+}
+
+// chooseFirstLedgers gives each hop its first ledger. That keeps neighboring hops on one ledger, where they need no cash.
+func chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices) Route {
+	route := Route{Path: *path}
+	for hopIndex := range path.HopCount {
+		route.Ledgers[hopIndex] = choices[hopIndex].GetFirst()
+	}
+	return route
+}
+
+// chooseWidestLedgers returns the route along path that carries the most, which may be 0.
+func (f *Finder) chooseWidestLedgers(path *pairgraph.Path, choices *ledgerChoices) Route {
+	var table [swap.MaxHops][]hopOption
+	var storage [4 * swap.MaxHops]hopOption
+	options := storage[:0]
+	for hopIndex := range int(path.HopCount) {
+		start := len(options)
+		for ledger := range choices[hopIndex].ListLedgers() {
+			hop := debt{path.GetPair(hopIndex), ledger}
+			options = append(options, hopOption{ledger: ledger, debt: f.getDebtAmount(hop), cash: f.getCash(hop.getPayer())})
+		}
+		table[hopIndex] = options[start:]
+	}
+	widest, amount := chooseFirstLedgers(path, choices), int64(0)
+	for lastIndex := range table[path.HopCount-1] {
+		// The last hop precedes the first, so it is fixed first.
+		previous := []hopOption{{ledger: table[path.HopCount-1][lastIndex].ledger, width: math.MaxInt64}}
+		for _, hopOptions := range table[:path.HopCount] {
+			for index := range hopOptions {
+				hopOptions[index].selectPrevious(previous, f.config.SetOff)
+			}
+			previous = hopOptions
+		}
+		if previous[lastIndex].width <= amount {
+			continue
+		}
+		amount = previous[lastIndex].width
+		for hopIndex, index := int(path.HopCount)-1, lastIndex; hopIndex >= 0; hopIndex-- {
+			widest.Ledgers[hopIndex], index = table[hopIndex][index].ledger, table[hopIndex][index].previousIndex
+		}
+	}
+	return widest
+}
+
+// hopOption is one ledger of a hop, with the widest way to reach it.
+type hopOption struct {
+	debt, cash, width int64
+	previousIndex     int
+	ledger            graph.Ledger
+}
+
+// selectPrevious selects the option of the previous hop that lets this one carry the most.
+func (o *hopOption) selectPrevious(previous []hopOption, setOff bool) {
+	o.width, o.previousIndex = 0, 0
+	for index := range previous {
+		width := min(previous[index].width, o.debt)
+		if !setOff || previous[index].ledger != o.ledger {
+			width = min(width, o.cash)
+		}
+		if width > o.width {
+			o.width, o.previousIndex = width, index
+		}
+	}
+}

@@ -1,0 +1,339 @@
+// Package pairgraph holds the graph that the online finder searches. It has one
+// arc for each debtor and creditor, labelled with the ledgers on which that debt
+// can be netted, and no amounts. Fundable has the meaning given in package graph.
+//
+// Searches run concurrently with each other, and with one goroutine at a time
+// that calls RemoveLedger and SetConstraints. Those calls may only remove
+// cycles meanwhile, so a search that finds none is right. Every other change
+// needs exclusive access.
+package pairgraph
+
+import (
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// Direction selects a participant's creditors or its debtors.
+type Direction uint8
+
+// Forward leads from a debtor to its creditors, and Backward from a creditor to its debtors.
+const (
+	Forward Direction = iota
+	Backward
+)
+
+// scannedArcCount is the length of the start of a list in which an arc is found
+// by scanning, so that moving it there needs no look-up of its pair.
+const scannedArcCount = 16
+
+// Pair is a debtor and one of its creditors.
+type Pair struct {
+	Debtor, Creditor int32
+}
+
+// Reverse returns the pair with its roles exchanged.
+func (p Pair) Reverse() Pair {
+	return Pair{Debtor: p.Creditor, Creditor: p.Debtor}
+}
+
+func (p Pair) getKey() uint64 {
+	return uint64(p.Debtor)<<32 | uint64(p.Creditor)
+}
+
+// getEnds returns the participant whose list in direction holds the pair's arc, and the other one.
+func (p Pair) getEnds(direction Direction) (owner, neighbor int32) {
+	if direction == Forward {
+		return p.Debtor, p.Creditor
+	}
+	return p.Creditor, p.Debtor
+}
+
+// Marks is a set of flags that the graph stores for its user. A pair with a mark is kept without ledgers.
+type Marks uint8
+
+type pairRecord struct {
+	ledgers uint64
+	// positions holds the index of the arc in each direction's list, if it is at least scannedArcCount.
+	positions [2]int32
+	marks     Marks
+	isListed  bool
+}
+
+// Constraints limits the cycles through one participant.
+type Constraints struct {
+	// Unfunded holds the ledgers on which it can pay only by set-off.
+	Unfunded graph.LedgerSet
+	// Blocked holds the ledgers on which it may neither pay nor be paid.
+	Blocked graph.LedgerSet
+}
+
+// A bit table has two bits for each participant, so that it stays in the level-2 cache.
+const (
+	participantsPerWord = 32
+	traitHasArcs        = 1
+	traitIsConstrained  = 2
+)
+
+func getBitPosition(participant int32) (wordIndex int, shift uint) {
+	return int(uint32(participant) / participantsPerWord), uint(participant) % participantsPerWord * 2
+}
+
+// Graph is a debt graph of participants that are numbered from 0.
+type Graph struct {
+	setOff bool
+	pairs  compact.Map[pairRecord]
+	// One list handle refers to the same positions in both arenas, which change in step.
+	// Most scans read only neighbors. The arc of an emptied pair leads back to its owner.
+	lists      [2][]compact.List
+	neighbors  compact.Arena[int32]
+	arcLedgers compact.Arena[uint64]
+	// traits is a bit table for each direction.
+	traits [2][]uint64
+	// constraints holds Unfunded and Blocked for each participant.
+	constraints [][2]uint64
+	// usedLedgers holds every ledger that an arc has had.
+	usedLedgers graph.LedgerSet
+	// emptied holds the pairs that wait for RemoveEmptyPairs.
+	emptied    []Pair
+	prefetcher compact.Prefetcher
+}
+
+// New returns a graph without participants.
+func New(setOff bool) *Graph {
+	return &Graph{setOff: setOff}
+}
+
+// GetParticipantCount returns the number of participants.
+func (g *Graph) GetParticipantCount() int {
+	return len(g.constraints)
+}
+
+// AddParticipant adds a participant without debts or constraints.
+func (g *Graph) AddParticipant() {
+	for direction := range g.lists {
+		if len(g.constraints)%participantsPerWord == 0 {
+			g.traits[direction] = append(g.traits[direction], 0)
+		}
+		g.lists[direction] = append(g.lists[direction], compact.List{})
+	}
+	g.constraints = append(g.constraints, [2]uint64{})
+}
+
+// GetConstraints returns the constraints of participant.
+func (g *Graph) GetConstraints(participant int32) Constraints {
+	record := &g.constraints[participant]
+	return Constraints{
+		Unfunded: graph.LedgerSet(atomic.LoadUint64(&record[0])), Blocked: graph.LedgerSet(atomic.LoadUint64(&record[1])),
+	}
+}
+
+// IsConstrained reports whether participant has an unfunded or a blocked ledger.
+func (g *Graph) IsConstrained(participant int32) bool {
+	wordIndex, shift := getBitPosition(participant)
+	return atomic.LoadUint64(&g.traits[Forward][wordIndex])>>shift&traitIsConstrained != 0
+}
+
+// SetConstraints replaces the constraints of participant.
+func (g *Graph) SetConstraints(participant int32, constraints Constraints) {
+	atomic.StoreUint64(&g.constraints[participant][0], uint64(constraints.Unfunded))
+	atomic.StoreUint64(&g.constraints[participant][1], uint64(constraints.Blocked))
+	if isConstrained := constraints != (Constraints{}); isConstrained != g.IsConstrained(participant) {
+		wordIndex, shift := getBitPosition(participant)
+		for _, traits := range g.traits {
+			atomic.StoreUint64(&traits[wordIndex], traits[wordIndex]^traitIsConstrained<<shift)
+		}
+	}
+}
+
+// GetLedgers returns the ledgers of pair.
+func (g *Graph) GetLedgers(pair Pair) graph.LedgerSet {
+	if record := g.pairs.Find(pair.getKey()); record != nil {
+		return graph.LedgerSet(atomic.LoadUint64(&record.ledgers))
+	}
+	return 0
+}
+
+// AddLedger adds ledger to pair, and returns the pair's previous ledgers.
+func (g *Graph) AddLedger(pair Pair, ledger graph.Ledger) (previous graph.LedgerSet) {
+	record := g.pairs.Insert(pair.getKey())
+	if previous = graph.LedgerSet(record.ledgers); previous.Contains(ledger) {
+		return previous
+	}
+	g.usedLedgers |= ledger.AsSet()
+	record.ledgers |= uint64(ledger.AsSet())
+	for direction := range Backward + 1 {
+		owner, neighbor := pair.getEnds(direction)
+		list := &g.lists[direction][owner]
+		position := list.GetLength()
+		if record.isListed {
+			position = g.findArc(pair, record, direction)
+		} else {
+			g.resizeList(direction, owner, position+1)
+			record.positions[direction] = int32(position)
+		}
+		g.neighbors.Get(*list)[position], g.arcLedgers.Get(*list)[position] = neighbor, record.ledgers
+	}
+	record.isListed = true
+	return previous
+}
+
+// RemoveLedger removes ledger from pair, if it is there.
+func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
+	record := g.pairs.Find(pair.getKey())
+	if record == nil || !graph.LedgerSet(record.ledgers).Contains(ledger) {
+		return
+	}
+	ledgers := record.ledgers &^ uint64(ledger.AsSet())
+	for direction := range Backward + 1 {
+		owner, _ := pair.getEnds(direction)
+		list, position := g.lists[direction][owner], g.findArc(pair, record, direction)
+		if atomic.StoreUint64(&g.arcLedgers.Get(list)[position], ledgers); ledgers == 0 {
+			atomic.StoreInt32(&g.neighbors.Get(list)[position], owner)
+			record.positions[direction] = int32(position)
+		}
+	}
+	if atomic.StoreUint64(&record.ledgers, ledgers); ledgers == 0 {
+		g.emptied = append(g.emptied, pair)
+	}
+}
+
+// findArc returns the position of the arc of a listed pair.
+func (g *Graph) findArc(pair Pair, record *pairRecord, direction Direction) int {
+	owner, neighbor := pair.getEnds(direction)
+	neighbors := g.neighbors.Get(g.lists[direction][owner])
+	if position := slices.Index(neighbors[:min(len(neighbors), scannedArcCount)], neighbor); position >= 0 {
+		return position
+	}
+	return int(record.positions[direction])
+}
+
+func (g *Graph) resizeList(direction Direction, owner int32, length int) {
+	list := &g.lists[direction][owner]
+	sameList := *list
+	g.neighbors.Resize(list, length)
+	g.arcLedgers.Resize(&sameList, length)
+	wordIndex, shift := getBitPosition(owner)
+	if g.traits[direction][wordIndex] &^= traitHasArcs << shift; length > 0 {
+		g.traits[direction][wordIndex] |= traitHasArcs << shift
+	}
+}
+
+// RemoveEmptyPairs frees the arcs of the pairs that have lost their last ledger.
+func (g *Graph) RemoveEmptyPairs() {
+	for batch := range slices.Chunk(g.emptied, prefetchCount) {
+		g.PrefetchPairs(&g.prefetcher, batch)
+		for _, pair := range batch {
+			record := g.pairs.Find(pair.getKey())
+			if record == nil || record.ledgers != 0 || !record.isListed {
+				continue
+			}
+			g.removeArc(Forward, pair.Debtor, int(record.positions[Forward]))
+			g.removeArc(Backward, pair.Creditor, int(record.positions[Backward]))
+			if record.isListed = false; record.marks == 0 {
+				g.pairs.Remove(pair.getKey())
+			}
+		}
+	}
+	g.emptied = g.emptied[:0]
+}
+
+// removeArc frees the emptied arc at position. It fills the hole from the end of the list, but never moves
+// another emptied arc, whose pair is unknown. Such an arc stays in place until it is at the end.
+func (g *Graph) removeArc(direction Direction, owner int32, position int) {
+	list := g.lists[direction][owner]
+	neighbors, ledgers := g.neighbors.Get(list), g.arcLedgers.Get(list)
+	last := len(neighbors) - 1
+	for last >= position && neighbors[last] == owner {
+		last--
+	}
+	if last > position {
+		neighbors[position], ledgers[position] = neighbors[last], ledgers[last]
+		if moved := (Pair{Debtor: owner, Creditor: neighbors[last]}); position >= scannedArcCount {
+			moved.Debtor, moved.Creditor = moved.getEnds(direction)
+			g.pairs.Find(moved.getKey()).positions[direction] = int32(position)
+		}
+		last--
+	}
+	g.resizeList(direction, owner, last+1)
+}
+
+// GetMarks returns the marks of pair.
+func (g *Graph) GetMarks(pair Pair) Marks {
+	if record := g.pairs.Find(pair.getKey()); record != nil {
+		return record.marks
+	}
+	return 0
+}
+
+// AddMark sets mark on a pair that has a ledger. It reports false if the pair has none, or already has mark.
+func (g *Graph) AddMark(pair Pair, mark Marks) bool {
+	record := g.pairs.Find(pair.getKey())
+	if record == nil || record.ledgers == 0 || record.marks&mark != 0 {
+		return false
+	}
+	record.marks |= mark
+	return true
+}
+
+// RemoveMark clears a mark that pair has, and reports whether the pair has a ledger.
+func (g *Graph) RemoveMark(pair Pair, mark Marks) (hasLedger bool) {
+	record := g.pairs.Find(pair.getKey())
+	if record.marks &^= mark; record.marks == 0 && !record.isListed {
+		g.pairs.Remove(pair.getKey())
+		return false
+	}
+	return record.ledgers != 0
+}
+
+// ListArcs visits the neighbors of participant in direction, with the ledgers of each pair.
+func (g *Graph) ListArcs(participant int32, direction Direction) iter.Seq2[int32, graph.LedgerSet] {
+	return func(yield func(int32, graph.LedgerSet) bool) {
+		list := g.lists[direction][participant]
+		neighbors, arcLedgers := g.neighbors.Get(list), g.arcLedgers.Get(list)
+		for position := range neighbors {
+			neighbor, ledgers := atomic.LoadInt32(&neighbors[position]), atomic.LoadUint64(&arcLedgers[position])
+			if ledgers != 0 && !yield(neighbor, graph.LedgerSet(ledgers)) {
+				return
+			}
+		}
+	}
+}
+
+// CopyPairs returns every pair that has a ledger.
+func (g *Graph) CopyPairs() []Pair {
+	pairs := make([]Pair, 0, g.pairs.GetCount())
+	for debtor, list := range g.lists[Forward] {
+		for _, creditor := range g.neighbors.Get(list) {
+			if creditor != int32(debtor) {
+				pairs = append(pairs, Pair{Debtor: int32(debtor), Creditor: creditor})
+			}
+		}
+	}
+	return pairs
+}
+
+// PrefetchPair queues the record of pair.
+func (g *Graph) PrefetchPair(prefetcher *compact.Prefetcher, pair Pair) {
+	g.pairs.Prefetch(prefetcher, pair.getKey())
+}
+
+// PrefetchPairs loads what adding or removing a ledger of each of pairs changes.
+func (g *Graph) PrefetchPairs(prefetcher *compact.Prefetcher, pairs []Pair) {
+	for _, pair := range pairs {
+		g.PrefetchPair(prefetcher, pair)
+		compact.Prefetch(prefetcher, &g.lists[Forward][pair.Debtor])
+		compact.Prefetch(prefetcher, &g.lists[Backward][pair.Creditor])
+	}
+	prefetcher.Flush()
+	for _, pair := range pairs {
+		for _, list := range [2]compact.List{g.lists[Forward][pair.Debtor], g.lists[Backward][pair.Creditor]} {
+			compact.PrefetchEnds(prefetcher, g.neighbors.Get(list))
+			compact.PrefetchEnds(prefetcher, g.arcLedgers.Get(list))
+		}
+	}
+	prefetcher.Flush()
+}
