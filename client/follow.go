@@ -46,7 +46,22 @@ func (c *Client) FollowParticipant(ctx context.Context, request *pb.StreamPartic
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	parts := partJoiner[*pb.LedgerEvent]{}
-	return followStream(ctx, c, c.StreamParticipantEvents, request, func(batch *pb.LedgerEventBatch) error {
+	initialLedgerCount := len(request.Ledgers)
+	open := func(
+		ctx context.Context, request *pb.StreamParticipantEventsRequest,
+	) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error) {
+		if request.FromTip && initialLedgerCount == 0 {
+			network, err := c.GetNetwork(ctx, &pb.GetNetworkRequest{})
+			if err != nil {
+				return nil, err
+			}
+			initialLedgerCount = len(network.Ledgers)
+		}
+		// A ledger that is added later is read from its beginning.
+		request.FromTip = request.FromTip && (len(request.Ledgers) > 0 || len(request.AfterCursors) < initialLedgerCount)
+		return c.StreamParticipantEvents(ctx, request)
+	}
+	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {
 		request.AfterCursors[batch.Ledger] = batch.Cursor
 		if !parts.addPart(batch.Ledger, batch.Cursor, &batch.Events) {
 			return nil

@@ -44,9 +44,9 @@ type Processes interface {
 
 // Controller is the Injector that acts on nodes. Faults may overlap.
 type Controller struct {
-	settings  config.Settings
-	nodes     Nodes
-	processes Processes
+	getSettings func() config.Settings
+	nodes       Nodes
+	processes   Processes
 
 	// mutex also orders the states that are sent to the nodes.
 	mutex  sync.Mutex
@@ -65,12 +65,15 @@ type activeFault struct {
 // NewController returns a controller. With nil processes, it supports only the
 // faults that act inside a node.
 func NewController(settings config.Settings, nodes Nodes, processes Processes) *Controller {
-	return &Controller{settings: settings, nodes: nodes, processes: processes, active: map[uint64]*activeFault{}}
+	return &Controller{
+		getSettings: func() config.Settings { return settings },
+		nodes:       nodes, processes: processes, active: map[uint64]*activeFault{},
+	}
 }
 
 // StartFault implements Injector.
 func (c *Controller) StartFault(ctx context.Context, fault Fault) (Injection, error) {
-	if err := fault.Validate(c.settings); err != nil {
+	if err := fault.Validate(c.getSettings()); err != nil {
 		return Injection{}, err
 	}
 	target, _ := parseTargetSyntax(fault.Target)
@@ -155,7 +158,7 @@ func (c *Controller) disruptProcesses(ctx context.Context, active *activeFault) 
 }
 
 func (c *Controller) resolveTarget(ctx context.Context, target Target) ([]config.NodeID, error) {
-	candidates := target.listCandidates(c.settings)
+	candidates := target.listCandidates(c.getSettings())
 	if target.Selector == SelectAll {
 		return candidates, nil
 	}

@@ -16,6 +16,7 @@ import (
 // RegisterSupervisor lets the admin and the gateways inject faults into local.
 func RegisterSupervisor(server grpc.ServiceRegistrar, local *cluster.Local) {
 	controller := NewController(local.Config.Settings, local, local)
+	controller.getSettings = local.GetSupervisedSettings
 	pb.RegisterSupervisorServiceServer(server, &supervisorServer{controller: controller})
 }
 
@@ -44,7 +45,7 @@ func (s *supervisorServer) StartFault(ctx context.Context, request *pb.StartFaul
 		ValueMS:    request.ValueMs,
 		Percent:    request.Percent,
 	}
-	if err := fault.Validate(s.controller.settings); err != nil {
+	if err := fault.Validate(s.controller.getSettings()); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	// A gateway that asks for its own end must not cancel the fault by ending.

@@ -216,6 +216,9 @@ func (a *Access) waitForAddedNodes(ctx context.Context, ids []config.NodeID, tim
 	return ctx.Err()
 }
 
+// GetSupervisedSettings returns settings whose counts include the nodes that were added since Start.
+func (l *Local) GetSupervisedSettings() config.Settings { return *l.supervisedSettings.Load() }
+
 // superviseAdditions starts the nodes that AddNodes writes into the cluster file, until ctx ends.
 func (l *Local) superviseAdditions(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, additionPollInterval) {
@@ -224,6 +227,7 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		isGrown := false
 		for _, node := range cluster.Nodes {
 			if l.getProcess(node.ID) != nil {
 				continue
@@ -236,6 +240,10 @@ func (l *Local) superviseAdditions(ctx context.Context) {
 			}
 			l.network.SetCluster(cluster)
 			l.supervisors.Go(l.addProcess(node.ID).superviseChild)
+			isGrown = true
+		}
+		if isGrown {
+			l.supervisedSettings.Store(&cluster.Settings)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/server/config"
@@ -100,6 +101,7 @@ func waitForCyclesOnEachShard(t *testing.T, api *client.Client, shardCount int) 
 func TestGrowthUnderLoadThenRestore(t *testing.T) {
 	started := clustertest.Start(t, "finder_count=0")
 	api := started.NewOperatorClient()
+	earlierBackup, _ := createBackup(t, started)
 	running := startLoad(t, api)
 	ledgersBefore := started.Config.Settings.GetLedgers()
 	for _, addition := range []cluster.Addition{
@@ -113,6 +115,9 @@ func TestGrowthUnderLoadThenRestore(t *testing.T) {
 		actual[3].CommitDelay != 5*time.Millisecond {
 		t.Errorf("ledgers = %v, expected %v and one with commit_delay=5ms", actual, ledgersBefore)
 	}
+	// A fault can name an added node.
+	_, restart := started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/4/follower"})
+	restart()
 	requireSettlement(t, api, "across", [2]uint32{1, 4})
 	waitForCyclesOnEachShard(t, api, 3)
 	running.requireNoFailure()
@@ -123,6 +128,12 @@ func TestGrowthUnderLoadThenRestore(t *testing.T) {
 	release()
 	if crashes := started.GetCrashes(); len(crashes) > 0 {
 		t.Errorf("crashes = %v, expected none", crashes)
+	}
+
+	lostLedgers := map[uint32]bool{}
+	loss, err := started.MeasureLoss(t.Context(), earlierBackup, func(event cluster.LostEvent) { lostLedgers[event.Ledger] = true })
+	if err != nil || len(loss.UnreadLedgers) > 0 || !lostLedgers[4] {
+		t.Errorf("MeasureLoss = %+v, %v on ledgers %v; expected a loss on the added ledger 4", loss, err, lostLedgers)
 	}
 
 	backup, _ := createBackup(t, started)
@@ -201,6 +212,30 @@ func TestGrowthOnSeparateHosts(t *testing.T) {
 	waitForCyclesOnEachShard(t, api, 2)
 	running.requireNoFailure()
 	running.requireRepetitionsFindOutcomes(api)
+}
+
+func TestStreamFromTipReadsAnAddedLedgerFromItsBeginning(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	api := started.NewOperatorClient()
+	depositFunds(t, api, "alice", "before")
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	request := &pb.StreamParticipantEventsRequest{Participant: "alice", FromTip: true}
+	err := api.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
+		if started.Config.Settings.LedgerCount == 1 {
+			// The stream cannot reopen before the deposit.
+			addNodes(t, started.Access, newAddition(config.RoleLedger))
+			_, err := api.Deposit(ctx, &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 1, RequestId: "after"})
+			return err
+		}
+		if batch.Ledger == 2 && len(batch.Events) > 0 {
+			return errEndOfRead
+		}
+		return nil
+	})
+	if !errors.Is(err, errEndOfRead) {
+		t.Errorf("FollowParticipant = %v, expected the deposit on ledger 2", err)
+	}
 }
 
 // superviseNode runs a node from its host's directory, and restarts it after a clean exit, as systemd would.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -62,14 +63,15 @@ func (c Crash) Error() string {
 type Local struct {
 	*Access
 
-	options       Options
-	lockFile      *os.File
-	ports         portReservations
-	supervisors   sync.WaitGroup
-	server        *grpc.Server
-	failStart     context.CancelCauseFunc
-	stopOnce      sync.Once
-	stopAdditions func()
+	options            Options
+	lockFile           *os.File
+	ports              portReservations
+	supervisors        sync.WaitGroup
+	server             *grpc.Server
+	failStart          context.CancelCauseFunc
+	stopOnce           sync.Once
+	stopAdditions      func()
+	supervisedSettings atomic.Pointer[config.Settings]
 
 	mutex     sync.Mutex
 	processes map[config.NodeID]*process
@@ -112,6 +114,7 @@ func (l *Local) launchNodes() (err error) {
 	if l.Access, err = Open(layout.clusterFile); err != nil {
 		return err
 	}
+	l.supervisedSettings.Store(&l.Config.Settings)
 	for _, node := range l.Config.Nodes {
 		l.addProcess(node.ID)
 	}

@@ -47,8 +47,8 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 			backup.ClusterID, a.ClusterFile, a.Config.ID)
 	}
 	loss := Loss{UnreadLedgers: map[uint32]string{}}
-	for _, ledger := range backup.Settings.GetLedgers() {
-		backupCursor, err := backup.readSnapshotIndex(backup.Groups[ledger.ID-1])
+	for _, ledger := range a.Config.Settings.GetLedgers() {
+		backupCursor, err := backup.readSnapshotIndex(ledger.ID)
 		if err != nil {
 			return loss, err
 		}
@@ -79,8 +79,13 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 	return loss, ctx.Err()
 }
 
-// readSnapshotIndex returns the cursor that divides the events in a snapshot from the later ones.
-func (b *Backup) readSnapshotIndex(entry GroupSnapshot) (uint64, error) {
+// readSnapshotIndex returns the cursor that divides the events in a snapshot from the later ones. It is
+// 0 for a ledger that was added after the backup.
+func (b *Backup) readSnapshotIndex(ledger uint32) (uint64, error) {
+	if int(ledger) > b.Settings.LedgerCount {
+		return 0, nil
+	}
+	entry := b.Groups[ledger-1]
 	file, err := os.Open(entry.getPath(b.directory))
 	if err != nil {
 		return 0, err

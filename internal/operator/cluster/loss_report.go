@@ -33,7 +33,7 @@ func (a *Access) WriteLossReport(ctx context.Context, backup *Backup, directory 
 		}
 	}
 	var format dayfile.Format
-	for _, ledger := range backup.Settings.GetLedgers() {
+	for _, ledger := range a.Config.Settings.GetLedgers() {
 		format.DecimalPlaces = append(format.DecimalPlaces, ledger.Decimals)
 	}
 	legsFile, err := format.CreateLegFile(directory)

@@ -1,0 +1,50 @@
+# Growing a running cluster
+
+## The problem
+
+The counts of ledgers, shards, finders and gateways were fixed at the first start, and a restore kept them. A network could not
+take a 15th ledger without losing its data.
+
+## Who learns of a new node, and when
+
+The cluster file says where nodes are, and the stored settings say which are in service. A file may add nodes to the stored
+settings, and never lack one. `cluster add` writes the file, waits until the new nodes are ready and every node has loaded it,
+and only then stores the counts. An interrupted addition is just such a file, so `cluster restart` can complete it.
+
+| Option | Verdict |
+|---|---|
+| Restart all nodes with the new counts | 48 restarts with a state to load, and the replicas of a group disagree about the counts meanwhile. |
+| Resize every role in place | The gateway indexes a dozen structures by ledger or shard, without locks. |
+| Rebuild the driver within a term | Proposals of the old driver could commit after the new one has read the state. An election excludes that. |
+| **Ledgers have room for 64 peers, finders rebuild their view, coordinators and gateways restart** | Chosen. These paths existed. |
+
+Commit delays and skews were interpolated over `ledger_count`, so a 15th ledger would have stepped the other clocks by up to
+4 s. They now depend on the initial count. A new group's first settings have revision 1, as an old group's may, so gateways
+follow only the initial groups.
+
+## The shard of a submission ID
+
+An ID is remembered for 400 days by the shard that admitted it, as a digest. With `hash % count`, a repetition would go to
+another shard and settle again.
+
+| Option | Verdict |
+|---|---|
+| Move the used IDs | Hundreds of millions of entries, and outcomes in history too; cycles in flight need a fence anyway. |
+| The shard in the ID | Clients choose IDs. |
+| Gateways query the old shard, then submit to the new one | A gateway with the old count can submit between the two steps. |
+| **The old shard decides, in its log** | Chosen. |
+
+Shard N takes the IDs whose hash with the seed N is divisible by N, so load stays even and IDs move only to later shards. A
+submission goes to its first shard. That shard answers a known ID as ever. For an unknown ID that has a later shard under the
+*logged* count it answers `wrong_shard`, and will do so for ever, because counts only rise. The gateway then tries the next.
+No order of the shards' switches, and no stale gateway, can make two shards admit one ID. A refusal that a gateway derived
+while a shard was down follows the same path.
+
+The cost is a Raft round for each further shard visited: 1.5 visits on average after growing from one shard to two, and 2.1
+with four. The initial shards still decode and log every submission. The finder's IDs are unique by construction and go to
+any shard, so found cycles scale fully.
+
+## What else depended on the counts
+
+- The loss report of a restore read the backup's ledgers only, and would have omitted everything on an added one.
+- `FollowParticipant` from the tip would have started an added ledger at its tip too, whenever the stream happened to reopen.
