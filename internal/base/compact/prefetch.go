@@ -21,11 +21,11 @@ func Prefetch[T any](prefetcher *Prefetcher, element *T) {
 // PrefetchWhole queues every cache line of element, which must not be nil or empty.
 func PrefetchWhole[T any](prefetcher *Prefetcher, element *T) {
 	const lineBytes = 64
-	content := unsafe.Slice((*byte)(unsafe.Pointer(element)), unsafe.Sizeof(*element))
-	for offset := 0; offset < len(content)-1; offset += lineBytes {
-		Prefetch(prefetcher, &content[offset])
+	last := unsafe.Sizeof(*new(T)) - 1
+	for offset := uintptr(0); offset < last; offset += lineBytes {
+		prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Add(unsafe.Pointer(element), offset)))
 	}
-	Prefetch(prefetcher, &content[len(content)-1])
+	prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Add(unsafe.Pointer(element), last)))
 }
 
 // PrefetchEnds queues the first and the last element of a slice, which may be empty.

@@ -153,6 +153,13 @@ func (s *SharedSlab[T]) Add(element T) int32 {
 	return index
 }
 
+// PrefetchFree queues the slots that the next count calls of Add will reuse.
+func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
+	for _, index := range s.freeIndexes[max(len(s.freeIndexes)-count, 0):] {
+		PrefetchWhole(prefetcher, s.array.Get(index))
+	}
+}
+
 // Remove zeroes the element at index and frees the index.
 func (s *SharedSlab[T]) Remove(index int32) {
 	var zero T

@@ -22,6 +22,10 @@ type Text struct {
 	cellLow, cellHigh, length uint16
 }
 
+func newText(cell uint32, length int) Text {
+	return Text{cellLow: uint16(cell), cellHigh: uint16(cell >> 16), length: uint16(length)}
+}
+
 // GetLength returns the number of bytes.
 func (t Text) GetLength() int { return int(t.length) }
 
@@ -29,8 +33,9 @@ func (t Text) getCell() uint32 { return uint32(t.cellHigh)<<16 | uint32(t.cellLo
 
 func (t Text) getLineIndex() int32 { return int32(t.getCell() / cellsPerLine) }
 
+// sliceLine avoids indexing line, whose nil check would be a cache miss.
 func (t Text) sliceLine(line *textLine) []byte {
-	return unsafe.Slice(&line[t.getCell()%cellsPerLine*cellBytes], t.length)
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(line), t.getCell()%cellsPerLine*cellBytes)), t.length)
 }
 
 // getCellCount rounds a long text up to a power of two, so that few sizes of block exist.
@@ -54,9 +59,7 @@ type SharedText struct {
 // Allocate returns a text of length bytes, from 1 to MaxTextBytes, and its
 // content, which the caller fills before the next Capture.
 func (s *SharedText) Allocate(length int) (Text, []byte) {
-	text := Text{length: uint16(length)}
-	cell := s.allocateBlock(text.getCellCount())
-	text.cellLow, text.cellHigh = uint16(cell), uint16(cell>>16)
+	text := newText(s.allocateBlock(newText(0, length).getCellCount()), length)
 	return text, text.sliceLine(s.lines.Modify(text.getLineIndex()))
 }
 
@@ -74,6 +77,16 @@ func (s *SharedText) allocateBlock(cellCount uint32) (cell uint32) {
 	}
 	s.nextCell += cellCount
 	return s.nextCell - cellCount
+}
+
+// PrefetchFree queues the blocks that the next count texts of length bytes will reuse.
+func (s *SharedText) PrefetchFree(prefetcher *Prefetcher, length, count int) {
+	if length > 0 && length <= MaxTextBytes && s.freeCells != nil {
+		free := s.freeCells[newText(0, length).getCellCount()]
+		for _, cell := range free[max(len(free)-count, 0):] {
+			PrefetchEnds(prefetcher, s.Get(newText(cell, length)))
+		}
+	}
 }
 
 // AddString stores a copy of a non-empty value.

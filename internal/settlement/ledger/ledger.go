@@ -138,6 +138,15 @@ func (l *Ledger) finishStep() {
 	l.archiveSubmissions()
 }
 
+// finishBatch frees what a batch of prefetched commands has ended while that is still
+// in the processor's cache, unless a queue that awaits its recheck may refer to it.
+func (l *Ledger) finishBatch() {
+	if len(l.changedQueues) == 0 {
+		l.archiveSubmissions()
+		l.removeClosedObligations()
+	}
+}
+
 // applyRequest returns the encoded response if needsResponse.
 func (l *Ledger) applyRequest(request machine.Request, needsResponse bool) []byte {
 	l.notify = request.Caller != machine.RoleCoordinator

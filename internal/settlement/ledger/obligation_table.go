@@ -16,9 +16,10 @@ const orderStepsPerClosing = 4
 
 // obligation mirrors pb.Obligation, which documents the fields.
 type obligation struct {
+	// sequence comes first, so that compactOrder reads one cache line.
+	sequence                            uint64
 	amount, pending, settled, cancelled int64
 	postedAmount, postedAtMS            int64
-	sequence                            uint64
 	// lastPaymentCursor is that of the last entry that paid a part, or 0.
 	lastPaymentCursor uint64
 	debtor, creditor  int32
@@ -174,7 +175,7 @@ func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Pref
 	for end := min(t.gap.end+stepCount, t.order.GetLength()); t.gap.end < end; {
 		batchEnd := min(t.gap.end+prefetchBatchSize, end)
 		for position := t.gap.end; position < batchEnd; position++ {
-			compact.Prefetch(prefetcher, &t.records.Get(t.order.Get(position).index).sequence)
+			compact.Prefetch(prefetcher, t.records.Get(t.order.Get(position).index))
 		}
 		prefetcher.Flush()
 		for ; t.gap.end < batchEnd; t.gap.end++ {

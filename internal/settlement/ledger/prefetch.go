@@ -59,9 +59,14 @@ func (l *Ledger) prefetchWrites(writes []wire.Write, postKeys []machine.IDKey) {
 		for side, number := range parties.numbers {
 			// A new pair is linked to the first of each list.
 			if index == compact.None && number != compact.None {
-				l.prefetchPairLinks(l.accounts.records.Get(number).firstPairs[side], side)
+				l.prefetchPair(l.accounts.records.Get(number).firstPairs[side])
 			}
 		}
+	}
+	if count := len(s.parties); count > 0 {
+		l.obligations.records.PrefetchFree(&s.prefetcher, count)
+		l.obligations.texts.PrefetchFree(&s.prefetcher, idOffset+len(writes[s.parties[0].commandIndex].Post.ID), count)
+		l.pairs.records.PrefetchFree(&s.prefetcher, count)
 	}
 	l.prefetchPairs()
 	l.prefetchTreeEdges(childNewer)
@@ -130,7 +135,14 @@ func (l *Ledger) prefetchParties() {
 
 // prefetchNewLegs loads the pairs of Reserve commands, and the obligations that they will pay.
 func (l *Ledger) prefetchNewLegs(commands []wire.Command) {
-	s := &l.prefetching
+	s, t, count := &l.prefetching, &l.swaps, len(l.prefetching.parties)
+	if count == 0 {
+		return
+	}
+	t.submissions.PrefetchFree(&s.prefetcher, count)
+	t.records.PrefetchFree(&s.prefetcher, count)
+	t.legs.PrefetchFree(&s.prefetcher, count)
+	t.texts.PrefetchFree(&s.prefetcher, len(commands[s.parties[0].commandIndex].Terms.SubmissionID), count)
 	for _, parties := range s.parties {
 		s.pairs = append(s.pairs, l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor])))
 		for id := range commands[parties.commandIndex].Allocations.Iterate() {
@@ -147,18 +159,16 @@ func (l *Ledger) prefetchNewLegs(commands []wire.Command) {
 	l.prefetchObligations()
 }
 
-func (l *Ledger) prefetchPairLinks(index int32, side int) {
+func (l *Ledger) prefetchPair(index int32) {
 	if index != compact.None {
-		compact.Prefetch(&l.prefetching.prefetcher, &l.pairs.records.Get(index).links[side])
+		compact.PrefetchWhole(&l.prefetching.prefetcher, l.pairs.records.Get(index))
 	}
 }
 
 func (l *Ledger) prefetchPairs() {
 	s := &l.prefetching
 	for _, index := range s.pairs {
-		if index != compact.None {
-			compact.PrefetchWhole(&s.prefetcher, l.pairs.records.Get(index))
-		}
+		l.prefetchPair(index)
 	}
 	s.prefetcher.Flush()
 }
@@ -265,9 +275,9 @@ func (l *Ledger) prefetchRemovals(batch []closedObligation) {
 		l.obligations.index.Prefetch(prefetcher, closed.hash)
 		if owner := l.pairs.records.Get(closed.pair); owner.isEmpty() {
 			l.pairs.index.Prefetch(prefetcher, hashPair(owner.accounts[sideDebtor], owner.accounts[sideCreditor]))
-			for side, links := range owner.links {
-				l.prefetchPairLinks(links.previous, side)
-				l.prefetchPairLinks(links.next, side)
+			for _, links := range owner.links {
+				l.prefetchPair(links.previous)
+				l.prefetchPair(links.next)
 			}
 		}
 	}

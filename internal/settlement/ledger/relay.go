@@ -114,6 +114,7 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 		for index := range batch {
 			l.applyReveal(command.SourceLedger, &batch[index])
 		}
+		l.finishBatch()
 	}
 	source.reveals = source.reveals[source.findReveal(command.AcknowledgedMs):]
 	if command.ToMs > source.watermarkMS {

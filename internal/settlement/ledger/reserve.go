@@ -52,9 +52,14 @@ func (l *Ledger) reserveLeg(command *wire.Command) swapResult {
 func (l *Ledger) isRepetition(existing *leg, command *wire.Command) bool {
 	reader := l.newSwapReader()
 	payer, payee := reader.getParties(existing)
-	return payer == command.Payer && payee == command.Payee && existing.isSetOff == command.SetOff &&
-		existing.isPairLeg == (len(command.Allocations) == 0) &&
-		(existing.isPairLeg || bytes.Equal(l.getAllocations(existing), command.Allocations))
+	if payer != command.Payer || payee != command.Payee || existing.isSetOff != command.SetOff {
+		return false
+	}
+	if len(command.Allocations) == 0 {
+		// The journal does not record who chose the allocations of a claimed leg.
+		return existing.isPairLeg || existing.getState() == pb.LegClaimed
+	}
+	return !existing.isPairLeg && bytes.Equal(l.getAllocations(existing), command.Allocations)
 }
 
 // checkNewLeg returns why a leg cannot be granted now, if it cannot.

@@ -78,6 +78,7 @@ func (l *Ledger) applyCommandBatch(request machine.Request, needsResponse bool) 
 				response = l.appendResult(response, &result)
 			}
 		}
+		l.finishBatch()
 	}
 	clear(buffer[:])
 	return response
