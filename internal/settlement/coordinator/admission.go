@@ -29,7 +29,9 @@ type byLedger[T any] [wire.MaxLedgers + 1]T
 // conditions is the logged policy and admission in the form that each submission reads.
 // An unmeasured ledger reads as healthy.
 type conditions struct {
-	unavailable                    wire.LedgerSet
+	unavailable wire.LedgerSet
+	// isLagging is true if any watcher lags by more than toleratedLagMS.
+	isLagging                      bool
 	commitDelaysMS, clockOffsetsMS byLedger[int64]
 	// watcherLagsMS is indexed by the watcher's ledger, then by the source.
 	watcherLagsMS byLedger[byLedger[int64]]
@@ -38,7 +40,8 @@ type conditions struct {
 // load counts the records by the status that a query reports for them.
 type load struct {
 	pendingCount, inDoubtCount, cancellingCount int
-	pendingCounts                               byLedger[int]
+	// pendingCounts is maintained only while conditions.isLagging.
+	pendingCounts byLedger[int]
 }
 
 // timing is what the admission conditions imply for one set of ledgers.
@@ -66,18 +69,21 @@ func (m *Machine) setConditions(policy *pb.CoordinatorPolicy, admission *pb.Admi
 		return
 	}
 	m.policy, m.admission = cmp.Or(policy, m.policy), cmp.Or(admission, m.admission)
-	previouslyUnavailable := m.conditions.unavailable
+	previouslyUnavailable, wasLagging := m.conditions.unavailable, m.conditions.isLagging
 	m.conditions = conditions{}
 	copy(m.conditions.commitDelaysMS[1:], m.policy.GetCommitDelaysMs())
 	for ledger := uint32(1); ledger <= wire.MaxLedgers; ledger++ {
 		condition := getCondition(m.admission, ledger)
 		m.conditions.clockOffsetsMS[ledger] = condition.GetClockOffsetMs()
 		copy(m.conditions.watcherLagsMS[ledger][1:], condition.GetWatcherLagMs())
+		if slices.Max(m.conditions.watcherLagsMS[ledger][:]) > toleratedLagMS {
+			m.conditions.isLagging = true
+		}
 		if condition.GetUnavailable() {
 			m.conditions.unavailable |= wire.NewLedgerSet(ledger)
 		}
 	}
-	if m.conditions.unavailable == previouslyUnavailable {
+	if m.conditions.unavailable == previouslyUnavailable && m.conditions.isLagging == wasLagging {
 		return
 	}
 	view := m.records.captureView()
@@ -192,6 +198,9 @@ func (m *Machine) exceedsLagLimit(ledgers []uint8) bool {
 
 // getAwaitedLedgers returns the unreachable ledgers that make a cycle IN_DOUBT.
 func (r *Record) getAwaitedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
+	if unavailable == 0 {
+		return r.awaitedLedgers
+	}
 	return r.awaitedLedgers | r.getLedgerSet()&unavailable
 }
 
@@ -205,6 +214,9 @@ func (m *Machine) countRecord(record *Record, delta int) {
 		m.load.inDoubtCount += delta
 	default:
 		m.load.pendingCount += delta
+		if !m.conditions.isLagging {
+			return
+		}
 		for ledgers := uint64(record.getLedgerSet()); ledgers != 0; ledgers &= ledgers - 1 {
 			m.load.pendingCounts[bits.TrailingZeros64(ledgers)+1] += delta
 		}

@@ -63,6 +63,7 @@ type application struct {
 	renderer   wire.Renderer
 	idKeys     []machine.IDKey
 	idHashes   []uint32
+	usedIDs    usedIDWriter
 	repeats    repeatReader
 }
 

@@ -63,14 +63,34 @@ func computeDigest(submission *wire.Submission) uint64 {
 	return xxhash.Sum64(fields)
 }
 
-// recordUsedID makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
-func recordUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
+// usedIDWriter stores used IDs in groups, whose cache misses overlap.
+type usedIDWriter struct {
+	keys    []machine.IDKey
+	records []machine.IDRecord
+}
+
+// addOutcome makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
+func (w *usedIDWriter) addOutcome(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
 	verdict := uint16(outcome.Status)<<reasonBits | uint16(outcome.Reason)
 	if outcome.NoWait {
 		verdict |= verdictNoWait
 	}
-	history.PutID(getIDKey(outcome.ID),
-		machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset, Verdict: verdict})
+	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset, Verdict: verdict}
+	if w.keys, w.records = append(w.keys, getIDKey(outcome.ID)), append(w.records, record); len(w.keys) == prefetchCount {
+		w.flushIDs(history)
+	}
+}
+
+// flushIDs precedes every read of a used ID, and the end of an entry.
+func (w *usedIDWriter) flushIDs(history machine.History) {
+	if len(w.keys) == 0 {
+		return
+	}
+	history.PrefetchIDs(w.keys)
+	for index, key := range w.keys {
+		history.PutID(key, w.records[index])
+	}
+	w.keys, w.records = w.keys[:0], w.records[:0]
 }
 
 // checkRepetition reports a conflict unless submission repeats the first use of its ID.

@@ -84,6 +84,7 @@ func (m *Machine) applySubmission(
 		return m.answerRepetitionInFlight(submission, record)
 	}
 	if idKey != nil {
+		m.usedIDs.flushIDs(m.history)
 		if used, isUsed := m.history.GetID(*idKey); isUsed {
 			return m.answerFinishedRepetition(submission, used)
 		}
