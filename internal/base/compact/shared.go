@@ -111,6 +111,11 @@ func (v *View[T]) Get(index int32) *T {
 	return v.chunks[index>>sharedChunkBits].getElement(index)
 }
 
+// GetRun returns the elements from index on that are contiguous in memory, at least one.
+func (v *View[T]) GetRun(index int32) []T {
+	return unsafe.Slice(v.Get(index), min(sharedChunkSize-index%sharedChunkSize, v.length-index))
+}
+
 // Release ends the view, which lets the array modify its chunks in place again.
 // Omitting it costs only copies. Later calls do nothing.
 func (v *View[T]) Release() {

@@ -15,7 +15,7 @@ const (
 	// maxReadCost bounds the work of one page to some tens of milliseconds. Reading
 	// a batch costs its size, and at least that of the block that is decompressed
 	// for it. Building an event's message costs eventCost.
-	maxReadCost  = 32 << 20
+	maxReadCost  = 16 << 20
 	minBatchCost = 64 << 10
 	eventCost    = 2 << 10
 	// maxCachedBytes bounds the batches that one Lookup holds.

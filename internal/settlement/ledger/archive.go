@@ -55,7 +55,10 @@ func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
 }
 
 // loadSubmission is readSubmission during Apply.
-func (l *Ledger) loadSubmission(id string) *pb.SubmissionRecord {
+func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionRecord {
+	if depth == searchKeys {
+		return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
+	}
 	record, err := readSubmission(l.journal.GetLookup(), l.buildKey(keySubmission, id), id)
 	requireReadable(err)
 	return record

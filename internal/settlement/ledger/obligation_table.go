@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"iter"
 	"slices"
-	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -100,19 +98,23 @@ type closedObligation struct {
 	hash        uint64
 }
 
-// orderEntry has 12 bytes.
+// orderEntry lets a filtered list skip most obligations without reading their records.
 type orderEntry struct {
-	sequenceLow, sequenceHigh uint32
-	index                     int32
+	sequence uint64
+	index    int32
+	// hints is the result of buildHints.
+	hints uint32
 }
-
-func (e *orderEntry) getSequence() uint64 { return uint64(e.sequenceHigh)<<32 | uint64(e.sequenceLow) }
 
 // orderGap is the unused range [start, end) that a compaction moves through the order. It is zero between them.
 type orderGap struct{ start, end int32 }
 
 func hashObligation(debtor int32, id string) uint64 {
-	return compact.HashPair(uint64(debtor), compact.HashString(id))
+	return combineObligationHash(debtor, compact.HashString(id))
+}
+
+func combineObligationHash(debtor int32, idHash uint64) uint64 {
+	return compact.HashPair(uint64(debtor), idHash)
 }
 
 func (t *obligationTable) getID(source *obligation) string {
@@ -142,8 +144,9 @@ func (l *Ledger) storeObligation(added *obligation, key machine.IDKey, id string
 	copy(text[copy(text, key[:]):], id)
 	added.idLength = uint8(len(id))
 	index = t.records.Add(*added)
-	t.index.Insert(hashObligation(added.debtor, id), index)
-	t.order.Append(orderEntry{sequenceLow: uint32(added.sequence), sequenceHigh: uint32(added.sequence >> 32), index: index})
+	idHash := compact.HashString(id)
+	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
+	t.order.Append(orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)})
 	t.openCount++
 	l.getAccount(added.debtor).openDebtCount++
 	owner := l.getPair(l.openPair(added.debtor, added.creditor))
@@ -179,7 +182,7 @@ func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Pref
 		}
 		prefetcher.Flush()
 		for ; t.gap.end < batchEnd; t.gap.end++ {
-			if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).sequence == entry.getSequence() {
+			if entry := *t.order.Get(t.gap.end); t.records.Get(entry.index).sequence == entry.sequence {
 				*t.order.Modify(t.gap.start) = entry
 				t.gap.start++
 			}
@@ -189,64 +192,4 @@ func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Pref
 		t.order.Truncate(t.gap.start)
 		t.gap = orderGap{}
 	}
-}
-
-// obligationView is an obligationTable as it was between two entries.
-type obligationView struct {
-	records *compact.View[obligation]
-	texts   compact.TextView
-	order   *compact.View[orderEntry]
-	gap     orderGap
-}
-
-func (t *obligationTable) captureView() obligationView {
-	return obligationView{records: t.records.Capture(), texts: t.texts.Capture(), order: t.order.Capture(), gap: t.gap}
-}
-
-func (v *obligationView) releaseViews() {
-	v.records.Release()
-	v.texts.Release()
-	v.order.Release()
-}
-
-func (v *obligationView) getEntry(position int) *orderEntry {
-	if int32(position) >= v.gap.start {
-		position += int(v.gap.end - v.gap.start)
-	}
-	return v.order.Get(int32(position))
-}
-
-// listFrom yields the open obligations from firstSequence on, in sequence order.
-func (v *obligationView) listFrom(firstSequence uint64) iter.Seq[*obligation] {
-	return func(yield func(*obligation) bool) {
-		count := int(v.order.GetLength() - (v.gap.end - v.gap.start))
-		first := sort.Search(count, func(position int) bool { return v.getEntry(position).getSequence() >= firstSequence })
-		var prefetcher compact.Prefetcher
-		var batch []*obligation
-		for ; first < count; first += prefetchBatchSize {
-			batch = v.loadBatch(batch[:0], first, min(first+prefetchBatchSize, count), &prefetcher)
-			for _, record := range batch {
-				if !yield(record) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// loadBatch appends the open obligations at the positions [first, end) of the order, and prefetches their texts.
-func (v *obligationView) loadBatch(batch []*obligation, first, end int, prefetcher *compact.Prefetcher) []*obligation {
-	for position := first; position < end; position++ {
-		compact.PrefetchWhole(prefetcher, v.records.Get(v.getEntry(position).index))
-	}
-	prefetcher.Flush()
-	for position := first; position < end; position++ {
-		entry := v.getEntry(position)
-		if record := v.records.Get(entry.index); record.sequence == entry.getSequence() {
-			batch = append(batch, record)
-			compact.PrefetchEnds(prefetcher, v.texts.Get(record.text)[idOffset:])
-		}
-	}
-	prefetcher.Flush()
-	return batch
 }

@@ -74,7 +74,7 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 		s.accounts.names.fillAccount(s.accounts.records.Get(number), s.ledger, accountMessage)
 		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
 	}
-	for source := range s.obligations.listFrom(0) {
+	for source := range s.obligations.listFrom(0, hintFilter{}) {
 		if err := pacer.admitStep(); err != nil {
 			return nil, err
 		}

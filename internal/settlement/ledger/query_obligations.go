@@ -106,7 +106,7 @@ func (p *obligationPage) findOpen(
 	}
 	query := p.query
 	hasParty, pageSize := query.Debtor != "" || query.Participant != "", pb.GetPageSize(query.Limit)
-	for source := range state.obligations.listFrom(p.position.nextSequence) {
+	for source := range state.obligations.listFrom(p.position.nextSequence, newHintFilter(party, query.Id)) {
 		if source.sequence > p.position.lastSequence || len(found) > pageSize {
 			break
 		}

@@ -103,7 +103,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 func (w *snapshotWriter) writeObligations(open *openState) {
 	var block []byte
 	previous := &obligation{}
-	for source := range open.obligations.listFrom(0) {
+	for source := range open.obligations.listFrom(0, hintFilter{}) {
 		block, previous = appendObligation(block, source, previous, open.getText(source)), source
 		if len(block) >= snapshotBlockBytes {
 			w.writeBytes(fieldSnapshotObligations, block)

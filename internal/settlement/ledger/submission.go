@@ -13,12 +13,22 @@ import (
 
 func isFinderID(submissionID string) bool { return strings.HasPrefix(submissionID, swap.FinderPrefix) }
 
+// searchDepth tells where a submission that is not in memory may be.
+type searchDepth uint8
+
+const (
+	searchMemory searchDepth = iota
+	// searchKeys finds every submission that did not end with a claim of all its legs.
+	searchKeys
+	searchJournal
+)
+
 // findSubmission returns a submission from memory or history, or nil.
-func (l *Ledger) findSubmission(id string) *submission {
-	if found := l.swaps.findSubmission(id); found != nil {
+func (l *Ledger) findSubmission(id string, depth searchDepth) *submission {
+	if found := l.swaps.findSubmission(id); found != nil || depth == searchMemory {
 		return found
 	}
-	record := l.loadSubmission(id)
+	record := l.loadSubmission(id, depth)
 	if record == nil {
 		return nil
 	}
@@ -31,13 +41,9 @@ func (l *Ledger) findSubmission(id string) *submission {
 	return loaded
 }
 
-// openSubmission is findSubmission, but creates a submission that is unknown. It reads history only if mayHaveEnded.
-func (l *Ledger) openSubmission(id string, mayHaveEnded bool) (opened *submission) {
-	if mayHaveEnded {
-		opened = l.findSubmission(id)
-	} else {
-		opened = l.swaps.findSubmission(id)
-	}
+// openSubmission is findSubmission, but creates a submission that is unknown.
+func (l *Ledger) openSubmission(id string, depth searchDepth) *submission {
+	opened := l.findSubmission(id, depth)
 	if opened == nil {
 		opened = l.swaps.addSubmission(id)
 		l.markForArchiving(opened)
@@ -50,15 +56,21 @@ func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
 	if found := l.swaps.findSwap(hashlock); found != nil || submissionID == "" {
 		return found
 	}
-	l.findSubmission(submissionID)
+	l.findSubmission(submissionID, searchJournal)
 	return l.swaps.findSwap(hashlock)
 }
 
 // openSwap returns the swap of terms, and creates it if it is unknown.
 func (l *Ledger) openSwap(terms *wire.Terms) (*swapState, *pb.Error) {
-	// A client's ID may be known under other terms, which the tombstones do not cover.
-	owner := l.openSubmission(terms.SubmissionID,
-		!isFinderID(terms.SubmissionID) || l.timeMS >= terms.LeaseUntilMS || l.tombstones.mayContain(terms))
+	depth := searchMemory
+	switch {
+	case l.timeMS >= terms.LeaseUntilMS || l.tombstones.mayContain(terms):
+		depth = searchJournal
+	case !isFinderID(terms.SubmissionID):
+		// Tombstones cover a client's claimed swaps, but not its refusal markers or cancelled attempts.
+		depth = searchKeys
+	}
+	owner := l.openSubmission(terms.SubmissionID, depth)
 	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil {
 		owner.isChanged = true
@@ -121,7 +133,7 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"submission_id=%q is a finder's, expected the reason of its refusal", id)
 	}
-	target := l.openSubmission(id, true)
+	target := l.openSubmission(id, searchJournal)
 	isUnseen := target.firstSwap == compact.None
 	if isUnseen && l.hasJoinedSubmission(id) {
 		// Its history has expired. The cycle may have settled, and only its shard still knows.

@@ -21,6 +21,7 @@ type Checkpoint struct {
 // the disk. The caller must call finish, on any goroutine; it then holds one
 // reference to each file in the result's ListFiles. The files are not synced.
 func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
+	h.insertPendingIDs()
 	checkpoint := &Checkpoint{position: h.entry}
 	for streamID := range machine.StreamCount {
 		if h.getFailure() == nil {

@@ -117,6 +117,7 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 // EndEntry publishes the entry's records. After an error the replica must stop
 // and release none of the entry's output.
 func (h *History) EndEntry() error {
+	h.insertPendingIDs()
 	if err := h.getFailure(); err != nil {
 		return err
 	}

@@ -79,9 +79,9 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 
 func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
 	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 2000})
-	const lastCursor, recordBytes = 600, tailBytes / 100
+	const lastCursor, recordBytes = 600, minTailBytes / 100
 	for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
-		history.BeginEntry(cursor, 0, 0)
+		history.BeginEntry(cursor, 10*int64(cursor), 0)
 		history.Append(machine.StreamNotices, bytes.Repeat([]byte{byte(cursor)}, recordBytes))
 		requireNoError(t, history.EndEntry())
 	}

@@ -25,7 +25,8 @@ const (
 func (h *History) startIDFlush(checkpoint *Checkpoint) *flush {
 	ids := &h.ids
 	frozen, horizonMS := h.getActiveIDMemtable(), h.entry.idHorizonMS
-	replacement := &idMemtable{entries: make([]idEntry, 0, len(frozen.entries))}
+	replacement := &idMemtable{entries: make([]idEntry, 0, len(frozen.entries)+maxPendingIDs)}
+	replacement.index.Reserve(len(frozen.entries))
 	h.mutex.Lock()
 	ids.memtables = append(ids.memtables, replacement)
 	h.mutex.Unlock()

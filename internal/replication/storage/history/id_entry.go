@@ -31,6 +31,9 @@ func (k idKey) compareTo(other idKey) int {
 	return cmp.Compare(k.low, other.low)
 }
 
+// getHash is seeded, so a client cannot choose IDs that share a slot.
+func (k idKey) getHash() uint64 { return compact.HashPair(k.high, k.low) }
+
 // getProbe selects the block by the high bits, so keys in ascending order fill a filter sequentially.
 func (k idKey) getProbe() probe {
 	return probe{blockHash: k.high, bitHash: k.low}
@@ -78,8 +81,7 @@ type idMemtable struct {
 	index   compact.HashIndex
 }
 
-// findEntry returns the entry of key, or nil. hash is compact.HashPair of the
-// key: with that seeded hash, a client cannot choose IDs that share a slot.
+// findEntry returns the entry of key, or nil. hash is key.getHash().
 func (m *idMemtable) findEntry(key idKey, hash uint64) *idEntry {
 	for position := range m.index.Find(hash) {
 		if m.entries[position].key == key {
@@ -90,7 +92,7 @@ func (m *idMemtable) findEntry(key idKey, hash uint64) *idEntry {
 }
 
 func (m *idMemtable) putEntry(entry idEntry) {
-	hash := compact.HashPair(entry.key.high, entry.key.low)
+	hash := entry.key.getHash()
 	if existing := m.findEntry(entry.key, hash); existing != nil {
 		*existing = entry
 		return

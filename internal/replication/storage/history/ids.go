@@ -10,12 +10,17 @@ import (
 // idMemtableFactor converts Options.MemtableBytes to a number of IDs: an entry, and its share of the index.
 const idMemtableFactor = 64
 
+// maxPendingIDs index slots fit the cache.
+const maxPendingIDs = 64
+
 // idStore holds the used IDs, which outlive the keys and the records. It is a
 // second log-structured merge tree, with fixed-width entries (journal/used-ids.md).
 type idStore struct {
-	// These two fields belong to the applying goroutine. History.mutex guards the others.
+	// These three fields belong to the applying goroutine. History.mutex guards the others.
 	lastFlush  *flush
 	prefetcher compact.Prefetcher
+	// pending holds the latest puts, which are inserted together so that their cache misses overlap.
+	pending []idEntry
 	// memtables and runs are ordered from the oldest to the newest. The last
 	// memtable takes the writes; the others are being flushed.
 	memtables []*idMemtable
@@ -33,6 +38,7 @@ func (h *History) ExpireIDs(horizonMS int64) {
 
 // GetID implements machine.History.
 func (h *History) GetID(key machine.IDKey) (machine.IDRecord, bool) {
+	h.insertPendingIDs()
 	found, isFound, _ := h.findID(newIDKey(key)) // EndEntry reports the failure.
 	return getLiveRecord(&found, isFound, h.entry.idHorizonMS)
 }
@@ -45,7 +51,7 @@ func (h *History) PrefetchIDs(keys []machine.IDKey) {
 	for _, encoded := range keys {
 		key := newIDKey(encoded)
 		for _, source := range h.ids.memtables {
-			source.index.Prefetch(prefetcher, compact.HashPair(key.high, key.low))
+			source.index.Prefetch(prefetcher, key.getHash())
 		}
 		for _, source := range h.ids.runs {
 			compact.Prefetch(prefetcher, source.filter.getBlock(key.getProbe()))
@@ -73,12 +79,28 @@ func getLiveRecord(entry *idEntry, isFound bool, horizonMS int64) (machine.IDRec
 
 // PutID implements machine.History.
 func (h *History) PutID(key machine.IDKey, record machine.IDRecord) {
-	if h.getFailure() != nil {
+	ids := &h.ids
+	ids.pending = append(ids.pending, newIDEntry(newIDKey(key), record, h.entry.timeMS))
+	if len(ids.pending) >= min(maxPendingIDs, h.getIDMemtableCapacity()) {
+		h.insertPendingIDs()
+	}
+}
+
+func (h *History) insertPendingIDs() {
+	ids := &h.ids
+	pending := ids.pending
+	if ids.pending = pending[:0]; len(pending) == 0 || h.getFailure() != nil {
 		return
 	}
 	h.mutex.Lock()
-	active := h.ids.memtables[len(h.ids.memtables)-1]
-	active.putEntry(newIDEntry(newIDKey(key), record, h.entry.timeMS))
+	active := ids.memtables[len(ids.memtables)-1]
+	for index := range pending {
+		active.index.Prefetch(&ids.prefetcher, pending[index].key.getHash())
+	}
+	ids.prefetcher.Flush()
+	for index := range pending {
+		active.putEntry(pending[index])
+	}
 	h.mutex.Unlock()
 	if len(active.entries) >= h.getIDMemtableCapacity() {
 		// This bounds the memtables if the disk is slower than the writes.
@@ -113,7 +135,7 @@ func (h *History) findID(key idKey) (found idEntry, isFound bool, err error) {
 func (h *History) searchIDMemory(key idKey, candidates []*idRun) (idEntry, bool, []*idRun) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	hash := compact.HashPair(key.high, key.low)
+	hash := key.getHash()
 	for _, source := range slices.Backward(h.ids.memtables) {
 		if found := source.findEntry(key, hash); found != nil {
 			return *found, true, nil

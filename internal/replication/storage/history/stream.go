@@ -12,9 +12,11 @@ import (
 const (
 	// recordBlockBytes is the unit of compression and of the cursor index.
 	recordBlockBytes = 64 << 10
-	// tailBytes holds about a second of records at the highest load. Subscribers
-	// that keep up never read a file.
-	tailBytes = 2 << 20
+	// The tail holds the records of tailDurationMS, within these sizes, so
+	// subscribers that keep up never read a file.
+	minTailBytes   = 2 << 20
+	maxTailBytes   = 32 << 20
+	tailDurationMS = 500
 	// recordOverheadBytes is charged for each record in the tail on top of its data.
 	recordOverheadBytes = 64
 )
@@ -82,7 +84,8 @@ func (w *streamWriter) publishRecord(target *stream) {
 	w.items = appendItem(w.items, item{key: key[:], value: w.lastRecord.data, timeMS: w.lastRecord.timeMS})
 	target.tail = append(target.tail, w.lastRecord)
 	w.tailBytes += cap(w.lastRecord.data) + recordOverheadBytes
-	for w.tailBytes > tailBytes && target.tail[0].cursor <= w.writtenCursor {
+	for w.tailBytes > minTailBytes && target.tail[0].cursor <= w.writtenCursor &&
+		(w.tailBytes > maxTailBytes || target.tail[0].timeMS < w.lastRecord.timeMS-tailDurationMS) {
 		w.tailBytes -= cap(target.tail[0].data) + recordOverheadBytes
 		target.tailBaseCursor, target.tail = target.tail[0].cursor, target.tail[1:]
 	}
