@@ -35,8 +35,13 @@ type cycle struct {
 	refusalMarker pb.RefusalReason
 	attemptProgress
 	record Record
-	// allocations holds what the ledgers chose for the pair legs of the current attempt. They alias the responses.
-	allocations [swap.MaxHops]wire.Allocations
+	// legs is decoded from record for each attempt. A pair leg's allocations alias its ledger's answer.
+	legs [swap.MaxHops]decodedLeg
+}
+
+type decodedLeg struct {
+	payer       string
+	allocations wire.Allocations
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -114,8 +119,8 @@ func (c *cycle) observeLeg(status *wire.LegStatus) {
 		}
 		c.reasons[status.LegIndex], c.pollDeadline = uint8(status.Reason), deadline{}
 	}
-	if len(status.Allocations) > 0 && c.record.phase == phaseUndecided {
-		c.allocations[status.LegIndex] = status.Allocations
+	if len(status.Allocations) > 0 && c.record.pairLegs&leg != 0 {
+		c.legs[status.LegIndex].allocations = status.Allocations
 	}
 	if status.State == pb.LegRefused && status.Reason == swap.ReasonAbandoned {
 		c.refusalMarker = swap.ReasonAbandoned

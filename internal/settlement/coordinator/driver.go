@@ -129,7 +129,7 @@ func (d *Driver) handleRecord(record *Record) {
 		d.beginAttempt(tracked, record)
 	case tracked.record.terms.Attempt != record.terms.Attempt:
 		d.byHashlock.Remove(hashHashlock(&tracked.record.terms.Hashlock), record.slot)
-		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]wire.Allocations{}
+		tracked.attemptProgress = attemptProgress{}
 		d.beginAttempt(tracked, record)
 	case tracked.record.phase != record.phase:
 		tracked.proposal = proposal{}
@@ -142,6 +142,10 @@ func (d *Driver) handleRecord(record *Record) {
 func (d *Driver) beginAttempt(tracked *cycle, record *Record) {
 	tracked.observed[pb.LegUnknown] = ^legSet(0) >> (swap.MaxHops - record.terms.HopCount)
 	d.byHashlock.Insert(hashHashlock(&record.terms.Hashlock), record.slot)
+	record.decodeSubmission(&d.submission)
+	for index := range record.terms.HopCount {
+		tracked.legs[index] = decodedLeg{d.submission.Legs[index].Payer, d.submission.Legs[index].Allocations}
+	}
 }
 
 func (d *Driver) removeCycle(tracked *cycle) {

@@ -66,6 +66,9 @@ func (d *Driver) prefetchChanges(records []Record) {
 		compact.Prefetch(&d.prefetcher, &tracked.taskCount)
 		compact.Prefetch(&d.prefetcher, &tracked.pollDeadline)
 		prefetchRecord(&d.prefetcher, &tracked.record)
+		if record.phase == phaseUndecided {
+			compact.PrefetchEnds(&d.prefetcher, record.submission)
+		}
 		if record.phase != phaseRevealed {
 			d.byHashlock.Prefetch(&d.prefetcher, hashHashlock(&record.terms.Hashlock))
 		}
@@ -77,7 +80,7 @@ func (d *Driver) prefetchChanges(records []Record) {
 func (d *Driver) prefetchAnswered(tasks []task) {
 	for _, answered := range tasks {
 		if d.prefetchProgress(answered.cycle); answered.kind == taskReserve {
-			compact.Prefetch(&d.prefetcher, &answered.cycle.allocations[answered.legs.getFirst()])
+			compact.Prefetch(&d.prefetcher, &answered.cycle.legs[answered.legs.getFirst()].allocations)
 		}
 	}
 	d.prefetcher.Flush()
@@ -90,7 +93,7 @@ func (d *Driver) prefetchCommands(tasks []task) {
 	}
 	d.prefetcher.Flush()
 	for _, next := range tasks {
-		compact.PrefetchEnds(&d.prefetcher, next.cycle.record.submission)
+		d.prefetcher.PrefetchString(next.cycle.record.terms.SubmissionID)
 	}
 	d.prefetcher.Flush()
 }

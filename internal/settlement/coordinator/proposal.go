@@ -67,8 +67,8 @@ func (d *Driver) proposeDecision(c *cycle, decision proposal) {
 func (c *cycle) appendAllocations(encoded []byte) []byte {
 	legCount := bits.Len8(uint8(c.record.pairLegs))
 	encoded = append(encoded, byte(legCount))
-	for _, allocations := range c.allocations[:legCount] {
-		encoded = protowire.AppendBytes(encoded, allocations)
+	for index := range legCount {
+		encoded = protowire.AppendBytes(encoded, c.legs[index].allocations)
 	}
 	return encoded
 }

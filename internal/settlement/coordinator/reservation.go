@@ -119,10 +119,9 @@ func (d *Driver) cancelSupersededAttempt(c *cycle) bool {
 // reserveNextLeg requests the first leg, in bytewise order of payer, that the cycle
 // does not hold. Cycles that wait only in this order cannot deadlock (S1).
 func (d *Driver) reserveNextLeg(c *cycle) {
-	c.record.decodeSubmission(&d.submission)
-	legs, first := &d.submission.Legs, -1
+	first := -1
 	for missing := c.selectLegs(pb.LegUnknown, pb.LegQueued); missing != 0; missing &= missing - 1 {
-		if index := missing.getFirst(); first < 0 || legs[index].Payer < legs[first].Payer {
+		if index := missing.getFirst(); first < 0 || c.legs[index].payer < c.legs[first].payer {
 			first = index
 		}
 	}

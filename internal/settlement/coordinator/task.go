@@ -93,10 +93,14 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {
 	case taskReserve:
-		record.decodeSubmission(&d.submission)
-		leg := &d.submission.Legs[legIndex]
-		command.Kind, command.Allocations = wire.CommandReserve, leg.Allocations
-		command.Payer, command.Payee = leg.Payer, d.submission.GetPayee(legIndex)
+		legs := t.cycle.legs[:record.terms.HopCount]
+		command.Kind, command.Payer, command.Payee = wire.CommandReserve, legs[legIndex].payer, legs[0].payer
+		if legIndex+1 < len(legs) {
+			command.Payee = legs[legIndex+1].payer
+		}
+		if record.pairLegs&t.legs == 0 {
+			command.Allocations = legs[legIndex].allocations
+		}
 		command.SetOff, command.Lock = record.setOffLegs&t.legs != 0, t.cycle.isOptimistic()
 		command.WaitUntilMS = d.getWaitDeadlineMS(t.cycle, legIndex)
 	case taskReveal:
@@ -160,9 +164,7 @@ func (t task) applyView(ledger uint32, view swap.LedgerView) {
 		if bytes.Equal(record.Terms.GetHashlock(), c.record.terms.Hashlock[:]) {
 			for _, leg := range record.Legs {
 				status := wire.ConvertLegStatus(leg.Status)
-				if c.record.pairLegs&selectLeg(int(status.LegIndex)) != 0 {
-					status.Allocations = wire.AppendAllocationMessages(nil, leg.Leg.GetAllocations())
-				}
+				status.Allocations = wire.AppendAllocationMessages(nil, leg.Leg.GetAllocations())
 				c.observeLeg(&status)
 			}
 		}
