@@ -49,9 +49,6 @@ type Record struct {
 
 func (r *Record) hasOutcome() bool { return r.phase >= phaseCancelling }
 
-// isInFlight is false for an unused slot.
-func (r *Record) isInFlight() bool { return r.sequence != 0 && !r.hasOutcome() }
-
 func (r *Record) getLedgerSet() wire.LedgerSet { return wire.NewLedgerSet(r.terms.GetLedgers()...) }
 
 // setSubmission encodes submission at the end of buffer, and returns the extended buffer.

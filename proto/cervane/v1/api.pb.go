@@ -33,7 +33,7 @@ const (
 	CycleSelection_CYCLE_SELECTION_IN_FLIGHT CycleSelection = 1
 	// Retained outcomes, oldest first.
 	CycleSelection_CYCLE_SELECTION_FINISHED CycleSelection = 2
-	// One page of the latest outcomes of all shards, newest first, from among each shard's last 1,000.
+	// One page of the latest outcomes of all shards, newest first.
 	CycleSelection_CYCLE_SELECTION_RECENT CycleSelection = 3
 )
 
