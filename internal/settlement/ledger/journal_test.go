@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (f *fixture) countHistoryKeys() (keyCount int) {
+	_ = f.history.GetReader().Scan(nil, nil, func(_, _ []byte) bool {
+		keyCount++
+		return true
+	})
+	return keyCount
+}
+
+func TestClaimedSwapIsFoundWithoutItsOwnKey(t *testing.T) {
+	for _, id := range []string{"client-1", swap.FinderPrefix + "a/1"} {
+		for _, isRelayed := range []bool{false, true} {
+			f, reserve := newFundedFixture(t), withLock(buildLastLeg(id, "x", 100))
+			keyCount := f.countHistoryKeys()
+			f.requireAccepted(reserve)
+			expected := f.getSubmission(id)
+			if f.timeMS += 5; isRelayed {
+				f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: f.timeMS, Reveals: encodeReveal(id, startMS)})
+			} else {
+				f.requireAccepted(buildClaim(id))
+			}
+			f.restartLedger()
+			status := expected.Swaps[0].Legs[0].Status
+			status.State, status.ReleasedAtMs = pb.LegClaimed, f.timeMS
+			query := &pb.SubmissionsQuery{SubmissionIds: []string{id}}
+			if isRelayed {
+				query.Hashlock = reserve.Terms.Hashlock
+			}
+			for _, actual := range f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}}).Submissions {
+				if !proto.Equal(actual, expected) {
+					t.Errorf("is_relayed=%t: record={%v}, expected {%v}", isRelayed, actual, expected)
+				}
+			}
+			if actual := f.countHistoryKeys(); actual != keyCount {
+				t.Errorf("id=%q is_relayed=%t: key_count=%d, expected %d", id, isRelayed, actual, keyCount)
+			}
+		}
+	}
+}
+
+func TestEntryFindsWhatItHasClosed(t *testing.T) {
+	f := newFundedFixture(t)
+	f.requireAccepted(withLock(buildLastLeg("s", "x", 100)))
+	claim := buildRequestAs(machine.RoleGateway, []any{buildClaim("s")})
+	repost := buildRequest([]any{&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 7}})
+	responses := f.applyEntry(claim, claim, repost)
+	if result := f.decodeResult(claim, responses[1]); !result.Duplicate || result.Legs[0].State != pb.LegClaimed {
+		t.Errorf("the repeated claim has result={%v}, expected a duplicate with a CLAIMED leg", result)
+	}
+	expected := `id="x" of debtor="alice" was posted on ledger=1 with creditor="bob" and amount=100`
+	if actual := f.decodeResult(repost, responses[2]).Error.GetMessage(); actual != expected {
+		t.Errorf("the other post has message=%q, expected %q", actual, expected)
+	}
+}
+
+func TestPaymentsAreListedNewestFirst(t *testing.T) {
+	f := newFundedFixture(t)
+	var expected []string
+	unsettled := int64(100)
+	checkPayments := func() {
+		var actual []string
+		for query := (&pb.PaymentsQuery{Debtor: "alice", Id: "x", Limit: 1}); ; {
+			page := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}})
+			for _, payment := range page.Payments {
+				actual = append(actual, fmt.Sprint(payment.CycleId, payment.TimeMs, payment.Amount, payment.Unsettled))
+			}
+			if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+				break
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("payments=%v, expected %v", actual, expected)
+		}
+	}
+	for _, amounts := range [][]int64{{}, {1}, {2, 3}, {4}} {
+		f.timeMS++
+		var claims []any
+		for _, amount := range amounts {
+			reserve := withLock(buildLastLeg(fmt.Sprint("s", amount), "x", amount))
+			f.requireAccepted(reserve)
+			claims, unsettled = append(claims, buildClaim(reserve.Terms.SubmissionId)), unsettled-amount
+			expected = slices.Insert(expected, 0, fmt.Sprint(swap.FormatCycleID(reserve.Terms.Hashlock), f.timeMS, amount, unsettled))
+		}
+		f.applyEntry(buildRequestAs(machine.RoleCoordinator, claims))
+		f.restartLedger()
+		checkPayments()
+	}
+	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "x"})
+	checkPayments()
+}
