@@ -53,8 +53,8 @@ type Day struct {
 	// agents lists the participants that have no mandate and run an agent.
 	agents           []string
 	repeatedRowCount int
-	// book is nil for a generated day, whose IDs carry their at_ms.
-	book *dayfile.Book
+	// postings is nil for a generated day, whose IDs carry their at_ms.
+	postings *postingTable
 }
 
 // NewFormat returns the file format for a cluster's ledgers.
@@ -111,13 +111,14 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 	if err != nil {
 		return nil, err
 	}
+	postings := newPostingTable(book.Obligations)
 	day := &Day{
 		Participants:     reader.ListNames(),
 		Accounts:         slices.Values(appendTransferPayees(accounts, changes)),
-		Events:           listPostings(book.Obligations),
+		Events:           postings.iterateEvents,
 		Faults:           faults,
 		repeatedRowCount: book.RepeatedRowCount,
-		book:             book,
+		postings:         postings,
 	}
 	day.AddChanges(changes)
 	if count := len(book.Obligations); count > 0 {
@@ -159,16 +160,6 @@ func appendTransferPayees(accounts []dayfile.Account, changes []dayfile.Event) [
 	return accounts
 }
 
-func listPostings(obligations []dayfile.Obligation) iter.Seq[dayfile.Event] {
-	return func(yield func(dayfile.Event) bool) {
-		for index := range obligations {
-			if !yield(obligations[index].ToEvent()) {
-				return
-			}
-		}
-	}
-}
-
 // AddChanges merges changes, which are in at_ms order, into the day. Each comes
 // after the day's events of the same at_ms, to which it may refer. A participant
 // that vanishes gets an agent.
@@ -203,30 +194,28 @@ func (d *Day) AddChanges(changes []dayfile.Event) {
 
 // postsBefore reports whether the day posts the obligation of change no later than change.
 func (d *Day) postsBefore(change dayfile.Event) bool {
-	if d.book == nil {
+	if d.postings == nil {
 		return true
 	}
-	posted := d.book.Find(change.Ledger, change.Participant, change.ID)
-	return posted != nil && posted.AtMS <= change.AtMS
+	atMS := d.postings.findAtMS(d.postings.hashIdentity(change.Ledger, change.Participant, change.ID))
+	return atMS >= 0 && atMS <= change.AtMS
 }
 
 // getCycleScheduledMS returns the at_ms of a submitted cycle, or of the last obligation of a found one.
 // startMS is the Unix time of at_ms = 0.
 func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS int64) {
-	if d.Pool != nil {
+	switch {
+	case d.Pool != nil:
 		return workload.ParseScheduledMS(cycle.SubmissionId)
+	case slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool { return len(leg.Allocations) == 0 }):
+		// A found cycle that was refused names only pairs.
+		return cycle.SubmittedAtMs - startMS
+	case d.postings != nil:
+		return d.postings.findLastAtMS(cycle.Legs)
 	}
 	for _, leg := range cycle.Legs {
-		if len(leg.Allocations) == 0 {
-			// A found cycle that was refused names only pairs.
-			return cycle.SubmittedAtMs - startMS
-		}
 		for _, allocation := range leg.Allocations {
-			if d.book == nil {
-				scheduledMS = max(scheduledMS, workload.ParseScheduledMS(allocation.ObligationId))
-			} else if posted := d.book.Find(leg.Ledger, leg.Payer, allocation.ObligationId); posted != nil {
-				scheduledMS = max(scheduledMS, posted.AtMS)
-			}
+			scheduledMS = max(scheduledMS, workload.ParseScheduledMS(allocation.ObligationId))
 		}
 	}
 	return scheduledMS

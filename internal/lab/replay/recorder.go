@@ -76,8 +76,8 @@ type recorder struct {
 	supersededCount                       int64
 	latency, steadyLatency, fundedLatency *distribution
 	// secondLatency covers the last entry of series.
-	secondLatency            *distribution
-	refusalLatency, lateness *distribution
+	secondLatency                      *distribution
+	refusalLatency, lateness, eventLag *distribution
 }
 
 func newRecorder(format dayfile.Format, length time.Duration) *recorder {
@@ -88,7 +88,8 @@ func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 		outcomes: map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
 		refusals: map[string]int64{}, rejections: map[string]int64{},
 		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
-		refusalLatency: newDistribution(), lateness: newDistribution(), fundedLatency: newDistribution(),
+		refusalLatency: newDistribution(), lateness: newDistribution(),
+		eventLag: newDistribution(), fundedLatency: newDistribution(),
 	}
 }
 
@@ -118,8 +119,10 @@ func (r *recorder) updateSecond(update func(second *Second, nowMS int64)) {
 	update(&r.series[len(r.series)-1], nowMS)
 }
 
-func (r *recorder) recordCounts(ledger uint32, _ int64, added audit.Counts) {
+// recordCounts counts a batch of events whose time, on this process's clock, is timeMS.
+func (r *recorder) recordCounts(ledger uint32, timeMS int64, added audit.Counts) {
 	r.updateSecond(func(second *Second, nowMS int64) {
+		r.eventLag.addDuration(r.startMS.Load() + nowMS - timeMS)
 		second.ObligationsPosted += added.PostedObligations
 		second.ObligationsDischarged += added.DischargedObligations
 		if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.

@@ -32,6 +32,8 @@ type Report struct {
 	FundedLatency *Latency `json:"funded_latency_ms,omitempty"`
 	// SendLateness is how far the runner itself fell behind the rows' at_ms.
 	SendLateness Latency `json:"send_lateness_ms"`
+	// EventLag runs from the time of a ledger's batch, before its commit delay, to the end of its audit.
+	EventLag Latency `json:"event_lag_ms"`
 	// SteadyState leaves out the ramp-up and the drain. Only a day with a schedule of several seconds has one.
 	SteadyState *Rates `json:"steady_state,omitempty"`
 

@@ -114,11 +114,17 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 }
 
 func (r *run) createAuditor() *audit.Auditor {
+	var clockSkewsMS [audit.MaxLedgerCount]int64
+	for index, ledger := range r.settings.GetLedgers() {
+		clockSkewsMS[index] = ledger.ClockSkew.Milliseconds()
+	}
 	auditConfig := audit.Config{
 		LedgerCount:    r.settings.LedgerCount,
 		FirstTimeoutMS: r.settings.FirstTimeout.Milliseconds(),
 		StaggerMS:      r.settings.Stagger.Milliseconds(),
-		OnCounts:       r.recorder.recordCounts,
+		OnCounts: func(ledger uint32, timeMS int64, added audit.Counts) {
+			r.recorder.recordCounts(ledger, timeMS-clockSkewsMS[ledger-1], added)
+		},
 		OnOutcome: func(cycle *pb.Cycle, receivedAtMS int64) {
 			r.recordOutcome(cycle)
 			if r.output != nil {

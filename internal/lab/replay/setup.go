@@ -69,7 +69,7 @@ func (r *run) checkCluster(ctx context.Context) error {
 		return fmt.Errorf("finder_count=%d, expected 0: a finder would settle the cycles before they are submitted", r.settings.FinderCount)
 	}
 	for index, ledger := range status.Ledgers {
-		if count := ledger.Status.GetPostedObligationCount(); count > 0 && r.day.book == nil {
+		if count := ledger.Status.GetPostedObligationCount(); count > 0 && r.day.postings == nil {
 			return fmt.Errorf("ledger %d has %d obligations, expected none: generated days reuse their IDs", index+1, count)
 		}
 	}

@@ -67,8 +67,9 @@ func WriteFigures(writer io.Writer, report *Report) {
 		writeLatency("  once fundable", *report.FundedLatency)
 	}
 	writeLine("Cluster", "%.1f cores (%s), %.1f GiB at peak", rates.CPUCores, formatCores(rates.CPUCoresByRole), float64(report.PeakMemoryBytes)/bytesPerGiB)
-	writeLine("Load and audit", "%.1f cores, %.1f GiB at peak, rows sent at most %d ms late",
-		rates.CPUCoresByRole[runnerRole], float64(report.PeakMemoryBytesByRole[runnerRole])/bytesPerGiB, report.SendLateness.Max)
+	writeLine("Load and audit", "%.1f cores, %.1f GiB at peak, rows sent at most %d ms late, events audited within %d ms",
+		rates.CPUCoresByRole[runnerRole], float64(report.PeakMemoryBytesByRole[runnerRole])/bytesPerGiB,
+		report.SendLateness.Max, report.EventLag.Max)
 }
 
 // WriteFootprints writes the use of memory and disk over time, one tab-separated line for each.

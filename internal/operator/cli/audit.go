@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/base/heap"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 )
@@ -36,6 +37,7 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 		if err != nil {
 			return err
 		}
+		heap.RequestHugePages()
 		auditor := audit.New(audit.Config{
 			LedgerCount: len(s.network.Ledgers), FirstTimeoutMS: s.network.FirstTimeoutMs, StaggerMS: s.network.MinStaggerMs,
 			Detached: true, SinceMS: sinceMS,

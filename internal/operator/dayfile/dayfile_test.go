@@ -64,9 +64,6 @@ func TestLoadObligationsAcceptsFilesAsSaved(t *testing.T) {
 			if !slices.Equal(book.Obligations, expected) {
 				t.Errorf("obligations = %+v, expected %+v", book.Obligations, expected)
 			}
-			if found := book.Find(14, "B", "2"); found == nil || found.AtMS != 15 || book.Find(13, "B", "2") != nil {
-				t.Errorf("Find(14, B, 2) = %+v, expected at_ms=15 on ledger 14 only", found)
-			}
 		})
 	}
 }

@@ -103,14 +103,6 @@ func (r *Reader) indexObligations(path string, obligations []Obligation) (*Book,
 	return book, nil
 }
 
-// Find returns the obligation with the given identity, or nil.
-func (b *Book) Find(ledger uint32, debtor, id string) *Obligation {
-	if slot := *b.findSlot(ledger, debtor, id); slot != 0 {
-		return &b.Obligations[slot-1]
-	}
-	return nil
-}
-
 // findSlot returns the slot of the obligation, or the empty slot where it belongs.
 func (b *Book) findSlot(ledger uint32, debtor, id string) *uint32 {
 	type identity struct {
