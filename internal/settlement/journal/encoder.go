@@ -114,7 +114,7 @@ func (e *Encoder) AddTransfer(transfer *Transfer) {
 	buffer, start := e.startRecord(KindTransfer)
 	buffer = appendString(appendUint(appendUint(buffer, transfer.Payer), transfer.Payee), transfer.RequestID)
 	buffer = appendUint(appendUint(appendUint(buffer, transfer.Amount), transfer.PayerBalance), transfer.PayeeBalance)
-	e.buffer = finishSized(buffer, start)
+	e.buffer = finishSized(appendString(buffer, transfer.ObligationID), start)
 }
 
 // AddObligation adds a record of KindObligation.
@@ -148,7 +148,7 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 		extra |= selectFlag(o.PostedAmount != o.Amount || o.Cancelled != 0, flagAmended) |
 			selectFlag(o.CancelRequested, flagCancelRequested) |
 			selectFlag(o.IsHeldByDebtor, flagHeldByDebtor) | selectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
-			selectFlag(o.ValueDate != 0 || o.Reference != "" || o.CounterpartyID != "", flagAttributes)
+			selectFlag(!o.Attributes.IsEmpty(), flagAttributes)
 	}
 	amounts := [...]int64{o.Pending, o.Settled, o.Amount - o.Pending - o.Settled}
 	buffer = append(appendString(buffer, o.ID),
@@ -174,7 +174,7 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 		buffer = appendUint(appendUint(buffer, o.PostedAmount), o.Cancelled)
 	}
 	if extra&flagAttributes != 0 {
-		buffer = appendString(appendString(appendUint(buffer, o.ValueDate), o.Reference), o.CounterpartyID)
+		buffer = appendString(appendString(appendUint(appendUint(buffer, o.ValueDate), o.DueAtMS), o.Reference), o.CounterpartyID)
 	}
 	return buffer
 }

@@ -43,6 +43,7 @@ func drawObligation(t *rapid.T, isComplete bool) Obligation {
 		o.PostedAmount, o.Cancelled = amountGenerator.Draw(t, "posted"), amountGenerator.Draw(t, "cancelled")
 		o.CancelRequested, o.IsHeldByDebtor = rapid.Bool().Draw(t, "cancel"), rapid.Bool().Draw(t, "debtor_hold")
 		o.IsHeldByCreditor, o.ValueDate = rapid.Bool().Draw(t, "creditor_hold"), rapid.Uint32().Draw(t, "value_date")
+		o.DueAtMS = amountGenerator.Draw(t, "due_at_ms")
 		o.Reference, o.CounterpartyID = rapid.String().Draw(t, "reference"), rapid.String().Draw(t, "counterparty_id")
 	}
 	return o
@@ -147,7 +148,7 @@ func TestObligationsAreDecodedWithTheirActors(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var encoder Encoder
 		encoder.BeginBatch(Header{TimeMS: testTimeMS, BaseSequence: 1 << 20})
-		actors := rapid.SliceOf(rapid.SampledFrom([]Actor{{}, {"alice", "1"}, {"bob", "2"}})).Draw(t, "actors")
+		actors := rapid.SliceOf(rapid.SampledFrom([]Actor{{}, {Subject: "alice", TokenID: "1"}, {Subject: "bob", TokenID: "2"}})).Draw(t, "actors")
 		changes := make([]ObligationChange, len(actors))
 		for index, actor := range actors {
 			changes[index] = ObligationChange{

@@ -123,7 +123,7 @@ func (r *Reader) DecodeTransfer(transfer *Transfer) {
 	d := &r.body
 	*transfer = Transfer{
 		Payer: r.Payer, Payee: r.Payee, RequestID: d.readString(),
-		Amount: d.readAmount(), PayerBalance: d.readAmount(), PayeeBalance: d.readAmount(),
+		Amount: d.readAmount(), PayerBalance: d.readAmount(), PayeeBalance: d.readAmount(), ObligationID: d.readString(),
 	}
 }
 
@@ -170,7 +170,8 @@ func (r *Reader) readObligation(o *Obligation, reference int64, isComplete bool)
 		o.PostedAmount, o.Cancelled = d.readAmount(), d.readAmount()
 	}
 	if extra&flagAttributes != 0 {
-		o.ValueDate, o.Reference, o.CounterpartyID = uint32(d.readUint()), d.readString(), d.readString()
+		o.ValueDate, o.DueAtMS = uint32(d.readUint()), d.readAmount()
+		o.Reference, o.CounterpartyID = d.readString(), d.readString()
 	}
 }
 

@@ -61,7 +61,7 @@ type Header struct {
 }
 
 // Actor is the token with which a client made a write. It is zero for the cluster's own writes.
-type Actor struct{ Subject, TokenID string }
+type Actor = wire.Actor
 
 // Obligation is the state of a debt after a record. pb.Obligation documents the fields.
 type Obligation struct {
@@ -74,11 +74,9 @@ type Obligation struct {
 
 	// A Leg stores the remaining fields only if IsClosed.
 	CancelRequested, IsHeldByDebtor, IsHeldByCreditor bool
-	// ValueDate counts days from 1970-01-01. It is 0 if the debt has none.
-	ValueDate                           uint32
-	Sequence                            uint64
-	PostedAmount, PostedAtMS, Cancelled int64
-	Reference, CounterpartyID           string
+	Sequence                                          uint64
+	PostedAmount, PostedAtMS, Cancelled               int64
+	wire.Attributes
 }
 
 // ObligationChange is a change of an obligation outside any cycle.
@@ -128,7 +126,7 @@ type Leg struct {
 // Transfer is a payment outside any cycle. pb.TransferEvent documents the fields.
 type Transfer struct {
 	Payer, Payee                       uint32
-	RequestID                          string
+	RequestID, ObligationID            string
 	Amount, PayerBalance, PayeeBalance int64
 }
 

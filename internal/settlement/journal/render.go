@@ -89,7 +89,8 @@ func (r *Renderer) appendObligationEvent(buffer []byte, timeMS int64) []byte {
 	buffer = appendIntField(buffer, 1, change.Action) // action
 	buffer, start := startField(buffer, 2)            // obligation
 	buffer = finishSized(r.appendObligation(buffer, change.Debtor, change.Creditor, &change.Obligation, timeMS), start)
-	return appendStringField(buffer, 3, change.Operator) // operator
+	buffer = appendStringField(buffer, 3, change.Operator) // operator
+	return appendIntField(buffer, 4, change.Paid)          // paid
 }
 
 // appendObligation appends a pb.Obligation. timeMS is that of the record that has o.
@@ -108,8 +109,22 @@ func (r *Renderer) appendObligation(buffer []byte, debtor, creditor uint32, o *O
 	if o.IsClosed {
 		buffer = appendIntField(buffer, 12, timeMS) // closed_at_ms
 	}
-	buffer = appendIntField(buffer, 13, o.Sequence) // sequence
-	return appendIntField(buffer, 14, o.Cancelled)  // cancelled
+	buffer = appendIntField(buffer, 13, o.Sequence)                      // sequence
+	buffer = appendIntField(buffer, 14, o.Cancelled)                     // cancelled
+	buffer = appendStringField(buffer, 15, swap.FormatDate(o.ValueDate)) // value_date
+	// The tag of a field number from 16 to 31 has a second byte, which is 1.
+	appendLongField := func(field []byte) {
+		if len(field) > 0 {
+			buffer = append(append(buffer, field[0], 1), field[1:]...)
+		}
+	}
+	var field [swap.MaxIDBytes]byte
+	appendLongField(appendIntField(field[:0], 16, o.DueAtMS))           // due_at_ms
+	appendLongField(appendStringField(field[:0], 17, o.Reference))      // reference
+	appendLongField(appendStringField(field[:0], 18, o.CounterpartyID)) // counterparty_id
+	appendLongField(appendBoolField(field[:0], 19, o.IsHeldByDebtor))   // held_by_debtor
+	appendLongField(appendBoolField(field[:0], 20, o.IsHeldByCreditor)) // held_by_creditor
+	return buffer
 }
 
 // GetState returns OPEN, SETTLED or CANCELLED.
@@ -131,7 +146,8 @@ func (r *Renderer) appendTransferEvent(buffer []byte, reader *Reader) []byte {
 	buffer = appendStringField(buffer, 3, r.Names.GetName(transfer.Payee)) // payee
 	buffer = appendIntField(buffer, 4, transfer.Amount)                    // amount
 	buffer = appendIntField(buffer, 5, transfer.PayerBalance)              // payer_balance
-	return appendIntField(buffer, 6, transfer.PayeeBalance)                // payee_balance
+	buffer = appendIntField(buffer, 6, transfer.PayeeBalance)              // payee_balance
+	return appendStringField(buffer, 7, transfer.ObligationID)             // obligation_id
 }
 
 func (r *Renderer) appendAccount(buffer []byte, reader *Reader) []byte {

@@ -38,7 +38,24 @@ func (l *Ledger) changeFunds(number int32, change fundsChange) {
 	l.scheduleRecheck(number)
 }
 
+// transfer is a payment outside any cycle.
+type transfer struct {
+	// obligationID is empty unless the transfer pays an obligation.
+	requestID, obligationID string
+	payer, payee            int32
+	amount                  int64
+}
+
+func (l *Ledger) moveFunds(source transfer) {
+	l.changeFunds(source.payer, fundsChange{balance: -source.amount})
+	l.changeFunds(source.payee, fundsChange{balance: source.amount})
+	l.emitTransfer(source)
+}
+
 func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
+	if rejection := l.checkPaymentsAllowed(); rejection != nil {
+		return rejection
+	}
 	if err := swap.ValidateTransfer(command.Payer, command.Payee, command.Amount); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
@@ -59,9 +76,7 @@ func (l *Ledger) transferFunds(command *pb.TransferCommand) *pb.LedgerResult {
 	if rejection != nil {
 		return rejection
 	}
-	l.changeFunds(payer, fundsChange{balance: -command.Amount})
-	l.changeFunds(payee, fundsChange{balance: command.Amount})
-	l.emitTransfer(command, payer, payee)
+	l.moveFunds(transfer{requestID: command.RequestId, payer: payer, payee: payee, amount: command.Amount})
 	if isDeposit {
 		return &pb.LedgerResult{Account: l.describeAccount(payee)}
 	}

@@ -37,7 +37,9 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	nettableChange := l.changeObligation(index, func() {
 		target.amount, target.cancelled = command.Amount, max(target.cancelled+target.amount-command.Amount, 0)
 	})
-	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_AMENDED, index, nettableChange, command.Operator)
+	l.emitObligation(index, obligationChange{
+		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange, operator: command.Operator,
+	})
 	return l.reportObligation(index)
 }
 
@@ -55,12 +57,19 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		return l.rejectSuspended(command.Debtor)
 	}
 	nettableChange := l.changeObligation(index, func() { target.flags |= flagCancelRequested })
-	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, index, nettableChange, command.Operator)
+	l.emitObligation(index, obligationChange{
+		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange, operator: command.Operator,
+	})
 	return l.reportObligation(index)
 }
 
 func (l *Ledger) rejectSuspended(debtor string) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_SUSPENDED, "debtor=%q is suspended on ledger=%d", debtor, l.config.ID)
+}
+
+func (l *Ledger) rejectMissing(debtor, id string) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+		"debtor=%q has no obligation id=%q on ledger=%d", debtor, id, l.config.ID)
 }
 
 // rejectChange explains why findChangeable has found nothing.
@@ -71,8 +80,7 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 	description := "cancelled or written off"
 	switch _, state := l.findObligation(debtor, id); state {
 	case pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
-		return newRejection(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-			"debtor=%q has no obligation id=%q on ledger=%d", debtor, id, l.config.ID)
+		return l.rejectMissing(debtor, id)
 	case pb.ObligationState_OBLIGATION_STATE_SETTLED:
 		description = "settled"
 	}

@@ -12,8 +12,9 @@ import (
 // archiveObligation records the ID of an obligation that has just closed. The
 // next journal record of the obligation holds its final state.
 func (l *Ledger) archiveObligation(closed *obligation) {
-	l.history.PutID(machine.IDKey(l.obligations.texts.Get(closed.text)), buildClosedRecord(
-		computeDebtDigest(l.accounts.getName(closed.creditor), closed.postedAmount), closed.getClosedState(), l.cursor))
+	text := l.obligations.texts.Get(closed.text)
+	digest := computeDebtDigest(l.accounts.getName(closed.creditor), closed.postedAmount, closed.getAttributes(text))
+	l.history.PutID(machine.IDKey(text), buildClosedRecord(digest, closed.getClosedState(), l.cursor))
 }
 
 // archiveClaimedSubmission records a submission with one attempt, no marker and

@@ -216,6 +216,7 @@ func BenchmarkCapture(b *testing.B) {
 				return snapshot.Len(), err
 			}
 		},
+		"positions":  prepareQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: formatFirm(0), ByCounterparty: true})),
 		"debt_graph": prepareQuery(buildDebtGraphQuery()),
 		"open_state": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}),
 		"list": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{

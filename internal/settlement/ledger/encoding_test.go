@@ -18,6 +18,10 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind = &pb.LedgerCommand_Amend{Amend: typed}
 	case *pb.CancelObligationCommand:
 		command.Kind = &pb.LedgerCommand_CancelObligation{CancelObligation: typed}
+	case *pb.PayObligationCommand:
+		command.Kind = &pb.LedgerCommand_PayObligation{PayObligation: typed}
+	case *pb.HoldObligationCommand:
+		command.Kind = &pb.LedgerCommand_HoldObligation{HoldObligation: typed}
 	case *pb.TransferCommand:
 		command.Kind = &pb.LedgerCommand_Transfer{Transfer: typed}
 	case *pb.ConfigureAccountCommand:

@@ -23,26 +23,46 @@ func (l *Ledger) emitAccount(number int32) {
 
 func (l *Ledger) emitPaused() { l.journal.AddPaused(l.paused) }
 
-// fillJournalObligation overwrites target, whose ID then aliases the ledger's memory.
+// fillJournalObligation overwrites target, whose strings then alias the ledger's memory.
 func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *obligation) {
-	target.ID, target.PreviousPaymentCursor = l.obligations.getID(source), source.lastPaymentCursor
+	text := l.obligations.texts.Get(source.text)
+	target.ID, target.Attributes = source.getID(text), source.getAttributes(text)
+	target.IsHeldByDebtor, target.IsHeldByCreditor = source.hasFlag(flagHeldByDebtor), source.hasFlag(flagHeldByCreditor)
+	target.PreviousPaymentCursor = source.lastPaymentCursor
 	target.Amount, target.Pending, target.Settled = source.amount, source.pending, source.settled
 	target.IsClosed, target.CancelRequested = source.hasFlag(flagClosed), source.hasFlag(flagCancelRequested)
 	target.Sequence, target.Cancelled = source.sequence, source.cancelled
 	target.PostedAmount, target.PostedAtMS = source.postedAmount, source.postedAtMS
 }
 
-func (l *Ledger) emitObligation(action pb.ObligationAction, index int32, nettableChange int64, operator string) {
-	change, source := &l.records.change, l.obligations.records.Get(index)
-	change.Debtor, change.Creditor = uint32(source.debtor), uint32(source.creditor)
-	change.Action, change.NettableChange, change.Operator = action, nettableChange, operator
-	l.fillJournalObligation(&change.Obligation, source)
-	l.journal.AddObligation(change)
+// obligationChange holds what a record reports besides the obligation's new state.
+type obligationChange struct {
+	// action is UNSPECIFIED for a change that has no public event.
+	action pb.ObligationAction
+	// nettableChange is the change of the nettable amount of the obligation's pair.
+	nettableChange int64
+	operator       string
+	// paid is the amount of a direct payment.
+	paid int64
 }
 
-func (l *Ledger) emitTransfer(command *pb.TransferCommand, payer, payee int32) {
+// emitObligation also links a direct payment into the chain of the obligation's payments.
+func (l *Ledger) emitObligation(index int32, change obligationChange) {
+	record, source := &l.records.change, l.getObligation(index)
+	record.Debtor, record.Creditor, record.Action = uint32(source.debtor), uint32(source.creditor), change.action
+	record.NettableChange, record.Operator, record.Paid = change.nettableChange, change.operator, change.paid
+	l.fillJournalObligation(&record.Obligation, source)
+	l.journal.AddObligation(record)
+	if change.paid > 0 {
+		source.lastPaymentCursor = l.cursor
+	}
+}
+
+func (l *Ledger) emitTransfer(source transfer) {
+	payer, payee := source.payer, source.payee
 	l.journal.AddTransfer(&journal.Transfer{
-		Payer: uint32(payer), Payee: uint32(payee), RequestID: command.RequestId, Amount: command.Amount,
+		Payer: uint32(payer), Payee: uint32(payee), Amount: source.amount,
+		RequestID: source.requestID, ObligationID: source.obligationID,
 		PayerBalance: l.accounts.records.Get(payer).balance, PayeeBalance: l.accounts.records.Get(payee).balance,
 	})
 }

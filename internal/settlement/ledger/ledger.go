@@ -111,6 +111,7 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		l.suspendPayments()
 	}
 	l.advanceTime(entry.TimeMS)
+	l.markObligationsDue()
 	l.expirePauseLease()
 	l.finishStep()
 
@@ -191,9 +192,15 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_CancelObligation:
 		return l.applyOnce(kind.CancelObligation.Debtor, kind.CancelObligation.RequestId, command,
 			func() *pb.LedgerResult { return l.cancelObligation(kind.CancelObligation) })
+	case *pb.LedgerCommand_PayObligation:
+		return l.applyOnce(kind.PayObligation.Debtor, kind.PayObligation.RequestId, command,
+			func() *pb.LedgerResult { return l.payObligation(kind.PayObligation) })
+	case *pb.LedgerCommand_HoldObligation:
+		return l.applyOnce(kind.HoldObligation.Party, kind.HoldObligation.RequestId, command,
+			func() *pb.LedgerResult { return l.holdObligation(kind.HoldObligation) })
 	case *pb.LedgerCommand_Transfer:
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
-			func() *pb.LedgerResult { return l.executePayment(kind.Transfer) })
+			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })
 	case *pb.LedgerCommand_ConfigureAccount:
 		return l.applyOnce(kind.ConfigureAccount.Participant, kind.ConfigureAccount.RequestId, command,
 			func() *pb.LedgerResult { return l.configureAccount(kind.ConfigureAccount) })

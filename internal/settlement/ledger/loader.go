@@ -83,10 +83,10 @@ func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64
 	if message.CancelRequested {
 		loaded.flags = flagCancelRequested
 	}
-	return d.addObligation(&loaded, message.Id)
+	return d.addObligation(&loaded, message.Id, nil)
 }
 
-func (d *Loader) addObligation(loaded *obligation, id string) error {
+func (d *Loader) addObligation(loaded *obligation, id string, attributes []byte) error {
 	l := d.loaded
 	switch accountCount := uint32(l.accounts.getCount()); {
 	case uint32(loaded.debtor) >= accountCount || uint32(loaded.creditor) >= accountCount || loaded.debtor == loaded.creditor:
@@ -97,7 +97,7 @@ func (d *Loader) addObligation(loaded *obligation, id string) error {
 			id, loaded.sequence, swap.MaxIDBytes, d.lastSequence)
 	}
 	d.lastSequence = loaded.sequence
-	l.storeObligation(loaded, machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), id), id)
+	l.storeObligation(loaded, machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), id), id, attributes)
 	return nil
 }
 
@@ -116,18 +116,19 @@ func (d *Loader) loadObligations(block []byte) error {
 			sequence: previous.sequence + uint64(readNumber()), postedAtMS: previous.postedAtMS + readNumber(),
 			debtor: int32(readNumber()), creditor: int32(readNumber()), postedAmount: readNumber(),
 		}
-		idLength, detailsLength := int(uint8(readNumber())), int(uint16(readNumber()))
+		idLength, attributesLength := int(uint8(readNumber())), int(min(uint64(readNumber()), compact.MaxTextBytes/2))
 		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
 			loaded.amount, loaded.pending, loaded.settled = readNumber(), readNumber(), readNumber()
 			loaded.cancelled, loaded.lastPaymentCursor = readNumber(), uint64(readNumber())
 		}
-		if isTruncated || idLength+detailsLength > len(block) {
+		if isTruncated || idLength+attributesLength > len(block) {
 			return errors.New("a block ends within an obligation")
 		}
-		if err := d.addObligation(&loaded, compact.AliasString(block[:idLength])); err != nil {
+		id, attributes := compact.AliasString(block[:idLength]), block[idLength:][:attributesLength]
+		if err := d.addObligation(&loaded, id, attributes); err != nil {
 			return err
 		}
-		block, previous = block[idLength+detailsLength:], loaded
+		block, previous = block[idLength+attributesLength:], loaded
 	}
 	return nil
 }

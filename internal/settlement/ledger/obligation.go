@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -70,7 +71,7 @@ func validatePost(post *wire.Post) *pb.Error {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"attempt=%d, expected at most %d", post.Attempt, maxAttempt)
 	}
-	return nil
+	return post.Attributes.Validate()
 }
 
 func computePostKey(post *wire.Post) machine.IDKey {
@@ -101,8 +102,12 @@ func (l *Ledger) postObligation(post *wire.Post, key machine.IDKey, gatewayRejec
 }
 
 func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerResult {
-	if creditor := l.accounts.getName(open.creditor); creditor != post.Creditor || open.postedAmount != post.Amount {
-		return l.rejectOtherDebt(post, creditor, open.postedAmount)
+	text := l.obligations.texts.Get(open.text)
+	attributes := open.getAttributes(text)
+	attributes.DueAtMS = post.Attributes.DueAtMS
+	if l.accounts.getName(open.creditor) != post.Creditor || open.postedAmount != post.Amount ||
+		attributes != post.Attributes {
+		return l.rejectOtherDebt(l.fillObligation(open, text, &pb.Obligation{}))
 	}
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }
@@ -131,15 +136,22 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 		return rejection
 	}
 	l.obligations.lastSequence++
-	index, nettableChange := l.storeObligation(&obligation{
+	added := obligation{
 		debtor:       debtor,
 		creditor:     creditor,
 		amount:       post.Amount,
 		postedAmount: post.Amount,
 		postedAtMS:   l.timeMS,
 		sequence:     l.obligations.lastSequence,
-	}, key, post.ID)
-	l.emitObligation(pb.ObligationAction_OBLIGATION_ACTION_POSTED, index, nettableChange, "")
+	}
+	attributes := post.Attributes
+	if attributes.DueAtMS = cmp.Or(attributes.DueAtMS, int64(attributes.ValueDate)*swap.DayMS); attributes.DueAtMS > l.timeMS {
+		added.flags = flagNotDue
+	}
+	l.value = attributes.AppendFields(l.value[:0])
+	index, nettableChange := l.storeObligation(&added, key, post.ID, l.value)
+	l.emitObligation(index,
+		obligationChange{action: pb.ObligationAction_OBLIGATION_ACTION_POSTED, nettableChange: nettableChange})
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,7 +25,7 @@ type obligation struct {
 	debtor, creditor  int32
 	// children are the subtrees of older and of newer obligations in a tree of the pair.
 	children [2]int32
-	// text is an obligationText.
+	// text is described at idOffset.
 	text     compact.Text
 	idLength uint8
 	flags    obligationFlags
@@ -36,6 +38,10 @@ const (
 	flagCancelRequested obligationFlags = 1 << iota
 	// flagClosed marks a record that is freed when the current entry ends.
 	flagClosed
+	flagHeldByDebtor
+	flagHeldByCreditor
+	// flagNotDue is set until an entry at or after the due time clears it.
+	flagNotDue
 )
 
 func (o *obligation) hasFlag(flag obligationFlags) bool { return o.flags&flag != 0 }
@@ -53,15 +59,20 @@ func (o *obligation) getNettableAmount() int64 {
 	return o.getFreeAmount()
 }
 
-// An obligation's text is its machine.IDKey, which is too costly to compute twice, and then its ID.
+// An obligation's text is its machine.IDKey, which is too costly to compute twice, its ID and its encoded attributes.
 const idOffset = len(machine.IDKey{})
 
 func (o *obligation) getID(text []byte) string {
 	return compact.AliasString(text[idOffset:][:o.idLength])
 }
 
+func (o *obligation) getAttributes(text []byte) wire.Attributes {
+	return wire.DecodeAttributes(text[idOffset+int(o.idLength):])
+}
+
 // fillMessage overwrites message, whose strings then alias text.
 func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, text []byte, debtor, creditor string) {
+	attributes := o.getAttributes(text)
 	*message = pb.Obligation{
 		Ledger:          ledger,
 		Debtor:          debtor,
@@ -76,6 +87,12 @@ func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, text []b
 		PostedAtMs:      o.postedAtMS,
 		Sequence:        o.sequence,
 		Cancelled:       o.cancelled,
+		ValueDate:       swap.FormatDate(attributes.ValueDate),
+		DueAtMs:         attributes.DueAtMS,
+		Reference:       attributes.Reference,
+		CounterpartyId:  attributes.CounterpartyID,
+		HeldByDebtor:    o.hasFlag(flagHeldByDebtor),
+		HeldByCreditor:  o.hasFlag(flagHeldByCreditor),
 	}
 }
 
@@ -87,6 +104,8 @@ type obligationTable struct {
 	// order is ascending, apart from gap. Up to about half of its entries are of closed obligations.
 	order compact.SharedArray[orderEntry]
 	gap   orderGap
+	// dueTimers has a timer for each obligation with flagNotDue, and others that are outdated.
+	dueTimers timerHeap
 	// closed lists the records that the current entry has closed. Its legs may still refer to them.
 	closed       []closedObligation
 	openCount    int
@@ -137,17 +156,22 @@ func (l *Ledger) getObligation(index int32) *obligation { return l.obligations.r
 
 // storeObligation adds an open obligation, whose sequence must be the greatest so far.
 // It returns its index and the change of its pair's nettable amount.
-func (l *Ledger) storeObligation(added *obligation, key machine.IDKey, id string) (index int32, nettableChange int64) {
+func (l *Ledger) storeObligation(
+	added *obligation, key machine.IDKey, id string, attributes []byte,
+) (index int32, nettableChange int64) {
 	t := &l.obligations
 	var text []byte
-	added.text, text = t.texts.Allocate(idOffset + len(id))
+	added.text, text = t.texts.Allocate(idOffset + len(id) + len(attributes))
 	copy(text[copy(text, key[:]):], id)
+	copy(text[idOffset+len(id):], attributes)
 	added.idLength = uint8(len(id))
 	index = t.records.Add(*added)
 	idHash := compact.HashString(id)
 	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
 	t.order.Append(orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)})
-	t.openCount++
+	if t.openCount++; added.hasFlag(flagNotDue) {
+		t.scheduleDueTime(index)
+	}
 	l.getAccount(added.debtor).openDebtCount++
 	owner := l.getPair(l.openPair(added.debtor, added.creditor))
 	nettableBefore := owner.getNettableAmount()

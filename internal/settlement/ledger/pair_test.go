@@ -120,7 +120,7 @@ func TestEndedSwapNeverLocksAgain(t *testing.T) {
 // allocateByScan is the reference for pair legs. It returns the nettable amount, and the allocations of amount.
 func allocateByScan(obligations []*pb.Obligation, amount int64) (nettable int64, allocations []*pb.Allocation) {
 	obligations = slices.DeleteFunc(obligations, func(open *pb.Obligation) bool {
-		return open.CancelRequested || open.Pending+open.Settled == open.Amount
+		return open.CancelRequested || open.HeldByCreditor || open.Pending+open.Settled == open.Amount
 	})
 	for _, open := range obligations[:min(len(obligations), swap.MaxAllocations)] {
 		free := open.Amount - open.Pending - open.Settled
@@ -147,7 +147,7 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 		reserves := []*pb.ReserveCommand{buildPairLeg("unused", 1)}
 		for step := range 60 {
 			id, amount := fmt.Sprint(draw("id", 0, postCount-1)), int64(draw("amount", 1, 6))
-			switch submissionID := fmt.Sprint("s", step); draw("kind", 0, 8) {
+			switch submissionID := fmt.Sprint("s", step); draw("kind", 0, 10) {
 			case 0:
 				postDebts(draw("count", 1, 20))
 			case 1:
@@ -163,6 +163,10 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 				f.executeCommand(buildClaim(rapid.SampledFrom(reserves).Draw(t, "claimed").Terms.SubmissionId))
 			case 6:
 				f.restartLedger()
+			case 7:
+				f.executeCommand(f.buildHold("bob", id, amount > 2))
+			case 8:
+				f.executeCommand(buildPayment(submissionID, id, amount-1))
 			default:
 				if amount = min(f.getNettableTotal(), amount*amount*amount); amount > 0 {
 					_, expected := allocateByScan(f.getOpenState().Obligations, amount)
@@ -170,9 +174,8 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 					f.expectReserve(reserves[len(reserves)-1], pb.LegLocked, 0, formatAllocations(expected))
 				}
 			}
-			if expected, _ := allocateByScan(f.getOpenState().Obligations, 0); f.getNettableTotal() != expected {
-				t.Fatalf("nettable amount=%d, expected %d", f.getNettableTotal(), expected)
-			}
+			expected, _ := allocateByScan(f.getOpenState().Obligations, 0)
+			f.expectNettable(expected)
 		}
 	})
 }

@@ -35,6 +35,9 @@ func (s *commandSource) drawSwap(timeMS int64) (commands []any) {
 			reserve := buildReserve(terms, uint32(index), participants[index], participants[(index+1)%3], fmt.Sprint(s.drawNumber("id", 0, 2)))
 			reserve.Lock, reserve.WaitUntilMs = s.drawNumber("lock", 0, 3) > 0, timeMS+s.drawNumber("wait", 0, 1500)
 			reserve.Leg.SetOff = ledgers[(index+2)%3] == 1 && (index > 0 || ledgers[1] == 1)
+			if s.drawNumber("is_pair_leg", 0, 1) == 1 {
+				reserve.Leg.Allocations = nil
+			}
 			s.reserves, commands = append(s.reserves, reserve), append(commands, reserve)
 		}
 	}
@@ -42,22 +45,25 @@ func (s *commandSource) drawSwap(timeMS int64) (commands []any) {
 }
 
 func (s *commandSource) drawCommands(timeMS int64, requestID string) []any {
-	kind := s.drawNumber("kind", 0, 11)
+	kind := s.drawNumber("kind", 0, 13)
 	if kind < 3 || len(s.reserves) == 0 {
 		return s.drawSwap(timeMS)
 	}
 	reserve := rapid.SampledFrom(s.reserves[max(0, len(s.reserves)-6):]).Draw(s.T, "reserve")
 	leg, terms, amount := reserve.Leg, reserve.Terms, s.drawNumber("amount", 1, 150)
+	id := fmt.Sprint(s.drawNumber("id", 0, 2))
 	return []any{[]any{
 		reserve,
 		&pb.LockCommand{Hashlock: terms.Hashlock, LegIndex: reserve.LegIndex},
 		buildClaim(terms.SubmissionId),
 		buildCancel(reserve),
 		&pb.RelayCommand{SourceLedger: uint32(2 + amount%2), ToMs: timeMS, Reveals: encodeReveal(terms.SubmissionId, timeMS-1)},
-		&pb.AmendCommand{RequestId: requestID, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId, Amount: amount},
-		&pb.CancelObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId},
+		&pb.AmendCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Amount: amount},
+		&pb.CancelObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id},
 		&pb.TransferCommand{RequestId: requestID, Payer: leg.Payer, Payee: leg.Payee, Amount: amount},
 		&pb.TransferCommand{RequestId: requestID, Payer: swap.Issuer, Payee: leg.Payer, Amount: amount},
+		&pb.PayObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Amount: amount % 50},
+		&pb.HoldObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Party: leg.Payee, Held: amount%2 == 0},
 	}[kind-3]}
 }
 

@@ -66,6 +66,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		return l.listObligations(kind.Obligations, result)
 	case *pb.LedgerQuery_Submissions:
 		step = l.getSubmissions(kind.Submissions, result)
+	case *pb.LedgerQuery_Positions:
+		step = l.readPositions(kind.Positions, result)
 	case *pb.LedgerQuery_OpenSwaps:
 		step = l.listOpenSwaps(kind.OpenSwaps, result)
 	case *pb.LedgerQuery_Reveals:

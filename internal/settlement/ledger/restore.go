@@ -8,11 +8,11 @@ func (l *Ledger) suspendPayments() {
 	l.paused, l.resumeAtMS, l.paymentsSuspended = true, 0, true
 }
 
-// executePayment is transferFunds unless payments are suspended. That rejection
+// checkPaymentsAllowed returns a rejection while payments are suspended. That
 // is retryable, so it does not consume the request's ID.
-func (l *Ledger) executePayment(command *pb.TransferCommand) *pb.LedgerResult {
+func (l *Ledger) checkPaymentsAllowed() *pb.LedgerResult {
 	if !l.paymentsSuspended {
-		return l.transferFunds(command)
+		return nil
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED,
 		"ledger=%d was restored from a backup, and moves no money until an operator resumes it", l.config.ID)

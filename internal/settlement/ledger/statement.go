@@ -121,6 +121,9 @@ func buildTransferEntry(participant string, transfer *pb.TransferEvent) *pb.Stat
 	case transfer.Payee:
 		entry.Kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL
 	}
+	if entry.ObligationId = transfer.ObligationId; entry.ObligationId != "" {
+		entry.Kind = pb.EntryKind_ENTRY_KIND_PAYMENT
+	}
 	if transfer.Payer == participant {
 		entry.Counterparty, entry.BalanceChange, entry.Balance = transfer.Payee, -transfer.Amount, transfer.PayerBalance
 	} else {

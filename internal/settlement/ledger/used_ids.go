@@ -34,8 +34,12 @@ const (
 )
 
 // computeDebtDigest need not resist collisions: only the debtor's own repetition could match by one, with no effect.
-func computeDebtDigest(creditor string, postedAmount int64) uint64 {
-	return xxhash.Sum64String(creditor) ^ uint64(postedAmount)
+func computeDebtDigest(creditor string, postedAmount int64, attributes wire.Attributes) uint64 {
+	digest := xxhash.Sum64String(creditor) ^ uint64(postedAmount)
+	if attributes.DueAtMS = 0; !attributes.IsEmpty() {
+		digest ^= xxhash.Sum64(attributes.AppendFields(make([]byte, 0, 128)))
+	}
+	return digest
 }
 
 func computeCommandDigest(command pb.Marshaler) uint64 {
@@ -45,14 +49,19 @@ func computeCommandDigest(command pb.Marshaler) uint64 {
 
 // computeRequestDigest covers the client's fields, and not who sent them.
 func computeRequestDigest(command *pb.LedgerCommand) uint64 {
+	operator := new(string)
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Amend:
-		defer func(operator string) { kind.Amend.Operator = operator }(kind.Amend.Operator)
-		kind.Amend.Operator = ""
+		operator = &kind.Amend.Operator
 	case *pb.LedgerCommand_CancelObligation:
-		defer func(operator string) { kind.CancelObligation.Operator = operator }(kind.CancelObligation.Operator)
-		kind.CancelObligation.Operator = ""
+		operator = &kind.CancelObligation.Operator
+	case *pb.LedgerCommand_PayObligation:
+		operator = &kind.PayObligation.Operator
+	case *pb.LedgerCommand_HoldObligation:
+		operator = &kind.HoldObligation.Operator
 	}
+	defer func(name string) { *operator = name }(*operator)
+	*operator = ""
 	return computeCommandDigest(command)
 }
 
@@ -142,6 +151,11 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 		result.Obligation, result.ObligationState = l.findObligation(kind.Amend.Debtor, kind.Amend.Id)
 	case *pb.LedgerCommand_CancelObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.CancelObligation.Debtor, kind.CancelObligation.Id)
+	case *pb.LedgerCommand_PayObligation:
+		result.Obligation, result.ObligationState = l.findObligation(kind.PayObligation.Debtor, kind.PayObligation.Id)
+		reported = l.accounts.findNumber(kind.PayObligation.Debtor)
+	case *pb.LedgerCommand_HoldObligation:
+		result.Obligation, result.ObligationState = l.findObligation(kind.HoldObligation.Debtor, kind.HoldObligation.Id)
 	case *pb.LedgerCommand_ConfigureAccount:
 		reported = l.accounts.findNumber(kind.ConfigureAccount.Participant)
 	case *pb.LedgerCommand_Transfer:
@@ -162,11 +176,11 @@ func formatCode(code pb.ErrorCode) string {
 // repeatPost returns the answer to a post whose ID has record, or nil if the post is a new attempt.
 func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.LedgerResult {
 	if state := getClosedState(record); state != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
-		if record.Digest == computeDebtDigest(command.Creditor, command.Amount) {
+		if record.Digest == computeDebtDigest(command.Creditor, command.Amount, command.Attributes) {
 			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 		}
 		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {
-			return l.rejectOtherDebt(command, closed.Creditor, closed.PostedAmount)
+			return l.rejectOtherDebt(closed)
 		}
 		return l.rejectConflict(command.Debtor, command.ID)
 	}
@@ -182,10 +196,12 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 	return addNextAttempt(result, record.Detail)
 }
 
-func (l *Ledger) rejectOtherDebt(command *wire.Post, creditor string, postedAmount int64) *pb.LedgerResult {
+func (l *Ledger) rejectOtherDebt(existing *pb.Obligation) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
-		command.ID, command.Debtor, l.config.ID, creditor, postedAmount)
+		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d "+
+			"(value_date=%q, reference=%q, counterparty_id=%q)",
+		existing.Id, existing.Debtor, l.config.ID, existing.Creditor, existing.PostedAmount,
+		existing.ValueDate, existing.Reference, existing.CounterpartyId)
 }
 
 // recordRejectedPost makes rejection final for this attempt and the earlier ones, unless it is retryable.
@@ -204,7 +220,7 @@ func (l *Ledger) recordRejectedPost(
 
 func computeAttemptDigest(command *wire.Post) uint64 {
 	message := command.BuildMessage()
-	message.Attempt = 0
+	message.Attempt, message.DueAtMs = 0, 0
 	return computeCommandDigest(message)
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -13,7 +14,7 @@ type IDImporter struct {
 // ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed, and its closing cursor.
 func (i IDImporter) ImportClosedObligation(closed *pb.Obligation, cursor uint64) {
 	i.History.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id),
-		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount), closed.State, cursor))
+		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount, wire.Attributes{}), closed.State, cursor))
 }
 
 // ImportRequest takes the first 8 bytes, little-endian, of the SHA-256 of the encoded LedgerCommand.

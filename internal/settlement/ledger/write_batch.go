@@ -16,6 +16,7 @@ func (l *Ledger) applyWriteBatch(request machine.Request) *pb.LedgerResponse {
 		return response
 	}
 	reader, buffer, keys := wire.NewWriteReader(request.Payload), &l.decoding.writes, &l.decoding.postKeys
+	l.journal.SetActor(reader.Actor)
 	for count := len(buffer); count == len(buffer); {
 		for count = 0; count < len(buffer) && reader.ReadWrite(&buffer[count]); count++ {
 			keys[count] = computePostKey(&buffer[count].Post)
@@ -29,6 +30,7 @@ func (l *Ledger) applyWriteBatch(request machine.Request) *pb.LedgerResponse {
 			response.WriteCount++
 		}
 	}
+	l.journal.SetActor(wire.Actor{})
 	clear(buffer[:])
 	return response
 }

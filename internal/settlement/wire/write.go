@@ -14,6 +14,7 @@ type Post struct {
 	Debtor, ID, Creditor string
 	Amount               int64
 	Attempt              uint32
+	Attributes           Attributes
 }
 
 // ConvertPost returns the flat form of message.
@@ -21,12 +22,20 @@ func ConvertPost(message *pb.PostCommand) Post {
 	return Post{
 		Debtor: message.Debtor, ID: message.Id, Creditor: message.Creditor, Amount: message.Amount,
 		Attempt: message.Attempt,
+		Attributes: Attributes{
+			ValueDate: message.ValueDate, DueAtMS: message.DueAtMs,
+			Reference: message.Reference, CounterpartyID: message.CounterpartyId,
+		},
 	}
 }
 
 // BuildMessage returns a message whose strings alias those of p.
 func (p *Post) BuildMessage() *pb.PostCommand {
-	return &pb.PostCommand{Debtor: p.Debtor, Id: p.ID, Creditor: p.Creditor, Amount: p.Amount, Attempt: p.Attempt}
+	return &pb.PostCommand{
+		Debtor: p.Debtor, Id: p.ID, Creditor: p.Creditor, Amount: p.Amount, Attempt: p.Attempt,
+		ValueDate: p.Attributes.ValueDate, DueAtMs: p.Attributes.DueAtMS,
+		Reference: p.Attributes.Reference, CounterpartyId: p.Attributes.CounterpartyID,
+	}
 }
 
 // Write is one item of a batch of writes.
@@ -40,6 +49,7 @@ type Write struct {
 const (
 	writePost = iota + 1
 	writeCommand
+	writePostWithAttributes
 )
 
 // IsWriteBatch tells a batch of writes from a ledger's other requests.
@@ -55,8 +65,12 @@ func StartWrites(buffer []byte, actor Actor) []byte {
 
 // AppendPost adds post to a batch of writes.
 func AppendPost(batch []byte, post *Post) []byte {
-	batch = appendBytes(appendBytes(append(batch, writePost), post.Debtor), post.ID)
-	return appendInt(appendInt(appendBytes(batch, post.Creditor), post.Amount), int64(post.Attempt))
+	kind := byte(writePostWithAttributes)
+	if post.Attributes.IsEmpty() {
+		kind = writePost
+	}
+	batch = appendBytes(appendBytes(appendBytes(append(batch, kind), post.Debtor), post.ID), post.Creditor)
+	return post.Attributes.AppendFields(appendInt(appendInt(batch, post.Amount), int64(post.Attempt)))
 }
 
 // AppendLedgerCommand is AppendPost for any other write.
@@ -86,13 +100,16 @@ func (r *WriteReader) ReadWrite(write *Write) bool {
 	}
 	*write = Write{}
 	switch kind, post := r.readByte(), &write.Post; kind {
-	case writePost:
+	case writePost, writePostWithAttributes:
 		post.Debtor, post.ID, post.Creditor = r.readString(), r.readString(), r.readString()
 		post.Amount, post.Attempt = r.readInt(), uint32(r.readUint())
+		if kind == writePostWithAttributes {
+			post.Attributes = r.readAttributes()
+		}
 	case writeCommand:
 		write.Command = r.readBytes()
 	default:
-		r.setError(fmt.Errorf("write has kind=%d, expected %d or %d", kind, writePost, writeCommand))
+		r.setError(fmt.Errorf("write has kind=%d, expected %d to %d", kind, writePost, writePostWithAttributes))
 	}
 	return r.err == nil
 }

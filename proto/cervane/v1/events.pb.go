@@ -30,6 +30,11 @@ const (
 	ObligationAction_OBLIGATION_ACTION_POSTED      ObligationAction = 1
 	ObligationAction_OBLIGATION_ACTION_AMENDED     ObligationAction = 2
 	ObligationAction_OBLIGATION_ACTION_CANCELLED   ObligationAction = 3
+	// A direct payment. The preceding event is its TransferEvent.
+	ObligationAction_OBLIGATION_ACTION_PAID ObligationAction = 4
+	// A party has placed or released its hold.
+	ObligationAction_OBLIGATION_ACTION_HELD     ObligationAction = 5
+	ObligationAction_OBLIGATION_ACTION_RELEASED ObligationAction = 6
 )
 
 // Enum value maps for ObligationAction.
@@ -39,12 +44,18 @@ var (
 		1: "OBLIGATION_ACTION_POSTED",
 		2: "OBLIGATION_ACTION_AMENDED",
 		3: "OBLIGATION_ACTION_CANCELLED",
+		4: "OBLIGATION_ACTION_PAID",
+		5: "OBLIGATION_ACTION_HELD",
+		6: "OBLIGATION_ACTION_RELEASED",
 	}
 	ObligationAction_value = map[string]int32{
 		"OBLIGATION_ACTION_UNSPECIFIED": 0,
 		"OBLIGATION_ACTION_POSTED":      1,
 		"OBLIGATION_ACTION_AMENDED":     2,
 		"OBLIGATION_ACTION_CANCELLED":   3,
+		"OBLIGATION_ACTION_PAID":        4,
+		"OBLIGATION_ACTION_HELD":        5,
+		"OBLIGATION_ACTION_RELEASED":    6,
 	}
 )
 
@@ -145,21 +156,24 @@ const (
 	// An obligation was paid or received by set-off. The balance change is 0.
 	EntryKind_ENTRY_KIND_SET_OFF_PAID     EntryKind = 8
 	EntryKind_ENTRY_KIND_SET_OFF_RECEIVED EntryKind = 9
+	// A direct payment of an obligation, made or received.
+	EntryKind_ENTRY_KIND_PAYMENT EntryKind = 10
 )
 
 // Enum value maps for EntryKind.
 var (
 	EntryKind_name = map[int32]string{
-		0: "ENTRY_KIND_UNSPECIFIED",
-		1: "ENTRY_KIND_DEPOSIT",
-		2: "ENTRY_KIND_WITHDRAWAL",
-		3: "ENTRY_KIND_TRANSFER",
-		4: "ENTRY_KIND_ESCROW_LOCKED",
-		5: "ENTRY_KIND_ESCROW_REFUNDED",
-		6: "ENTRY_KIND_ESCROW_PAID",
-		7: "ENTRY_KIND_RECEIPT",
-		8: "ENTRY_KIND_SET_OFF_PAID",
-		9: "ENTRY_KIND_SET_OFF_RECEIVED",
+		0:  "ENTRY_KIND_UNSPECIFIED",
+		1:  "ENTRY_KIND_DEPOSIT",
+		2:  "ENTRY_KIND_WITHDRAWAL",
+		3:  "ENTRY_KIND_TRANSFER",
+		4:  "ENTRY_KIND_ESCROW_LOCKED",
+		5:  "ENTRY_KIND_ESCROW_REFUNDED",
+		6:  "ENTRY_KIND_ESCROW_PAID",
+		7:  "ENTRY_KIND_RECEIPT",
+		8:  "ENTRY_KIND_SET_OFF_PAID",
+		9:  "ENTRY_KIND_SET_OFF_RECEIVED",
+		10: "ENTRY_KIND_PAYMENT",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED":      0,
@@ -172,6 +186,7 @@ var (
 		"ENTRY_KIND_RECEIPT":          7,
 		"ENTRY_KIND_SET_OFF_PAID":     8,
 		"ENTRY_KIND_SET_OFF_RECEIVED": 9,
+		"ENTRY_KIND_PAYMENT":          10,
 	}
 )
 
@@ -435,8 +450,10 @@ type ObligationEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Action     ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.v1.ObligationAction" json:"action,omitempty"`
 	Obligation *Obligation            `protobuf:"bytes,2,opt,name=obligation,proto3" json:"obligation,omitempty"`
-	// The operator who amended or cancelled the obligation in its debtor's name. Empty if the debtor did.
-	Operator      string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The operator who changed the obligation in a party's name. Empty if the party did.
+	Operator string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	// With PAID: the amount that this payment adds to obligation.settled.
+	Paid          int64 `protobuf:"varint,4,opt,name=paid,proto3" json:"paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,16 +509,25 @@ func (x *ObligationEvent) GetOperator() string {
 	return ""
 }
 
+func (x *ObligationEvent) GetPaid() int64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
+}
+
 // TransferEvent is a payment outside any cycle. Deposits and withdrawals are transfers with the issuer account
 // "$issuer", which holds the whole supply of 2^62 minor units at genesis.
 type TransferEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Payer         string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
-	Payee         string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
-	Amount        int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	PayerBalance  int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
-	PayeeBalance  int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RequestId    string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Payer        string                 `protobuf:"bytes,2,opt,name=payer,proto3" json:"payer,omitempty"`
+	Payee        string                 `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	Amount       int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	PayerBalance int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
+	PayeeBalance int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
+	// Set if the transfer pays this obligation of the payer.
+	ObligationId  string `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +602,13 @@ func (x *TransferEvent) GetPayeeBalance() int64 {
 		return x.PayeeBalance
 	}
 	return 0
+}
+
+func (x *TransferEvent) GetObligationId() string {
+	if x != nil {
+		return x.ObligationId
+	}
+	return ""
 }
 
 // ObligationProgress is the state of one allocation's obligation after a LegEvent.
@@ -1063,13 +1096,14 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x03leg\x18\x04 \x01(\v2\x14.cervane.v1.LegEventH\x00R\x03leg\x12/\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
 	"\x06paused\x18\x06 \x01(\bH\x00R\x06pausedB\x06\n" +
-	"\x04kind\"\x9b\x01\n" +
+	"\x04kind\"\xaf\x01\n" +
 	"\x0fObligationEvent\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.cervane.v1.ObligationActionR\x06action\x126\n" +
 	"\n" +
 	"obligation\x18\x02 \x01(\v2\x16.cervane.v1.ObligationR\n" +
 	"obligation\x12\x1a\n" +
-	"\boperator\x18\x03 \x01(\tR\boperator\"\xbc\x01\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
+	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\xe1\x01\n" +
 	"\rTransferEvent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1077,7 +1111,8 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12#\n" +
 	"\rpayer_balance\x18\x05 \x01(\x03R\fpayerBalance\x12#\n" +
-	"\rpayee_balance\x18\x06 \x01(\x03R\fpayeeBalance\"`\n" +
+	"\rpayee_balance\x18\x06 \x01(\x03R\fpayeeBalance\x12#\n" +
+	"\robligation_id\x18\a \x01(\tR\fobligationId\"`\n" +
 	"\x12ObligationProgress\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x03R\apending\x12\x18\n" +
@@ -1117,18 +1152,21 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\x03R\tunsettled\x12\x19\n" +
 	"\bcycle_id\x18\x04 \x01(\tR\acycleId\x12#\n" +
-	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId*\x93\x01\n" +
+	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId*\xeb\x01\n" +
 	"\x10ObligationAction\x12!\n" +
 	"\x1dOBLIGATION_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OBLIGATION_ACTION_POSTED\x10\x01\x12\x1d\n" +
 	"\x19OBLIGATION_ACTION_AMENDED\x10\x02\x12\x1f\n" +
-	"\x1bOBLIGATION_ACTION_CANCELLED\x10\x03*\x94\x01\n" +
+	"\x1bOBLIGATION_ACTION_CANCELLED\x10\x03\x12\x1a\n" +
+	"\x16OBLIGATION_ACTION_PAID\x10\x04\x12\x1a\n" +
+	"\x16OBLIGATION_ACTION_HELD\x10\x05\x12\x1e\n" +
+	"\x1aOBLIGATION_ACTION_RELEASED\x10\x06*\x94\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RELEASE_CAUSE_CLAIM\x10\x01\x12\x17\n" +
 	"\x13RELEASE_CAUSE_RELAY\x10\x02\x12\x18\n" +
 	"\x14RELEASE_CAUSE_CANCEL\x10\x03\x12\x19\n" +
-	"\x15RELEASE_CAUSE_TIMEOUT\x10\x04*\xa3\x02\n" +
+	"\x15RELEASE_CAUSE_TIMEOUT\x10\x04*\xbb\x02\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -1139,7 +1177,9 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x16ENTRY_KIND_ESCROW_PAID\x10\x06\x12\x16\n" +
 	"\x12ENTRY_KIND_RECEIPT\x10\a\x12\x1b\n" +
 	"\x17ENTRY_KIND_SET_OFF_PAID\x10\b\x12\x1f\n" +
-	"\x1bENTRY_KIND_SET_OFF_RECEIVED\x10\tB\x9d\x01\n" +
+	"\x1bENTRY_KIND_SET_OFF_RECEIVED\x10\t\x12\x16\n" +
+	"\x12ENTRY_KIND_PAYMENT\x10\n" +
+	"B\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vEventsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"

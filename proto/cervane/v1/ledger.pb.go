@@ -157,6 +157,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_SetPaused
 	//	*LedgerCommand_RevokeToken
 	//	*LedgerCommand_Abandon
+	//	*LedgerCommand_PayObligation
+	//	*LedgerCommand_HoldObligation
 	//	*LedgerCommand_Reserve
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
@@ -277,6 +279,24 @@ func (x *LedgerCommand) GetAbandon() *AbandonCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetPayObligation() *PayObligationCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_PayObligation); ok {
+			return x.PayObligation
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetHoldObligation() *HoldObligationCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_HoldObligation); ok {
+			return x.HoldObligation
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetReserve() *ReserveCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Reserve); ok {
@@ -368,6 +388,14 @@ type LedgerCommand_Abandon struct {
 	Abandon *AbandonCommand `protobuf:"bytes,8,opt,name=abandon,proto3,oneof"`
 }
 
+type LedgerCommand_PayObligation struct {
+	PayObligation *PayObligationCommand `protobuf:"bytes,14,opt,name=pay_obligation,json=payObligation,proto3,oneof"`
+}
+
+type LedgerCommand_HoldObligation struct {
+	HoldObligation *HoldObligationCommand `protobuf:"bytes,15,opt,name=hold_obligation,json=holdObligation,proto3,oneof"`
+}
+
 type LedgerCommand_Reserve struct {
 	// From a coordinator. A gateway may send lock and claim for a participant.
 	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,proto3,oneof"`
@@ -411,6 +439,10 @@ func (*LedgerCommand_RevokeToken) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Abandon) isLedgerCommand_Kind() {}
 
+func (*LedgerCommand_PayObligation) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_HoldObligation) isLedgerCommand_Kind() {}
+
 func (*LedgerCommand_Reserve) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
@@ -428,9 +460,9 @@ type LedgerResult struct {
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// True if an earlier command with the same ID produced this result.
 	Duplicate bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	// Set by amend and cancel_obligation.
+	// Set by amend, cancel_obligation, pay_obligation and hold_obligation.
 	Obligation *Obligation `protobuf:"bytes,3,opt,name=obligation,proto3" json:"obligation,omitempty"`
-	// Set by configure_account, and by transfer: the payer's account, or the payee's for a deposit.
+	// Set by configure_account, and by pay_obligation and transfer: the payer's account, or the payee's for a deposit.
 	Account *Account `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
 	// Set by reserve and lock (that leg) and by claim and cancel_swap (the swap's legs on this ledger), also with
 	// an error. A refused reservation is a leg state, not an error.
@@ -531,9 +563,15 @@ type PostCommand struct {
 	// See PostObligationRequest.attempt.
 	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Set by a gateway that found no member with the creditor's name. The ledger makes it the attempt's final result.
-	Rejection     *Error `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rejection *Error `protobuf:"bytes,6,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Days from 1970-01-01, or 0 for none.
+	ValueDate uint32 `protobuf:"varint,7,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	// The ledger time at which value_date starts; 0 selects its start in UTC. It is not compared when the ID is reused.
+	DueAtMs        int64  `protobuf:"varint,8,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
+	Reference      string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
+	CounterpartyId string `protobuf:"bytes,10,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PostCommand) Reset() {
@@ -606,6 +644,34 @@ func (x *PostCommand) GetRejection() *Error {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *PostCommand) GetValueDate() uint32 {
+	if x != nil {
+		return x.ValueDate
+	}
+	return 0
+}
+
+func (x *PostCommand) GetDueAtMs() int64 {
+	if x != nil {
+		return x.DueAtMs
+	}
+	return 0
+}
+
+func (x *PostCommand) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *PostCommand) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
 }
 
 // A request_id is scoped to the participant that acts. Its first result, a rejection included, is final.
@@ -756,6 +822,172 @@ func (x *CancelObligationCommand) GetOperator() string {
 	return ""
 }
 
+// PayObligationCommand pays the creditor from the debtor's free funds, and settles that much of the obligation.
+type PayObligationCommand struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// 0 pays all that is neither pending nor settled.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// See AmendCommand.operator. Only an operator may pay for a suspended debtor.
+	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayObligationCommand) Reset() {
+	*x = PayObligationCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayObligationCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayObligationCommand) ProtoMessage() {}
+
+func (x *PayObligationCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayObligationCommand.ProtoReflect.Descriptor instead.
+func (*PayObligationCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PayObligationCommand) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *PayObligationCommand) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *PayObligationCommand) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PayObligationCommand) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *PayObligationCommand) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+// HoldObligationCommand places or releases the hold of one party, which leaves that of the other as it is.
+type HoldObligationCommand struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The participant that acts: the debtor or the creditor.
+	Party string `protobuf:"bytes,4,opt,name=party,proto3" json:"party,omitempty"`
+	Held  bool   `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// See AmendCommand.operator.
+	Operator      string `protobuf:"bytes,6,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldObligationCommand) Reset() {
+	*x = HoldObligationCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldObligationCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldObligationCommand) ProtoMessage() {}
+
+func (x *HoldObligationCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldObligationCommand.ProtoReflect.Descriptor instead.
+func (*HoldObligationCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HoldObligationCommand) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *HoldObligationCommand) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *HoldObligationCommand) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HoldObligationCommand) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *HoldObligationCommand) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *HoldObligationCommand) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 // TransferCommand is a deposit if payer is the issuer and a withdrawal if payee is. Only a deposit opens the
 // payee's account.
 type TransferCommand struct {
@@ -770,7 +1002,7 @@ type TransferCommand struct {
 
 func (x *TransferCommand) Reset() {
 	*x = TransferCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +1014,7 @@ func (x *TransferCommand) String() string {
 func (*TransferCommand) ProtoMessage() {}
 
 func (x *TransferCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +1027,7 @@ func (x *TransferCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCommand.ProtoReflect.Descriptor instead.
 func (*TransferCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferCommand) GetRequestId() string {
@@ -840,7 +1072,7 @@ type ConfigureAccountCommand struct {
 
 func (x *ConfigureAccountCommand) Reset() {
 	*x = ConfigureAccountCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1084,7 @@ func (x *ConfigureAccountCommand) String() string {
 func (*ConfigureAccountCommand) ProtoMessage() {}
 
 func (x *ConfigureAccountCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1097,7 @@ func (x *ConfigureAccountCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureAccountCommand.ProtoReflect.Descriptor instead.
 func (*ConfigureAccountCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConfigureAccountCommand) GetRequestId() string {
@@ -916,7 +1148,7 @@ type SetPausedCommand struct {
 
 func (x *SetPausedCommand) Reset() {
 	*x = SetPausedCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1160,7 @@ func (x *SetPausedCommand) String() string {
 func (*SetPausedCommand) ProtoMessage() {}
 
 func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1173,7 @@ func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPausedCommand.ProtoReflect.Descriptor instead.
 func (*SetPausedCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetPausedCommand) GetRequestId() string {
@@ -982,7 +1214,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1226,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1239,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokedToken) GetTokenId() string {
@@ -1039,7 +1271,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1283,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1296,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbandonCommand) GetSubmissionId() string {
@@ -1103,7 +1335,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1347,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1360,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1174,7 +1406,7 @@ type ReserveCommand struct {
 
 func (x *ReserveCommand) Reset() {
 	*x = ReserveCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1418,7 @@ func (x *ReserveCommand) String() string {
 func (*ReserveCommand) ProtoMessage() {}
 
 func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1431,7 @@ func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCommand.ProtoReflect.Descriptor instead.
 func (*ReserveCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReserveCommand) GetTerms() *SwapTerms {
@@ -1251,7 +1483,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1495,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1508,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1323,7 +1555,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1567,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1580,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1391,7 +1623,7 @@ type CancelSwapCommand struct {
 
 func (x *CancelSwapCommand) Reset() {
 	*x = CancelSwapCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1635,7 @@ func (x *CancelSwapCommand) String() string {
 func (*CancelSwapCommand) ProtoMessage() {}
 
 func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1648,7 @@ func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSwapCommand.ProtoReflect.Descriptor instead.
 func (*CancelSwapCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelSwapCommand) GetTerms() *SwapTerms {
@@ -1456,7 +1688,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1700,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1713,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1534,6 +1766,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Statement
 	//	*LedgerQuery_AccountNames
 	//	*LedgerQuery_Payments
+	//	*LedgerQuery_Positions
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1541,7 +1774,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1786,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1799,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -1675,6 +1908,15 @@ func (x *LedgerQuery) GetPayments() *PaymentsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetPositions() *PositionsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Positions); ok {
+			return x.Positions
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -1733,6 +1975,11 @@ type LedgerQuery_Payments struct {
 	Payments *PaymentsQuery `protobuf:"bytes,21,opt,name=payments,proto3,oneof"`
 }
 
+type LedgerQuery_Positions struct {
+	// Answered with position and counterparty_positions.
+	Positions *PositionsQuery `protobuf:"bytes,22,opt,name=positions,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -1755,6 +2002,8 @@ func (*LedgerQuery_AccountNames) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
+
 type LedgerStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1763,7 +2012,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2024,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2037,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 type OpenStateQuery struct {
@@ -1801,7 +2050,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2062,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2075,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -1848,7 +2097,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2109,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2122,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -1915,7 +2164,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2176,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2189,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -1996,7 +2245,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2257,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2270,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2051,7 +2300,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2312,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2325,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2119,7 +2368,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2380,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2393,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2182,7 +2431,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2443,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2456,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2248,7 +2497,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2509,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2522,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2321,7 +2570,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2582,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2595,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2370,7 +2619,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2631,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2644,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2426,6 +2675,76 @@ func (x *PaymentsQuery) GetPageToken() []byte {
 	return nil
 }
 
+// PositionsQuery sums a participant's open obligations. Each page is as of its own cursor, and has the whole position.
+type PositionsQuery struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Adds one page of the positions with each counterparty, in order of name.
+	ByCounterparty bool   `protobuf:"varint,2,opt,name=by_counterparty,json=byCounterparty,proto3" json:"by_counterparty,omitempty"`
+	Limit          uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken      []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PositionsQuery) Reset() {
+	*x = PositionsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionsQuery) ProtoMessage() {}
+
+func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
+func (*PositionsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PositionsQuery) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *PositionsQuery) GetByCounterparty() bool {
+	if x != nil {
+		return x.ByCounterparty
+	}
+	return false
+}
+
+func (x *PositionsQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *PositionsQuery) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
 type LedgerQueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2442,9 +2761,11 @@ type LedgerQueryResult struct {
 	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
 	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
 	// A journal batch with every account, the nettable amount of every pair that has one, and the pause.
-	DebtGraph    []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
-	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
-	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
+	DebtGraph             []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
+	AccountNames          []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
+	Payments              []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
+	Position              *Position            `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	CounterpartyPositions []*Position          `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2453,7 +2774,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2786,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2799,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -2579,6 +2900,20 @@ func (x *LedgerQueryResult) GetPayments() []*ObligationPayment {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetCounterpartyPositions() []*Position {
+	if x != nil {
+		return x.CounterpartyPositions
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
 	if x != nil {
 		return x.CompleteFromMs
@@ -2620,7 +2955,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2967,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2980,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -2808,7 +3143,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3155,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3168,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -2872,7 +3207,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3219,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3232,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -2951,7 +3286,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3298,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3311,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3035,7 +3370,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xd3\x06\n" +
+	"writeCount\"\xec\a\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3045,7 +3380,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"set_paused\x18\x06 \x01(\v2\x1c.cervane.v1.SetPausedCommandH\x00R\tsetPaused\x12=\n" +
 	"\frevoke_token\x18\a \x01(\v2\x18.cervane.v1.RevokedTokenH\x00R\vrevokeToken\x126\n" +
-	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x126\n" +
+	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x12I\n" +
+	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
+	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x126\n" +
 	"\areserve\x18\t \x01(\v2\x1a.cervane.v1.ReserveCommandH\x00R\areserve\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
@@ -3064,14 +3401,20 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x04 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12)\n" +
 	"\x04legs\x18\x05 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\x123\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12F\n" +
-	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\"\xb4\x01\n" +
+	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x03 \x01(\tR\bcreditor\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12/\n" +
-	"\trejection\x18\x06 \x01(\v2\x11.cervane.v1.ErrorR\trejection\"\x89\x01\n" +
+	"\trejection\x18\x06 \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\a \x01(\rR\tvalueDate\x12\x1a\n" +
+	"\tdue_at_ms\x18\b \x01(\x03R\adueAtMs\x12\x1c\n" +
+	"\treference\x18\t \x01(\tR\treference\x12'\n" +
+	"\x0fcounterparty_id\x18\n" +
+	" \x01(\tR\x0ecounterpartyId\"\x89\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -3084,7 +3427,22 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
-	"\boperator\x18\x04 \x01(\tR\boperator\"t\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\"\x91\x01\n" +
+	"\x14PayObligationCommand\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\"\xa4\x01\n" +
+	"\x15HoldObligationCommand\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
+	"\x05party\x18\x04 \x01(\tR\x05party\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1a\n" +
+	"\boperator\x18\x06 \x01(\tR\boperator\"t\n" +
 	"\x0fTransferCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -3151,7 +3509,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xcb\x05\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\x87\x06\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3165,7 +3523,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x12participant_events\x18\b \x01(\v2\".cervane.v1.ParticipantEventsQueryH\x00R\x11participantEvents\x12:\n" +
 	"\tstatement\x18\t \x01(\v2\x1a.cervane.v1.StatementQueryH\x00R\tstatement\x12D\n" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
-	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpaymentsB\x06\n" +
+	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
+	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositionsB\x06\n" +
 	"\x04kind\"\x13\n" +
 	"\x11LedgerStatusQuery\"4\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
@@ -3215,7 +3574,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc3\x05\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x90\x01\n" +
+	"\x0ePositionsQuery\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12'\n" +
+	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc2\x06\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3232,7 +3597,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"debt_graph\x18\f \x01(\fR\tdebtGraph\x12#\n" +
 	"\raccount_names\x18\x14 \x03(\tR\faccountNames\x129\n" +
-	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x12(\n" +
+	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x120\n" +
+	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
+	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
@@ -3295,7 +3662,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3304,46 +3671,50 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*PostCommand)(nil),             // 4: cervane.v1.PostCommand
 	(*AmendCommand)(nil),            // 5: cervane.v1.AmendCommand
 	(*CancelObligationCommand)(nil), // 6: cervane.v1.CancelObligationCommand
-	(*TransferCommand)(nil),         // 7: cervane.v1.TransferCommand
-	(*ConfigureAccountCommand)(nil), // 8: cervane.v1.ConfigureAccountCommand
-	(*SetPausedCommand)(nil),        // 9: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 10: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 11: cervane.v1.AbandonCommand
-	(*RetainCommand)(nil),           // 12: cervane.v1.RetainCommand
-	(*ReserveCommand)(nil),          // 13: cervane.v1.ReserveCommand
-	(*LockCommand)(nil),             // 14: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 15: cervane.v1.ClaimCommand
-	(*CancelSwapCommand)(nil),       // 16: cervane.v1.CancelSwapCommand
-	(*RelayCommand)(nil),            // 17: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 18: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 19: cervane.v1.LedgerStatusQuery
-	(*OpenStateQuery)(nil),          // 20: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 21: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 22: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 23: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 24: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 25: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 26: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 27: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 28: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 29: cervane.v1.PaymentsQuery
-	(*LedgerQueryResult)(nil),       // 30: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 31: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 32: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 33: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 34: cervane.v1.LegRecord
-	nil,                             // 35: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 36: cervane.v1.Error
-	(*Obligation)(nil),              // 37: cervane.v1.Obligation
-	(*Account)(nil),                 // 38: cervane.v1.Account
-	(*LegStatus)(nil),               // 39: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 40: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 41: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 42: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 43: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 44: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 45: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 46: cervane.v1.ObligationPayment
+	(*PayObligationCommand)(nil),    // 7: cervane.v1.PayObligationCommand
+	(*HoldObligationCommand)(nil),   // 8: cervane.v1.HoldObligationCommand
+	(*TransferCommand)(nil),         // 9: cervane.v1.TransferCommand
+	(*ConfigureAccountCommand)(nil), // 10: cervane.v1.ConfigureAccountCommand
+	(*SetPausedCommand)(nil),        // 11: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),            // 12: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),          // 13: cervane.v1.AbandonCommand
+	(*RetainCommand)(nil),           // 14: cervane.v1.RetainCommand
+	(*ReserveCommand)(nil),          // 15: cervane.v1.ReserveCommand
+	(*LockCommand)(nil),             // 16: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 17: cervane.v1.ClaimCommand
+	(*CancelSwapCommand)(nil),       // 18: cervane.v1.CancelSwapCommand
+	(*RelayCommand)(nil),            // 19: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 20: cervane.v1.LedgerQuery
+	(*LedgerStatusQuery)(nil),       // 21: cervane.v1.LedgerStatusQuery
+	(*OpenStateQuery)(nil),          // 22: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 23: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 24: cervane.v1.ObligationsQuery
+	(*SubmissionsQuery)(nil),        // 25: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 26: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 27: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 28: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 29: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 30: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 31: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 32: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 33: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 34: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 35: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 36: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 37: cervane.v1.LegRecord
+	nil,                             // 38: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 39: cervane.v1.Error
+	(*Obligation)(nil),              // 40: cervane.v1.Obligation
+	(*Account)(nil),                 // 41: cervane.v1.Account
+	(*LegStatus)(nil),               // 42: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 43: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 44: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 45: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 46: cervane.v1.Leg
+	(*LedgerEventBatch)(nil),        // 47: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 48: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 49: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 50: cervane.v1.Position
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3351,63 +3722,68 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	4,  // 2: cervane.v1.LedgerCommand.post:type_name -> cervane.v1.PostCommand
 	5,  // 3: cervane.v1.LedgerCommand.amend:type_name -> cervane.v1.AmendCommand
 	6,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
-	7,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
-	8,  // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	9,  // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	10, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	11, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
-	13, // 10: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
-	14, // 11: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	15, // 12: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	16, // 13: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	17, // 14: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	12, // 15: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	36, // 16: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	37, // 17: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	38, // 18: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	39, // 19: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	40, // 20: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	41, // 21: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	36, // 22: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	40, // 23: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	42, // 24: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	43, // 25: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	42, // 26: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	40, // 27: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	19, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	21, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	22, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	23, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	24, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	25, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	20, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	26, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	27, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	28, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	29, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	41, // 39: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	36, // 40: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	31, // 41: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	38, // 42: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	37, // 43: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	32, // 44: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	17, // 45: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	44, // 46: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	45, // 47: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	46, // 48: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	35, // 49: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	10, // 50: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	33, // 51: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	40, // 52: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	42, // 53: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	34, // 54: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	43, // 55: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	39, // 56: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	9,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
+	10, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
+	11, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	12, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	13, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
+	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
+	15, // 12: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
+	16, // 13: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	17, // 14: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	18, // 15: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
+	19, // 16: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	14, // 17: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	39, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	40, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	41, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	42, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	43, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	44, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	39, // 24: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	43, // 25: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	45, // 26: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	46, // 27: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	45, // 28: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	43, // 29: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	21, // 30: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	23, // 31: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	24, // 32: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	25, // 33: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	26, // 34: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	27, // 35: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	22, // 36: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	28, // 37: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	29, // 38: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	30, // 39: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	31, // 40: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	32, // 41: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	44, // 42: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	39, // 43: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	34, // 44: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	41, // 45: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	40, // 46: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	35, // 47: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	19, // 48: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	47, // 49: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	48, // 50: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	49, // 51: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	50, // 52: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	50, // 53: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	38, // 54: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	12, // 55: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	36, // 56: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	43, // 57: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	45, // 58: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	37, // 59: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	46, // 60: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	42, // 61: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3426,6 +3802,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_SetPaused)(nil),
 		(*LedgerCommand_RevokeToken)(nil),
 		(*LedgerCommand_Abandon)(nil),
+		(*LedgerCommand_PayObligation)(nil),
+		(*LedgerCommand_HoldObligation)(nil),
 		(*LedgerCommand_Reserve)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
@@ -3433,9 +3811,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Relay)(nil),
 		(*LedgerCommand_Retain)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -3447,6 +3825,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Statement)(nil),
 		(*LedgerQuery_AccountNames)(nil),
 		(*LedgerQuery_Payments)(nil),
+		(*LedgerQuery_Positions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3454,7 +3833,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -515,9 +515,19 @@ type Obligation struct {
 	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The write-off: what cancellation and amendments removed from amount, less what later amendments put back.
 	// An obligation closes as CANCELLED if this is positive.
-	Cancelled     int64 `protobuf:"varint,14,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cancelled int64 `protobuf:"varint,14,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// YYYY-MM-DD, or empty. The obligation is not netted before due_at_ms, the ledger time at which that date starts.
+	ValueDate string `protobuf:"bytes,15,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	DueAtMs   int64  `protobuf:"varint,16,opt,name=due_at_ms,json=dueAtMs,proto3" json:"due_at_ms,omitempty"`
+	// Free text from the debtor.
+	Reference string `protobuf:"bytes,17,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The creditor's own ID of the debt.
+	CounterpartyId string `protobuf:"bytes,18,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	// The obligation is not netted while either party holds it.
+	HeldByDebtor   bool `protobuf:"varint,19,opt,name=held_by_debtor,json=heldByDebtor,proto3" json:"held_by_debtor,omitempty"`
+	HeldByCreditor bool `protobuf:"varint,20,opt,name=held_by_creditor,json=heldByCreditor,proto3" json:"held_by_creditor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Obligation) Reset() {
@@ -648,6 +658,215 @@ func (x *Obligation) GetCancelled() int64 {
 	return 0
 }
 
+func (x *Obligation) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
+	}
+	return ""
+}
+
+func (x *Obligation) GetDueAtMs() int64 {
+	if x != nil {
+		return x.DueAtMs
+	}
+	return 0
+}
+
+func (x *Obligation) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Obligation) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
+}
+
+func (x *Obligation) GetHeldByDebtor() bool {
+	if x != nil {
+		return x.HeldByDebtor
+	}
+	return false
+}
+
+func (x *Obligation) GetHeldByCreditor() bool {
+	if x != nil {
+		return x.HeldByCreditor
+	}
+	return false
+}
+
+// DebtTotals sums the unsettled amounts of open obligations.
+type DebtTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each obligation counts in one of these two.
+	Due    int64 `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`
+	NotDue int64 `protobuf:"varint,2,opt,name=not_due,json=notDue,proto3" json:"not_due,omitempty"`
+	// The parts of due + not_due that are on hold, and that cycles in flight have reserved.
+	Held            int64  `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	Pending         int64  `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	ObligationCount uint64 `protobuf:"varint,5,opt,name=obligation_count,json=obligationCount,proto3" json:"obligation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DebtTotals) Reset() {
+	*x = DebtTotals{}
+	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DebtTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DebtTotals) ProtoMessage() {}
+
+func (x *DebtTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DebtTotals.ProtoReflect.Descriptor instead.
+func (*DebtTotals) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DebtTotals) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+func (x *DebtTotals) GetNotDue() int64 {
+	if x != nil {
+		return x.NotDue
+	}
+	return 0
+}
+
+func (x *DebtTotals) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *DebtTotals) GetPending() int64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *DebtTotals) GetObligationCount() uint64 {
+	if x != nil {
+		return x.ObligationCount
+	}
+	return 0
+}
+
+// Position is what a participant owes and is owed on one ledger.
+type Position struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Empty in the sum over all counterparties.
+	Counterparty string      `protobuf:"bytes,2,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Payable      *DebtTotals `protobuf:"bytes,3,opt,name=payable,proto3" json:"payable,omitempty"`
+	Receivable   *DebtTotals `protobuf:"bytes,4,opt,name=receivable,proto3" json:"receivable,omitempty"`
+	// Receivable minus payable, due or not.
+	Net int64 `protobuf:"varint,5,opt,name=net,proto3" json:"net,omitempty"`
+	// True if a sum reaches 2^63 - 1. Sums then stop at that value, and net is 0.
+	IsCapped      bool `protobuf:"varint,6,opt,name=is_capped,json=isCapped,proto3" json:"is_capped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Position) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *Position) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *Position) GetPayable() *DebtTotals {
+	if x != nil {
+		return x.Payable
+	}
+	return nil
+}
+
+func (x *Position) GetReceivable() *DebtTotals {
+	if x != nil {
+		return x.Receivable
+	}
+	return nil
+}
+
+func (x *Position) GetNet() int64 {
+	if x != nil {
+		return x.Net
+	}
+	return 0
+}
+
+func (x *Position) GetIsCapped() bool {
+	if x != nil {
+		return x.IsCapped
+	}
+	return false
+}
+
 // Account holds one participant's funds on one ledger. Its free funds are balance - reserved.
 type Account struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +889,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +901,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[2]
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +914,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Account) GetLedger() uint32 {
@@ -777,7 +996,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1008,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[3]
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1021,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockRecord) GetMissCount() uint32 {
@@ -837,7 +1056,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1068,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1081,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Allocation) GetObligationId() string {
@@ -895,7 +1114,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1126,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1139,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -982,7 +1201,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1213,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1226,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1092,7 +1311,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1323,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1336,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1188,7 +1407,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1419,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1432,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -1287,7 +1506,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1518,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1531,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -1432,7 +1651,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12#\n" +
 	"\rbackup_cursor\x18\x04 \x01(\x04R\fbackupCursor\x12!\n" +
 	"\fnext_attempt\x18\n" +
-	" \x01(\rR\vnextAttempt\"\xb5\x03\n" +
+	" \x01(\rR\vnextAttempt\"\x87\x05\n" +
 	"\n" +
 	"Obligation\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
@@ -1451,7 +1670,30 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fclosed_at_ms\x18\f \x01(\x03R\n" +
 	"closedAtMs\x12\x1a\n" +
 	"\bsequence\x18\r \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tcancelled\x18\x0e \x01(\x03R\tcancelled\"\xae\x02\n" +
+	"\tcancelled\x18\x0e \x01(\x03R\tcancelled\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\x0f \x01(\tR\tvalueDate\x12\x1a\n" +
+	"\tdue_at_ms\x18\x10 \x01(\x03R\adueAtMs\x12\x1c\n" +
+	"\treference\x18\x11 \x01(\tR\treference\x12'\n" +
+	"\x0fcounterparty_id\x18\x12 \x01(\tR\x0ecounterpartyId\x12$\n" +
+	"\x0eheld_by_debtor\x18\x13 \x01(\bR\fheldByDebtor\x12(\n" +
+	"\x10held_by_creditor\x18\x14 \x01(\bR\x0eheldByCreditor\"\x90\x01\n" +
+	"\n" +
+	"DebtTotals\x12\x10\n" +
+	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x17\n" +
+	"\anot_due\x18\x02 \x01(\x03R\x06notDue\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x03R\x04held\x12\x18\n" +
+	"\apending\x18\x04 \x01(\x03R\apending\x12)\n" +
+	"\x10obligation_count\x18\x05 \x01(\x04R\x0fobligationCount\"\xdf\x01\n" +
+	"\bPosition\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\"\n" +
+	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x120\n" +
+	"\apayable\x18\x03 \x01(\v2\x16.cervane.v1.DebtTotalsR\apayable\x126\n" +
+	"\n" +
+	"receivable\x18\x04 \x01(\v2\x16.cervane.v1.DebtTotalsR\n" +
+	"receivable\x12\x10\n" +
+	"\x03net\x18\x05 \x01(\x03R\x03net\x12\x1b\n" +
+	"\tis_capped\x18\x06 \x01(\bR\bisCapped\"\xae\x02\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -1610,7 +1852,7 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),          // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),    // 1: cervane.v1.ObligationState
@@ -1619,32 +1861,36 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(CycleStatus)(0),        // 4: cervane.v1.CycleStatus
 	(*Error)(nil),           // 5: cervane.v1.Error
 	(*Obligation)(nil),      // 6: cervane.v1.Obligation
-	(*Account)(nil),         // 7: cervane.v1.Account
-	(*LockRecord)(nil),      // 8: cervane.v1.LockRecord
-	(*Allocation)(nil),      // 9: cervane.v1.Allocation
-	(*Leg)(nil),             // 10: cervane.v1.Leg
-	(*SwapTerms)(nil),       // 11: cervane.v1.SwapTerms
-	(*LegStatus)(nil),       // 12: cervane.v1.LegStatus
-	(*CycleSubmission)(nil), // 13: cervane.v1.CycleSubmission
-	(*Cycle)(nil),           // 14: cervane.v1.Cycle
+	(*DebtTotals)(nil),      // 7: cervane.v1.DebtTotals
+	(*Position)(nil),        // 8: cervane.v1.Position
+	(*Account)(nil),         // 9: cervane.v1.Account
+	(*LockRecord)(nil),      // 10: cervane.v1.LockRecord
+	(*Allocation)(nil),      // 11: cervane.v1.Allocation
+	(*Leg)(nil),             // 12: cervane.v1.Leg
+	(*SwapTerms)(nil),       // 13: cervane.v1.SwapTerms
+	(*LegStatus)(nil),       // 14: cervane.v1.LegStatus
+	(*CycleSubmission)(nil), // 15: cervane.v1.CycleSubmission
+	(*Cycle)(nil),           // 16: cervane.v1.Cycle
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	8,  // 2: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	9,  // 3: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	2,  // 4: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	3,  // 5: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	10, // 6: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	4,  // 7: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	3,  // 8: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	10, // 9: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	12, // 10: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	7,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	10, // 4: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	11, // 5: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	2,  // 6: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	3,  // 7: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	12, // 8: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	4,  // 9: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	3,  // 10: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	12, // 11: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	14, // 12: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -1652,14 +1898,14 @@ func file_cervane_v1_types_proto_init() {
 	if File_cervane_v1_types_proto != nil {
 		return
 	}
-	file_cervane_v1_types_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

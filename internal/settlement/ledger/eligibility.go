@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxDuePerEntry keeps a date on which millions of debts fall due from stopping the ledger. The rest wait for the next entry.
+const maxDuePerEntry = 20_000
+
+// holdObligation sets or clears the hold of one party. New legs skip a held
+// obligation, and those that have already reserved a part of it continue.
+func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerResult {
+	flag := flagHeldByDebtor
+	if command.Party != command.Debtor {
+		flag = flagHeldByCreditor
+		// Another participant's obligation is reported as missing, so that a participant learns nothing about it.
+		if named, _ := l.findObligation(command.Debtor, command.Id); named.GetCreditor() != command.Party {
+			return l.rejectMissing(command.Debtor, command.Id)
+		}
+	}
+	index, target := l.findChangeable(command.Debtor, command.Id)
+	if target == nil {
+		return l.rejectChange(command.Debtor, command.Id)
+	}
+	if target.hasFlag(flag) != command.Held {
+		change := obligationChange{action: pb.ObligationAction_OBLIGATION_ACTION_RELEASED, operator: command.Operator}
+		if command.Held {
+			change.action = pb.ObligationAction_OBLIGATION_ACTION_HELD
+		}
+		change.nettableChange = l.changeObligation(index, func() { target.flags ^= flag })
+		l.emitObligation(index, change)
+	}
+	return l.reportObligation(index)
+}
+
+// scheduleDueTime adds the timer of an obligation with flagNotDue.
+func (t *obligationTable) scheduleDueTime(index int32) {
+	// The timer of an obligation that closes early stays until such timers could be the majority.
+	if len(t.dueTimers) > 2*t.openCount {
+		t.dueTimers = slices.DeleteFunc(t.dueTimers, func(candidate timer) bool { return !t.isCurrent(candidate) })
+		heap.Init(&t.dueTimers)
+	}
+	source := t.records.Get(index)
+	dueAtMS := source.getAttributes(t.texts.Get(source.text)).DueAtMS
+	t.dueTimers.pushTimer(timer{atMS: dueAtMS, sequence: source.sequence, index: index})
+}
+
+func (t *obligationTable) isCurrent(candidate timer) bool {
+	source := t.records.Get(candidate.index)
+	return source.sequence == candidate.sequence && !source.hasFlag(flagClosed)
+}
+
+// takeDueIndex returns the next obligation that is due at timeMS and has flagNotDue, or compact.None.
+func (t *obligationTable) takeDueIndex(timeMS int64) int32 {
+	for len(t.dueTimers) > 0 && t.dueTimers[0].atMS <= timeMS {
+		if fired := t.dueTimers.popTimer(); t.isCurrent(fired) {
+			return fired.index
+		}
+	}
+	return compact.None
+}
+
+// markObligationsDue tells the finders of each obligation whose due time has come. That is no public event.
+func (l *Ledger) markObligationsDue() {
+	for range maxDuePerEntry {
+		index := l.obligations.takeDueIndex(l.timeMS)
+		if index == compact.None {
+			return
+		}
+		nettableChange := l.changeObligation(index, func() { l.getObligation(index).flags &^= flagNotDue })
+		if nettableChange != 0 {
+			l.emitObligation(index, obligationChange{nettableChange: nettableChange})
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// payObligation moves cash from the debtor to the creditor, and settles as much of the
+// obligation. Only an operator may do so for a suspended debtor. A hold, a later
+// value date or a pause prevents netting, not payment.
+func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResult {
+	if rejection := l.checkPaymentsAllowed(); rejection != nil {
+		return rejection
+	}
+	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	index, target := l.findChangeable(command.Debtor, command.Id)
+	if target == nil {
+		return l.rejectChange(command.Debtor, command.Id)
+	}
+	freeAmount := target.getFreeAmount()
+	amount := cmp.Or(command.Amount, freeAmount)
+	switch {
+	case l.getAccount(target.debtor).suspended && command.Operator == "":
+		return l.rejectSuspended(command.Debtor)
+	case amount > freeAmount || amount == 0:
+		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
+			"amount=%d, but id=%q has %d left to pay, beside pending=%d in cycles and settled=%d",
+			command.Amount, command.Id, freeAmount, target.pending, target.settled)
+	}
+	if rejection := l.checkFreeFunds(target.debtor, command.Debtor, amount); rejection != nil {
+		return rejection
+	}
+	l.moveFunds(transfer{
+		requestID: command.RequestId, obligationID: command.Id, payer: target.debtor, payee: target.creditor, amount: amount,
+	})
+	nettableChange := l.changeObligation(index, func() { target.settled += amount })
+	l.emitObligation(index, obligationChange{
+		action: pb.ObligationAction_OBLIGATION_ACTION_PAID, nettableChange: nettableChange,
+		operator: command.Operator, paid: amount,
+	})
+	result := l.reportObligation(index)
+	result.Account = l.describeAccount(target.debtor)
+	return result
+}

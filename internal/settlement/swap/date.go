@@ -1,0 +1,36 @@
+package swap
+
+import (
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A date is a number of days from 1970-01-01, and 0 stands for none.
+const (
+	// MaxDate is 9999-12-31.
+	MaxDate = 2_932_896
+	// DayMS is the length of a day in UTC.
+	DayMS int64 = 24 * 3_600_000
+)
+
+// ParseDate returns the date of text, which is YYYY-MM-DD or empty.
+func ParseDate(field, text string) (uint32, *pb.Error) {
+	if text == "" {
+		return 0, nil
+	}
+	start, err := time.Parse(time.DateOnly, text)
+	if err != nil || start.UnixMilli() < DayMS {
+		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"%s=%.32q, expected a date after 1970-01-01 as YYYY-MM-DD", field, text)
+	}
+	return uint32(start.UnixMilli() / DayMS), nil
+}
+
+// FormatDate is the inverse of ParseDate.
+func FormatDate(date uint32) string {
+	if date == 0 {
+		return ""
+	}
+	return time.UnixMilli(int64(date) * DayMS).UTC().Format(time.DateOnly)
+}

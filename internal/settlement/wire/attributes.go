@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// MaxReferenceBytes holds the 140 characters of an ISO 20022 remittance text in any common script.
+const MaxReferenceBytes = 512
+
+// Attributes are the optional fields of an obligation, which pb.PostCommand documents.
+type Attributes struct {
+	Reference, CounterpartyID string
+	DueAtMS                   int64
+	ValueDate                 uint32
+}
+
+// IsEmpty reports whether no field is set.
+func (a *Attributes) IsEmpty() bool {
+	return a.ValueDate == 0 && a.DueAtMS == 0 && a.Reference == "" && a.CounterpartyID == ""
+}
+
+// AppendFields appends the encoding of a, which is empty if a is.
+func (a *Attributes) AppendFields(buffer []byte) []byte {
+	if a.IsEmpty() {
+		return buffer
+	}
+	buffer = appendInt(appendInt(buffer, int64(a.ValueDate)), a.DueAtMS)
+	return appendBytes(appendBytes(buffer, a.Reference), a.CounterpartyID)
+}
+
+// DecodeAttributes is the inverse of AppendFields. The strings alias encoded. A field that is cut off is zero.
+func DecodeAttributes(encoded []byte) Attributes {
+	if len(encoded) == 0 {
+		return Attributes{}
+	}
+	d := decoder{data: encoded}
+	return d.readAttributes()
+}
+
+func (d *decoder) readAttributes() Attributes {
+	return Attributes{
+		ValueDate: uint32(d.readUint()), DueAtMS: d.readInt(), Reference: d.readString(), CounterpartyID: d.readString(),
+	}
+}
+
+// Validate checks each field that is set.
+func (a *Attributes) Validate() *pb.Error {
+	const code = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	// No time zone is a whole day from UTC.
+	offsetMS := a.DueAtMS - int64(a.ValueDate)*swap.DayMS
+	switch {
+	case a.ValueDate > swap.MaxDate:
+		return pb.NewError(code, "value_date=%d, expected at most %d days from 1970-01-01", a.ValueDate, swap.MaxDate)
+	case a.DueAtMS != 0 && (a.ValueDate == 0 || offsetMS <= -swap.DayMS || offsetMS >= 2*swap.DayMS):
+		return pb.NewError(code, "due_at_ms=%d is not on value_date=%q in any time zone", a.DueAtMS, swap.FormatDate(a.ValueDate))
+	case len(a.Reference) > MaxReferenceBytes:
+		return pb.NewError(code,
+			"reference=%.32q... has %d bytes, expected at most %d", a.Reference, len(a.Reference), MaxReferenceBytes)
+	case !utf8.ValidString(a.Reference) || strings.ContainsFunc(a.Reference, unicode.IsControl):
+		return pb.NewError(code, "reference=%q, expected UTF-8 without control characters", a.Reference)
+	case a.CounterpartyID != "":
+		return swap.ValidateID("counterparty_id", a.CounterpartyID)
+	}
+	return nil
+}
