@@ -35,24 +35,11 @@ func (c binaryCodec) Unmarshal(data []byte, message any) error {
 		}
 	}
 	if request, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
-		return decodeSubmissions(bytes.Clone(data), request)
+		// submissionPlan.addRequest decodes them one at a time, which keeps its message in the cache.
+		attachEncodedFields(request, bytes.Clone(data))
+		return nil
 	}
 	return c.BinaryCodec.Unmarshal(data, message)
-}
-
-// fieldSubmissions is the field number of SubmitCyclesRequest.submissions.
-const fieldSubmissions = 1
-
-// decodeSubmissions fills request with pooled messages whose strings alias data. The handler returns them to the pool.
-func decodeSubmissions(data []byte, request *pb.SubmitCyclesRequest) error {
-	return pb.VisitFields(data, func(field protowire.Number, encoded []byte) error {
-		if field != fieldSubmissions {
-			return nil
-		}
-		submission := pb.CycleSubmissionFromVTPool()
-		request.Submissions = append(request.Submissions, submission)
-		return submission.UnmarshalVTUnsafe(encoded)
-	})
 }
 
 // attachEncodedFields adds already encoded fields to message, as unknown

@@ -110,4 +110,8 @@ func testMalformedSubmissions(t *testing.T, f *fixture) {
 			expectError(t, getError(f.operator.SubmitCycles(newTestContext(t), batch)), testCase.expectedCode, "submissions[1]", testCase.expectedText)
 		})
 	}
+	truncated := &pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{newSubmission("valid", 1, 1, 2), {}}}
+	truncated.Submissions[1].ProtoReflect().SetUnknown([]byte{0x0a, 9})
+	expectError(t, getError(f.operator.SubmitCycles(newTestContext(t), truncated)),
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode submissions[1]")
 }

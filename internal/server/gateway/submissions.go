@@ -5,11 +5,16 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/api/wire"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// fieldSubmissions is the field number of SubmitCyclesRequest.submissions.
+const fieldSubmissions = 1
 
 // SubmitCycle implements ClearingService.
 func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmission) (*pb.Cycle, error) {
@@ -23,17 +28,15 @@ func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmissio
 
 // SubmitCycles implements ClearingService.
 func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequest) (*pb.SubmitCyclesResponse, error) {
-	if err := validateBatchSize("submissions", len(request.Submissions)); err != nil {
-		return nil, err
-	}
 	plan := g.newSubmissionPlan(newResultQueue[*pb.SubmitResult]())
-	for index, submission := range request.Submissions {
-		if err := plan.addSubmission(uint64(index), submission); err != nil {
-			return nil, addItemContext(err, "submissions", index)
-		}
-		submission.ReturnToVTPool()
+	count, rejections, refusal := plan.addRequest(request, 0)
+	if refusal != nil {
+		return nil, refusal
 	}
-	results, err := plan.executeCycles(ctx, len(request.Submissions))
+	if len(rejections) > 0 {
+		return nil, addItemContext(rejections[0].Error, "submissions", int(rejections[0].Index))
+	}
+	results, err := plan.executeCycles(ctx, count)
 	if err != nil {
 		return nil, err
 	}
@@ -43,19 +46,14 @@ func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequ
 // SubmitCycleStream implements ClearingService.
 func (g *Gateway) SubmitCycleStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse]) error {
 	start := func(request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult]) (int, *pb.Error) {
-		if err := validateBatchSize("submissions", len(request.Submissions)); err != nil {
-			return 0, err
-		}
 		plan := g.newSubmissionPlan(queue)
-		for offset, submission := range request.Submissions {
-			index := firstIndex + uint64(offset)
-			if err := plan.addSubmission(index, submission); err != nil {
-				queue.addResults(&pb.SubmitResult{Index: index, Error: err})
-			}
-			submission.ReturnToVTPool()
+		count, rejections, refusal := plan.addRequest(request, firstIndex)
+		if refusal != nil {
+			return 0, refusal
 		}
+		queue.addResults(rejections...)
 		plan.submitCycles()
-		return len(request.Submissions), nil
+		return count, nil
 	}
 	return serveItemStream(ctx, stream, start, func(results []*pb.SubmitResult) *pb.SubmitCyclesResponse {
 		return &pb.SubmitCyclesResponse{Results: results}
@@ -83,6 +81,41 @@ func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submis
 		gateway: g, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
 		batches: make([]outcome.Batch, len(g.shards)),
 	}
+}
+
+// addRequest returns the number of submissions in request, and a result for each invalid one. The
+// JSON codec has decoded them, and the binary codec has left them in the unknown fields.
+func (p submissionPlan) addRequest(
+	request *pb.SubmitCyclesRequest, firstIndex uint64,
+) (count int, rejections []*pb.SubmitResult, refusal *pb.Error) {
+	add := func(submission *pb.CycleSubmission) {
+		index := firstIndex + uint64(count)
+		if count++; count > wire.MaxBatchItems {
+			return
+		}
+		if err := p.addSubmission(index, submission); err != nil {
+			rejections = append(rejections, &pb.SubmitResult{Index: index, Error: err})
+		}
+	}
+	for _, submission := range request.Submissions {
+		add(submission)
+	}
+	reused := &pb.CycleSubmission{}
+	err := pb.VisitFields(request.ProtoReflect().GetUnknown(), func(field protowire.Number, encoded []byte) error {
+		if field != fieldSubmissions {
+			return nil
+		}
+		reused.ResetVT()
+		if err := reused.UnmarshalVTUnsafe(encoded); err != nil {
+			return err
+		}
+		add(reused)
+		return nil
+	})
+	if err != nil {
+		return 0, nil, pb.NewError(codeInvalidArgument, "decode submissions[%d]: %v", count, err)
+	}
+	return count, rejections, validateBatchSize("submissions", count)
 }
 
 func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
