@@ -94,14 +94,17 @@ type coordinatorRole struct {
 	state *coordinator.Machine
 	// driver is nil unless the host leads.
 	driver *coordinator.Driver
+	// shardCount is that of the driver's configuration.
+	shardCount int
 	// wake schedules runDriver after an input.
 	wake func()
 }
 
 func (r *coordinatorRole) startDriver(inspect func(cycle *pb.Cycle)) (initial coordinator.Changes) {
 	initial = r.state.BeginChanges(inspect)
-	r.world.coordinatorConfig.ShardCount = r.world.settings.ShardCount
-	r.driver = coordinator.NewDriver(r.world.coordinatorConfig, initial, r.world.now.Milliseconds())
+	driverConfig := r.world.getCoordinatorConfig(initial.Shard)
+	r.shardCount = driverConfig.ShardCount
+	r.driver = coordinator.NewDriver(driverConfig, initial, r.world.now.Milliseconds())
 	return initial
 }
 
@@ -112,6 +115,10 @@ func (r *coordinatorRole) handleNotices(record []byte) {
 
 func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 	w, driver := r.world, r.driver
+	if driverConfig := w.getCoordinatorConfig(changes.Shard); driverConfig.ShardCount != r.shardCount {
+		r.shardCount = driverConfig.ShardCount
+		driver.SetConfig(driverConfig)
+	}
 	driver.HandleChanges(changes, w.now.Milliseconds())
 	output := driver.Advance(w.now.Milliseconds())
 	for _, proposal := range output.Proposals {

@@ -27,7 +27,7 @@ var requiredStatistics = []string{
 	"queued reservations", "rejected reveals", "LEG_STATE_CLAIMED by RELEASE_CAUSE_RELAY",
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
-	"fences lifted without an excluded member", "disks repaired without an excluded member",
+	"shards added", "fences lifted without an excluded member", "disks repaired without an excluded member",
 }
 
 func TestSeeds(t *testing.T) {

@@ -33,11 +33,13 @@ type world struct {
 
 	settings          config.Settings
 	coordinatorConfig coordinator.Config
-	maxHopCount       int
-	snapshotBytes     int64
-	maxWriteLatency   time.Duration
-	maxApplyLatency   time.Duration
-	network           network
+	// shardAdditionTimes holds, by shard, when it learns of each later shard that was added.
+	shardAdditionTimes map[int][]time.Duration
+	maxHopCount        int
+	snapshotBytes      int64
+	maxWriteLatency    time.Duration
+	maxApplyLatency    time.Duration
+	network            network
 	// stalePercent is the share of a role's own commands that are delayed.
 	stalePercent int
 
@@ -77,15 +79,16 @@ func newWorld(seed uint64) *world {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
 	return &world{
-		random:          rand.New(rand.NewPCG(seed, 0)),
-		entropy:         rand.NewChaCha8(key),
-		logger:          slog.New(slog.DiscardHandler),
-		watcherLags:     map[uint32]time.Duration{},
-		onViolation:     func(violation *Violation) { panic(violation) },
-		onShardChanges:  func(coordinator.Changes) {},
-		onLoggedOutcome: func(*pb.Cycle) {},
-		healedAt:        faultDuration,
-		statistics:      map[string]int{},
+		random:             rand.New(rand.NewPCG(seed, 0)),
+		entropy:            rand.NewChaCha8(key),
+		logger:             slog.New(slog.DiscardHandler),
+		shardAdditionTimes: map[int][]time.Duration{},
+		watcherLags:        map[uint32]time.Duration{},
+		onViolation:        func(violation *Violation) { panic(violation) },
+		onShardChanges:     func(coordinator.Changes) {},
+		onLoggedOutcome:    func(*pb.Cycle) {},
+		healedAt:           faultDuration,
+		statistics:         map[string]int{},
 	}
 }
 
@@ -115,6 +118,7 @@ func (w *world) drawConfiguration() {
 		overrides = append(overrides, "stagger=1s", "max_stagger=3s")
 	}
 	w.applySettings(overrides...)
+	w.drawAddedShards()
 	if w.reachesHorizon = w.settings.RefundGuard && w.drawPercent(30); w.reachesHorizon {
 		w.settings.HistoryRetention = w.settings.GetMinRetention()
 	}
