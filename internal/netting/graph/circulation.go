@@ -52,7 +52,7 @@ func computeAmounts(problem *Problem, tolerance float64) (amounts []int64, isSol
 		// An account may pay up to its cash more than it receives, and may receive any amount more than it pays.
 		for _, account := range nodes.constrained {
 			node, hub := nodes.getNode(account), nodes.byParticipant[account.Participant]
-			addArc(flowArcSpec{id: compact.None, tail: node, head: hub, capacity: problem.Cash[problem.getAccountIndex(account)]})
+			addArc(flowArcSpec{id: compact.None, tail: node, head: hub, capacity: problem.Cash[problem.GetAccountIndex(account)]})
 			addArc(flowArcSpec{id: compact.None, tail: hub, head: node, capacity: total})
 		}
 	})
@@ -89,7 +89,7 @@ func assignAccountNodes(problem *Problem, amounts []int64) accountNodes {
 	debts := make([]int64, len(problem.Cash))
 	if problem.Cash != nil {
 		for index, edge := range problem.Edges {
-			debts[problem.getAccountIndex(edge.GetPayerAccount())] += amounts[index]
+			debts[problem.GetAccountIndex(edge.GetPayerAccount())] += amounts[index]
 		}
 	}
 	for participant := range int32(problem.ParticipantCount) {
@@ -97,7 +97,7 @@ func assignAccountNodes(problem *Problem, amounts []int64) accountNodes {
 		nodes.count++
 		for ledger := 0; ledger < problem.LedgerCount && problem.Cash != nil; ledger++ {
 			account := Account{participant, Ledger(ledger)}
-			index := problem.getAccountIndex(account)
+			index := problem.GetAccountIndex(account)
 			if nodes.byAccount[index] = nodes.byParticipant[participant]; debts[index] > problem.Cash[index] {
 				nodes.byAccount[index] = int32(nodes.count)
 				nodes.count++
@@ -112,5 +112,5 @@ func (a *accountNodes) getNode(account Account) int32 {
 	if len(a.constrained) == 0 {
 		return account.Participant
 	}
-	return a.byAccount[a.problem.getAccountIndex(account)]
+	return a.byAccount[a.problem.GetAccountIndex(account)]
 }

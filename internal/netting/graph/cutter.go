@@ -58,37 +58,42 @@ func (c *cutter) loadEdges(amounts []int64) {
 	}
 	for batch := range slices.Chunk(c.originals, maxBatchSize) {
 		for _, index := range batch {
-			c.network.PrefetchMatch(&c.prefetcher, c.problem.Edges[index].Debtor, amounts[index])
+			c.network.prefetchMatch(&c.prefetcher, c.problem.Edges[index].Debtor, amounts[index])
 		}
 		c.prefetcher.Flush()
 		for _, index := range batch {
 			edge := c.problem.Edges[index]
-			edge.Capacity, edge.Layer = amounts[index], layerHidden
-			c.network.AddEdge(edge)
+			edge.Capacity = amounts[index]
+			c.network.addRecord(edgeRecord{Edge: edge, isHidden: true})
 		}
 	}
 }
 
-// listEdges returns the edges of layer with at least minCapacity.
-func (c *cutter) listEdges(layer Layer, minCapacity int64) (edges []int32) {
-	for index := range c.network.GetEdgeSlotCount() {
-		if edge := c.network.GetEdge(index); edge.Capacity >= minCapacity && edge.Layer == layer {
-			edges = append(edges, index)
+// listEdges returns the edges with at least minCapacity, by whether they are hidden.
+func (c *cutter) listEdges(minCapacity int64) (hidden, linked []int32) {
+	for index := range c.network.getEdgeCount() {
+		switch edge := c.network.edges.Get(index); {
+		case edge.Capacity < minCapacity:
+		case edge.isHidden:
+			hidden = append(hidden, index)
+		default:
+			linked = append(linked, index)
 		}
 	}
-	return edges
+	return hidden, linked
 }
 
 func (c *cutter) cutMatchingCycles() {
-	for batch := range slices.Chunk(c.listEdges(layerHidden, 1), maxBatchSize) {
+	hidden, _ := c.listEdges(1)
+	for batch := range slices.Chunk(hidden, maxBatchSize) {
 		c.matchEdges(slices.DeleteFunc(batch, func(index int32) bool { return c.network.GetEdge(index).Capacity == 0 }))
 	}
 }
 
 func (c *cutter) matchEdges(edges []int32) {
-	c.prefetchPayments(c.network.PrefetchMatchingCycles(&c.prefetcher, edges))
+	c.prefetchPayments(c.network.prefetchMatchingCycles(&c.prefetcher, edges))
 	for _, index := range edges {
-		if cycle, amount := c.network.FindMatchingCycle(index, AllLedgers); amount > 0 {
+		if cycle, amount := c.network.FindMatchingCycle(index); amount > 0 {
 			c.addCycle(cycle, amount)
 		}
 	}
@@ -108,10 +113,11 @@ func (c *cutter) cutRounds(minGainShare float64) {
 
 // creditReceipts ends a round. It reports whether the receipts reached an account that has a debt and no cash.
 func (c *cutter) creditReceipts() (isUseful bool) {
-	for _, index := range c.listEdges(LayerMature, 1) {
+	_, linked := c.listEdges(1)
+	for _, index := range linked {
 		payer := c.network.GetEdge(index).GetPayerAccount()
-		isUseful = isUseful || c.network.GetCash(payer) == 0 && c.receipts[c.problem.getAccountIndex(payer)] > 0
-		c.network.SetLayer(index, layerHidden)
+		isUseful = isUseful || c.network.GetCash(payer) == 0 && c.receipts[c.problem.GetAccountIndex(payer)] > 0
+		c.network.setHidden(index, true)
 	}
 	for account, amount := range c.receipts {
 		c.network.cash[account] += amount
@@ -123,17 +129,17 @@ func (c *cutter) creditReceipts() (isUseful bool) {
 // cutRound lowers the threshold in steps, and at each step cuts the cycles that are at least that wide.
 func (c *cutter) cutRound() {
 	var largest int64
-	for index := range c.network.GetEdgeSlotCount() {
+	for index := range c.network.getEdgeCount() {
 		largest = max(largest, c.network.GetEdge(index).Capacity)
 	}
 	for shift := bits.Len64(uint64(largest)) / thresholdStepBits * thresholdStepBits; shift >= 0; shift -= thresholdStepBits {
 		c.threshold = 1 << shift
 		c.network.setFundedAmount(c.threshold)
-		roots, earlier := c.listEdges(layerHidden, c.threshold), c.listEdges(LayerMature, c.threshold)
+		roots, earlier := c.listEdges(c.threshold)
 		for batch := range slices.Chunk(roots, maxBatchSize) {
-			c.network.PrefetchPayments(&c.prefetcher, batch)
+			c.network.prefetchPayments(&c.prefetcher, batch)
 			for _, index := range batch {
-				c.network.SetLayer(index, LayerMature)
+				c.network.setHidden(index, false)
 			}
 		}
 		if len(roots)*retryRatio >= len(earlier) {
@@ -152,7 +158,7 @@ func (c *cutter) getBatchSize() int {
 	if size := c.pool.GetBatchSize(); size < maxBatchSize {
 		return size
 	}
-	return min(c.network.GetEdgeCount()/edgesPerCutQuery, maxCutBatchSize)
+	return min(int(c.network.getEdgeCount())/edgesPerCutQuery, maxCutBatchSize)
 }
 
 // cutBatch cuts one cycle through each of the largest edges of queue. It reports false if queue is empty.
@@ -172,7 +178,7 @@ func (c *cutter) cutBatch(queue *SizeQueue[int32]) bool {
 	results := c.pool.FindCycles(queries)
 	for position := range results {
 		if position%maxBatchSize == 0 {
-			c.prefetchPayments(ListFoundEdges(nil, results[position:min(position+maxBatchSize, len(results))]))
+			c.prefetchPayments(listFoundEdges(nil, results[position:min(position+maxBatchSize, len(results))]))
 		}
 		result, index := &results[position], queries[position].Edge
 		if result.Outcome != OutcomeFound {
@@ -190,19 +196,19 @@ func (c *cutter) prefetchPayments(edges []int32) {
 	for _, index := range edges {
 		compact.Prefetch(&c.prefetcher, &c.originals[index])
 	}
-	c.network.PrefetchPayments(&c.prefetcher, edges)
+	c.network.prefetchPayments(&c.prefetcher, edges)
 	for _, index := range edges {
 		compact.Prefetch(&c.prefetcher, &c.problem.Edges[c.originals[index]])
-		compact.Prefetch(&c.prefetcher, &c.receipts[c.problem.getAccountIndex(c.network.GetEdge(index).GetPayeeAccount())])
+		compact.Prefetch(&c.prefetcher, &c.receipts[c.problem.GetAccountIndex(c.network.GetEdge(index).GetPayeeAccount())])
 	}
 	c.prefetcher.Flush()
 }
 
 func (c *cutter) addCycle(cycle Cycle, amount int64) {
-	c.network.PayCycle(&cycle, amount, func(payee Account) { c.receipts[c.problem.getAccountIndex(payee)] += amount })
+	c.network.PayCycle(&cycle, amount, func(payee Account) { c.receipts[c.problem.GetAccountIndex(payee)] += amount })
 	for hopIndex, index := range cycle.GetEdges() {
 		if c.network.GetEdge(index).Capacity < c.threshold {
-			c.network.SetLayer(index, layerHidden)
+			c.network.setHidden(index, true)
 		}
 		cycle.edges[hopIndex] = c.originals[index]
 		c.problem.Edges[c.originals[index]].Capacity -= amount

@@ -39,7 +39,7 @@ func (s *Searcher) extendPath(path []int32, via arc) Outcome {
 	if slices.Contains(path, via.neighbor) || !s.mayReachPayer(via.neighbor, ledgers, swap.MaxHops-len(path)) {
 		return OutcomeNone
 	}
-	arcs := s.network.getArcs(via.neighbor, s.query.Layer, forward)
+	arcs := s.network.getArcs(via.neighbor, forward)
 	if s.scanCount += visitCost + len(arcs); s.scanCount > s.query.ScanLimit {
 		return OutcomeLimited
 	}

@@ -19,22 +19,16 @@ func hashMatch(debtor int32, amount int64) uint64 {
 	return compact.HashPair(uint64(debtor), uint64(amount))
 }
 
-// updateMatchAmount rekeys an edge whose capacity has changed from previous.
-// After an increase the key is the added amount, so that a new debt is matched
-// even if an older one shares its edge. After a decrease it is the capacity.
-func (n *Network) updateMatchAmount(index int32, previous int64) {
+// updateMatchIndex rekeys an edge whose capacity has changed from previous.
+func (n *Network) updateMatchIndex(index int32, previous int64) {
 	edge := n.edges.Get(index)
 	if previous > 0 {
-		n.matches.Remove(hashMatch(edge.Debtor, edge.matchAmount), index)
-	}
-	edge.matchAmount = edge.Capacity
-	if edge.Capacity > previous {
-		edge.matchAmount -= previous
+		n.matches.Remove(hashMatch(edge.Debtor, previous), index)
 	}
 	if edge.Capacity == 0 {
 		return
 	}
-	hash, equalCount := hashMatch(edge.Debtor, edge.matchAmount), 0
+	hash, equalCount := hashMatch(edge.Debtor, edge.Capacity), 0
 	for range n.matches.Find(hash) {
 		equalCount++
 	}
@@ -43,36 +37,21 @@ func (n *Network) updateMatchAmount(index int32, previous int64) {
 	}
 }
 
-// FindMatchingCycle returns a fundable cycle through an edge, on ledgers and in
-// any layer, whose debts all have the returned amount, or 0 if it finds none.
+// FindMatchingCycle returns a fundable cycle through an edge, hidden or
+// not, whose debts all have the returned amount, or 0 if it finds none.
 // Such a cycle discharges a debt with every leg, and the search costs one hash
 // look-up for each hop, whatever the participants' degrees.
-func (n *Network) FindMatchingCycle(index int32, ledgers LedgerSet) (Cycle, int64) {
+func (n *Network) FindMatchingCycle(index int32) (Cycle, int64) {
 	first := n.edges.Get(index)
-	search := matchSearch{network: n, ledgers: ledgers, amount: first.matchAmount}
+	search := matchSearch{network: n, amount: first.Capacity}
 	if first.Capacity == 0 || !search.extendPath(index) {
 		return Cycle{}, 0
 	}
 	return search.cycle, search.amount
 }
 
-// HasMatchingNeighbor reports whether an edge of the same layer and capacity precedes or follows an edge.
-func (n *Network) HasMatchingNeighbor(index int32) bool {
-	edge := n.edges.Get(index)
-	expected := getMagnitude(edge.Capacity)
-	for side := range backward + 1 {
-		for _, next := range n.getArcs(edge.getEndpoint(1-side), edge.Layer, side) {
-			if next.magnitude == expected && n.edges.Get(next.edge).Capacity == edge.Capacity {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 type matchSearch struct {
 	network   *Network
-	ledgers   LedgerSet
 	amount    int64
 	cycle     Cycle
 	debtors   [swap.MaxHops]int32
@@ -82,9 +61,6 @@ type matchSearch struct {
 // extendPath appends an edge to the path and reports whether the path can then be closed.
 func (m *matchSearch) extendPath(index int32) bool {
 	edge := m.network.GetEdge(index)
-	if !m.ledgers.Contains(edge.Ledger) {
-		return false
-	}
 	hopIndex := m.cycle.hopCount
 	m.debtors[hopIndex] = edge.Debtor
 	m.cycle.Append(index)
@@ -93,7 +69,7 @@ func (m *matchSearch) extendPath(index int32) bool {
 	}
 	if m.cycle.hopCount < swap.MaxHops && !slices.Contains(m.debtors[:hopIndex], edge.Creditor) {
 		for next := range m.network.matches.Find(hashMatch(edge.Creditor, m.amount)) {
-			if candidate := m.network.edges.Get(next); candidate.Debtor != edge.Creditor || candidate.matchAmount != m.amount {
+			if candidate := m.network.edges.Get(next); candidate.Debtor != edge.Creditor || candidate.Capacity != m.amount {
 				continue
 			}
 			if m.stepCount++; m.stepCount > matchStepLimit {
@@ -110,5 +86,5 @@ func (m *matchSearch) extendPath(index int32) bool {
 
 func (m *matchSearch) isFundable() bool {
 	_, cashLimit := m.network.GetLimits(&m.cycle)
-	return cashLimit >= m.amount && !m.network.IsCycleBlocked(&m.cycle)
+	return cashLimit >= m.amount
 }

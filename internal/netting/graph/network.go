@@ -12,7 +12,6 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -61,25 +60,12 @@ type Account struct {
 	Ledger      Ledger
 }
 
-// Layer is a subset of the edges that is searched by itself.
-type Layer uint8
-
-const (
-	// LayerMature holds the edges that any cycle may use.
-	LayerMature Layer = iota
-	// LayerRecent holds the edges that still wait for the rest of their chain.
-	LayerRecent
-	// layerHidden holds edges that only FindMatchingCycle uses. It has no arcs.
-	layerHidden
-)
-
 // Edge is everything that Debtor owes Creditor on one ledger.
 type Edge struct {
 	// Capacity is the amount that new cycles may use. Searches ignore an edge without capacity.
 	Capacity         int64
 	Debtor, Creditor int32
 	Ledger           Ledger
-	Layer            Layer
 }
 
 // GetPayerAccount returns the account that pays the edge.
@@ -135,12 +121,12 @@ type edgeRecord struct {
 	Edge
 	// positions holds the indexes of the edge's arcs in its endpoints' lists, by direction.
 	positions [2]int32
-	// matchAmount is the key of the edge in Network.matches.
-	matchAmount int64
+	// A hidden edge has no arcs, so only FindMatchingCycle uses it.
+	isHidden bool
 }
 
 func (e *edgeRecord) isLinked() bool {
-	return e.Capacity > 0 && e.Layer != layerHidden
+	return e.Capacity > 0 && !e.isHidden
 }
 
 func (e *edgeRecord) getEndpoint(side direction) int32 {
@@ -151,10 +137,9 @@ func (e *edgeRecord) getEndpoint(side direction) int32 {
 }
 
 type participantRecord struct {
-	arcs    [layerHidden][2]compact.List
-	blocked LedgerSet
+	arcs [2]compact.List
 	// funded holds the ledgers with cash of at least Network.fundedAmount. It
-	// spares most searches the cash itself, and makes the record one cache line.
+	// spares most searches the cash itself.
 	funded LedgerSet
 }
 
@@ -166,26 +151,14 @@ type Network struct {
 	edges        compact.Slab[edgeRecord]
 	participants []participantRecord
 	arcs         compact.Arena[arc]
-	// blockedCount counts the blocked accounts. It is usually 0, which spares IsBlocked two cache misses.
-	blockedCount int
+	// linkCount counts the calls of linkEdge. While it is constant, no cycle appears.
+	linkCount int
 	// cash has ledgerCount elements for each participant.
 	cash []int64
 	// fundedAmount is at most the MinAmount of any query.
 	fundedAmount int64
-	// matches indexes the edges with capacity by debtor and matchAmount.
+	// matches indexes the edges with capacity by debtor and capacity.
 	matches compact.HashIndex
-}
-
-// NewNetwork returns an empty network of at most 64 ledgers.
-func NewNetwork(ledgerCount int, setOff bool) *Network {
-	return &Network{ledgerCount: ledgerCount, setOff: setOff, fundedAmount: 1}
-}
-
-// AddParticipant returns the index of a new participant without edges or cash.
-func (n *Network) AddParticipant() int32 {
-	n.participants = append(n.participants, participantRecord{})
-	n.cash = append(n.cash, make([]int64, n.ledgerCount)...)
-	return int32(len(n.participants) - 1)
 }
 
 // GetCash returns the amount that new cycles may take from account.
@@ -215,55 +188,26 @@ func (n *Network) getCashRow(participant int32) []int64 {
 	return n.cash[int(participant)*n.ledgerCount:][:n.ledgerCount]
 }
 
-// GetBlocked returns the ledgers on which participant may neither pay nor be paid.
-func (n *Network) GetBlocked(participant int32) LedgerSet {
-	return n.participants[participant].blocked
-}
-
-// SetBlocked replaces the ledgers on which participant may neither pay nor be paid.
-func (n *Network) SetBlocked(participant int32, ledgers LedgerSet) {
-	record := &n.participants[participant]
-	n.blockedCount += bits.OnesCount64(uint64(ledgers)) - bits.OnesCount64(uint64(record.blocked))
-	record.blocked = ledgers
-}
-
-// IsBlocked reports whether an endpoint of edge is blocked on its ledger.
-func (n *Network) IsBlocked(edge Edge) bool {
-	return n.blockedCount > 0 && (n.GetBlocked(edge.Debtor) | n.GetBlocked(edge.Creditor)).Contains(edge.Ledger)
-}
-
-// IsCycleBlocked reports whether IsBlocked holds for an edge of cycle.
-func (n *Network) IsCycleBlocked(cycle *Cycle) bool {
-	return slices.ContainsFunc(cycle.GetEdges(), func(index int32) bool { return n.IsBlocked(n.GetEdge(index)) })
-}
-
-// AddEdge returns the index of a new edge. Indexes of removed edges are reused.
+// AddEdge returns the index of a new edge.
 func (n *Network) AddEdge(edge Edge) int32 {
+	return n.addRecord(edgeRecord{Edge: edge})
+}
+
+func (n *Network) addRecord(edge edgeRecord) int32 {
 	capacity := edge.Capacity
 	edge.Capacity = 0
-	index := n.edges.Add(edgeRecord{Edge: edge})
+	index := n.edges.Add(edge)
 	n.SetCapacity(index, capacity)
 	return index
 }
 
-// RemoveEdge deletes an edge. GetEdge then returns a zero Edge for its index.
-func (n *Network) RemoveEdge(index int32) {
-	n.SetCapacity(index, 0)
-	n.edges.Remove(index)
-}
-
-// GetEdge returns the edge at an index below GetEdgeSlotCount.
+// GetEdge returns the edge at an index below getEdgeCount.
 func (n *Network) GetEdge(index int32) Edge {
 	return n.edges.Get(index).Edge
 }
 
-// GetEdgeCount returns the number of edges, with or without capacity.
-func (n *Network) GetEdgeCount() int {
-	return n.edges.GetCount()
-}
-
-// GetEdgeSlotCount returns one more than the greatest index that an edge has had.
-func (n *Network) GetEdgeSlotCount() int32 {
+// getEdgeCount returns the number of edges, with or without capacity.
+func (n *Network) getEdgeCount() int32 {
 	return n.edges.GetSlotCount()
 }
 
@@ -275,30 +219,29 @@ func (n *Network) SetCapacity(index int32, capacity int64) {
 		return
 	}
 	edge.Capacity = capacity
-	n.updateMatchAmount(index, previous)
+	n.updateMatchIndex(index, previous)
 	switch {
-	case edge.Layer == layerHidden:
+	case edge.isHidden:
 	case previous == 0:
 		n.linkEdge(index)
 	case capacity == 0:
 		n.unlinkEdge(index)
 	case getMagnitude(previous) != getMagnitude(capacity):
 		for side := range backward + 1 {
-			n.getArcs(edge.getEndpoint(side), edge.Layer, side)[edge.positions[side]].magnitude = getMagnitude(capacity)
+			n.getArcs(edge.getEndpoint(side), side)[edge.positions[side]].magnitude = getMagnitude(capacity)
 		}
 	}
 }
 
-// SetLayer moves an edge to layer.
-func (n *Network) SetLayer(index int32, layer Layer) {
+func (n *Network) setHidden(index int32, isHidden bool) {
 	edge := n.edges.Get(index)
-	if edge.Layer == layer {
+	if edge.isHidden == isHidden {
 		return
 	}
 	if edge.isLinked() {
 		n.unlinkEdge(index)
 	}
-	if edge.Layer = layer; edge.isLinked() {
+	if edge.isHidden = isHidden; edge.isLinked() {
 		n.linkEdge(index)
 	}
 }
@@ -339,8 +282,8 @@ func (n *Network) PayCycle(cycle *Cycle, amount int64, credit func(payee Account
 	}
 }
 
-// IsSimpleCycle reports whether the edges of cycle form a ring of distinct participants.
-func (n *Network) IsSimpleCycle(cycle *Cycle) bool {
+// isSimpleCycle reports whether the edges of cycle form a ring of distinct participants.
+func (n *Network) isSimpleCycle(cycle *Cycle) bool {
 	var debtors [swap.MaxHops]int32
 	edges := cycle.GetEdges()
 	payee := n.edges.Get(edges[len(edges)-1]).Creditor
@@ -359,26 +302,15 @@ func (n *Network) IsSimpleCycle(cycle *Cycle) bool {
 	return true
 }
 
-// ListEdges visits the edges of LayerMature, with capacity, that account pays.
-// The network must not change during the iteration.
-func (n *Network) ListEdges(account Account) iter.Seq[int32] {
-	return func(yield func(int32) bool) {
-		for _, next := range n.getArcs(account.Participant, LayerMature, forward) {
-			if next.ledger == account.Ledger && !yield(next.edge) {
-				return
-			}
-		}
-	}
-}
-
-func (n *Network) getArcs(participant int32, layer Layer, side direction) []arc {
-	return n.arcs.Get(n.participants[participant].arcs[layer][side])
+func (n *Network) getArcs(participant int32, side direction) []arc {
+	return n.arcs.Get(n.participants[participant].arcs[side])
 }
 
 func (n *Network) linkEdge(index int32) {
+	n.linkCount++
 	edge := n.edges.Get(index)
 	for side := range backward + 1 {
-		list := &n.participants[edge.getEndpoint(side)].arcs[edge.Layer][side]
+		list := &n.participants[edge.getEndpoint(side)].arcs[side]
 		position := list.GetLength()
 		n.arcs.Resize(list, position+1)[position] = arc{
 			neighbor: edge.getEndpoint(1 - side), edge: index, magnitude: getMagnitude(edge.Capacity), ledger: edge.Ledger,
@@ -390,7 +322,7 @@ func (n *Network) linkEdge(index int32) {
 func (n *Network) unlinkEdge(index int32) {
 	edge := n.edges.Get(index)
 	for side := range backward + 1 {
-		list := &n.participants[edge.getEndpoint(side)].arcs[edge.Layer][side]
+		list := &n.participants[edge.getEndpoint(side)].arcs[side]
 		arcs := n.arcs.Get(*list)
 		last := arcs[len(arcs)-1]
 		arcs[edge.positions[side]] = last

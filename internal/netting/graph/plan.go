@@ -28,14 +28,11 @@ type PlannedCycle struct {
 	NeedsReceipts bool
 }
 
-// ComputePlan computes the maximum circulation and cuts it into fundable cycles,
+// CutCirculation computes the maximum circulation and cuts it into fundable cycles,
 // with up to workerCount goroutines. It passes the cycles to emit in order, in
 // parts that emit may keep, so that settlement need not wait for the whole plan.
-// It consumes problem, which must have Cash.
-//
-// It returns indexes into Problem.Edges such that every cycle that is left after
-// the plan contains one, even if some planned cycles fail.
-func ComputePlan(problem *Problem, workerCount int, emit func([]PlannedCycle)) (unchecked []int32) {
+// It consumes problem, which must have Cash, and returns the value that it could not cut.
+func CutCirculation(problem *Problem, workerCount int, emit func([]PlannedCycle)) (uncutValue float64) {
 	c := &cutter{problem: problem, workerCount: workerCount, emit: emit, receipts: make([]int64, len(problem.Cash))}
 	tolerance, minGainShare := 0.0, smallRoundGainShare
 	if len(problem.Edges) >= minLargeEdgeCount {
@@ -49,6 +46,16 @@ func ComputePlan(problem *Problem, workerCount int, emit func([]PlannedCycle)) (
 	c.loadEdges(amounts)
 	c.cutRounds(minGainShare)
 	c.flushCycles()
+	for index := range c.network.getEdgeCount() {
+		uncutValue += float64(c.network.GetEdge(index).Capacity)
+	}
+	return uncutValue
+}
+
+// ComputePlan runs CutCirculation. It returns indexes into problem.Edges such that
+// every cycle that is left after the plan contains one, even if some planned cycles fail.
+func ComputePlan(problem *Problem, workerCount int, emit func([]PlannedCycle)) (unchecked []int32) {
+	CutCirculation(problem, workerCount, emit)
 	unchecked = FindFeedbackEdges(problem)
 	for index, edge := range problem.Edges {
 		if edge.Capacity == 0 {

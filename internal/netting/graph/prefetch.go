@@ -7,48 +7,41 @@ import (
 
 // The functions in this file change only the processor's cache.
 
-// PrefetchAccount queues the cash of account and the record of its participant.
-func (n *Network) PrefetchAccount(prefetcher *compact.Prefetcher, account Account) {
+// prefetchAccount queues the cash of account and the record of its participant.
+func (n *Network) prefetchAccount(prefetcher *compact.Prefetcher, account Account) {
 	compact.Prefetch(prefetcher, &n.participants[account.Participant])
 	compact.Prefetch(prefetcher, &n.getCashRow(account.Participant)[account.Ledger])
 }
 
-// PrefetchEdge queues the record of an edge.
-func (n *Network) PrefetchEdge(prefetcher *compact.Prefetcher, index int32) {
+// prefetchEdge queues the record of an edge.
+func (n *Network) prefetchEdge(prefetcher *compact.Prefetcher, index int32) {
 	compact.Prefetch(prefetcher, n.edges.Get(index))
 }
 
-// PrefetchMatch queues the index entry of the debts of debtor with amount.
-func (n *Network) PrefetchMatch(prefetcher *compact.Prefetcher, debtor int32, amount int64) {
+// prefetchMatch queues the index entry of the debts of debtor with amount.
+func (n *Network) prefetchMatch(prefetcher *compact.Prefetcher, debtor int32, amount int64) {
 	n.matches.Prefetch(prefetcher, hashMatch(debtor, amount))
 }
 
-// PrefetchListEnds queues the addresses at which an edge is linked into its layer.
-// It reads the participants' records.
-func (n *Network) PrefetchListEnds(prefetcher *compact.Prefetcher, edge Edge) {
-	compact.PrefetchEnds(prefetcher, n.getArcs(edge.Debtor, edge.Layer, forward))
-	compact.PrefetchEnds(prefetcher, n.getArcs(edge.Creditor, edge.Layer, backward))
-}
-
-// PrefetchPayments loads what changes when edges are paid or change layers.
-func (n *Network) PrefetchPayments(prefetcher *compact.Prefetcher, edges []int32) {
+// prefetchPayments loads what changes when edges are paid or hidden.
+func (n *Network) prefetchPayments(prefetcher *compact.Prefetcher, edges []int32) {
 	for _, index := range edges {
-		n.PrefetchEdge(prefetcher, index)
+		n.prefetchEdge(prefetcher, index)
 	}
 	prefetcher.Flush()
 	for _, index := range edges {
 		if edge := n.edges.Get(index); edge.Capacity > 0 {
-			n.PrefetchAccount(prefetcher, edge.GetPayerAccount())
-			n.PrefetchAccount(prefetcher, edge.GetPayeeAccount())
-			n.PrefetchMatch(prefetcher, edge.Debtor, edge.matchAmount)
-			n.PrefetchMatch(prefetcher, edge.Creditor, edge.matchAmount)
+			n.prefetchAccount(prefetcher, edge.GetPayerAccount())
+			n.prefetchAccount(prefetcher, edge.GetPayeeAccount())
+			n.prefetchMatch(prefetcher, edge.Debtor, edge.Capacity)
+			n.prefetchMatch(prefetcher, edge.Creditor, edge.Capacity)
 		}
 	}
 	prefetcher.Flush()
 	for _, index := range edges {
 		for side := range backward + 1 {
 			if edge := n.edges.Get(index); edge.isLinked() {
-				arcs := n.getArcs(edge.getEndpoint(side), edge.Layer, side)
+				arcs := n.getArcs(edge.getEndpoint(side), side)
 				compact.PrefetchEnds(prefetcher, arcs[edge.positions[side]:])
 			}
 		}
@@ -56,19 +49,19 @@ func (n *Network) PrefetchPayments(prefetcher *compact.Prefetcher, edges []int32
 	prefetcher.Flush()
 }
 
-// PrefetchMatchingCycles follows the chains of equal amounts from all of edges
+// prefetchMatchingCycles follows the chains of equal amounts from all of edges
 // in lockstep. It returns the edges of the chains that close.
-func (n *Network) PrefetchMatchingCycles(prefetcher *compact.Prefetcher, edges []int32) (closed []int32) {
+func (n *Network) prefetchMatchingCycles(prefetcher *compact.Prefetcher, edges []int32) (closed []int32) {
 	chains := make([]Cycle, len(edges))
 	for position, index := range edges {
 		chains[position].Append(index)
-		n.PrefetchEdge(prefetcher, index)
+		n.prefetchEdge(prefetcher, index)
 	}
 	for hopCount := 1; len(chains) > 0; hopCount++ {
 		prefetcher.Flush()
 		for position := range chains {
 			last := n.edges.Get(chains[position].edges[hopCount-1])
-			n.PrefetchMatch(prefetcher, last.Creditor, last.matchAmount)
+			n.prefetchMatch(prefetcher, last.Creditor, last.Capacity)
 		}
 		prefetcher.Flush()
 		open := chains[:0]
@@ -76,8 +69,8 @@ func (n *Network) PrefetchMatchingCycles(prefetcher *compact.Prefetcher, edges [
 			last := n.edges.Get(chain.edges[hopCount-1])
 			if last.Capacity > 0 && last.Creditor == n.edges.Get(chain.edges[0]).Debtor {
 				closed = append(closed, chain.GetEdges()...)
-			} else if next := n.matches.FindFirst(hashMatch(last.Creditor, last.matchAmount)); next != compact.None && hopCount < swap.MaxHops {
-				n.PrefetchEdge(prefetcher, next)
+			} else if next := n.matches.FindFirst(hashMatch(last.Creditor, last.Capacity)); next != compact.None && hopCount < swap.MaxHops {
+				n.prefetchEdge(prefetcher, next)
 				chain.Append(next)
 				open = append(open, chain)
 			}
@@ -101,7 +94,7 @@ func (s *Searcher) prefetchArcs(side direction, visits []visit) {
 	const arcsPerCacheLine, maxPrefetchArcCount = 5, 32
 	for index := range visits {
 		participant := visits[index].participant
-		arcs := s.network.getArcs(participant, s.query.Layer, side)
+		arcs := s.network.getArcs(participant, side)
 		for position := arcsPerCacheLine; position < min(len(arcs), maxPrefetchArcCount); position += arcsPerCacheLine {
 			compact.Prefetch(&s.prefetcher, &arcs[position])
 		}

@@ -41,14 +41,7 @@ func getCash(problem *graph.Problem, account graph.Account) *int64 {
 
 // buildNetwork returns a network with the same indexes as problem.
 func buildNetwork(problem *graph.Problem) *graph.Network {
-	network := graph.NewNetwork(problem.LedgerCount, problem.SetOff)
-	for range problem.ParticipantCount {
-		participant := network.AddParticipant()
-		for ledger := range graph.Ledger(problem.LedgerCount) {
-			account := graph.Account{Participant: participant, Ledger: ledger}
-			network.SetCash(account, *getCash(problem, account))
-		}
-	}
+	network := cloneProblem(problem).NewNetwork()
 	for _, edge := range problem.Edges {
 		network.AddEdge(edge)
 	}

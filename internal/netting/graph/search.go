@@ -17,8 +17,7 @@ type Query struct {
 	// Payer pays the cycle's first hop.
 	Payer Account
 	// Edge is the first hop, or compact.None for any edge that Payer pays.
-	Edge  int32
-	Layer Layer
+	Edge int32
 	// Ledgers holds the ledgers that the cycle may use.
 	Ledgers LedgerSet
 	// MinAmount is the amount, at least 1, that the cycle must be able to
@@ -120,7 +119,7 @@ func NewSearcher(network *Network) *Searcher {
 // fewest hops, unless a shorter closed walk relies on visiting a participant twice.
 func (s *Searcher) FindCycle(query Query) Result {
 	s.query, s.minimum, s.foundWalk, s.scanCount = query, getMagnitude(query.MinAmount), false, 0
-	if !(query.Ledgers &^ s.network.GetBlocked(query.Payer.Participant)).Contains(query.Payer.Ledger) {
+	if !query.Ledgers.Contains(query.Payer.Ledger) {
 		return Result{}
 	}
 	s.addRoots()
@@ -149,7 +148,7 @@ func (s *Searcher) addRoots() {
 		s.trees[forward].addVisit(arc{neighbor: edge.Creditor, edge: s.query.Edge, ledger: edge.Ledger}, compact.None, 0)
 		return
 	}
-	arcs := s.network.getArcs(payer.Participant, s.query.Layer, forward)
+	arcs := s.network.getArcs(payer.Participant, forward)
 	s.scanCount += len(arcs)
 	for _, first := range arcs {
 		if first.ledger == payer.Ledger && first.magnitude >= s.minimum {
@@ -206,7 +205,7 @@ func (s *Searcher) chooseSide() direction {
 		if readCounts[side]++; readCounts[side]%prefetchVisitCount == 1 {
 			s.prefetchRecords(frontiers[side][:min(prefetchVisitCount, len(frontiers[side]))])
 		}
-		costs[side] += s.network.participants[frontiers[side][0].participant].arcs[s.query.Layer][side].GetLength()
+		costs[side] += s.network.participants[frontiers[side][0].participant].arcs[side].GetLength()
 		frontiers[side] = frontiers[side][1:]
 	}
 }
@@ -215,7 +214,7 @@ func (s *Searcher) chooseSide() direction {
 func (s *Searcher) expandVisit(side direction, index int32) Outcome {
 	own, other := &s.trees[side], &s.trees[1-side]
 	from := &own.visits[index]
-	arcs := s.network.getArcs(from.participant, s.query.Layer, side)
+	arcs := s.network.getArcs(from.participant, side)
 	if s.scanCount += visitCost; len(arcs) == 0 {
 		return OutcomeNone
 	}
@@ -255,7 +254,7 @@ func selectArcs(arcs []arc, ledgers LedgerSet, minimum magnitude) (mask uint64) 
 // being paid on ledger (forward), or can be paid before paying on ledger (backward).
 func (s *Searcher) getAdjacentLedgers(side direction, participant int32, ledger Ledger) LedgerSet {
 	record := &s.network.participants[participant]
-	usable, funded := s.query.Ledgers&^record.blocked, record.funded
+	usable, funded := s.query.Ledgers, record.funded
 	if !usable.Contains(ledger) {
 		return 0
 	}
@@ -299,7 +298,7 @@ func (s *Searcher) joinTrees(side direction, index int32, bridge arc, otherIndex
 			s.cycle.Append(current.edge)
 			current = s.trees[backward].visits[current.parent]
 		}
-		if s.network.IsSimpleCycle(&s.cycle) {
+		if s.network.isSimpleCycle(&s.cycle) {
 			return true
 		}
 		s.foundWalk = true

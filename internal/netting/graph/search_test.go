@@ -18,14 +18,14 @@ func buildQuery(network *graph.Network, edge int32) graph.Query {
 }
 
 // listMatches returns, by brute force, the cycles that query accepts.
-func listMatches(problem *graph.Problem, network *graph.Network, query graph.Query) (matches [][]int32) {
+func listMatches(problem *graph.Problem, query graph.Query) (matches [][]int32) {
 	for first, edge := range problem.Edges {
 		if int32(first) != query.Edge && (query.Edge != compact.None || edge.GetPayerAccount() != query.Payer) {
 			continue
 		}
 		for _, cycle := range listCycles(problem, int32(first)) {
 			if canCarry(problem, cycle, query.MinAmount) && !slices.ContainsFunc(cycle, func(index int32) bool {
-				return !query.Ledgers.Contains(problem.Edges[index].Ledger) || network.IsBlocked(problem.Edges[index])
+				return !query.Ledgers.Contains(problem.Edges[index].Ledger)
 			}) {
 				matches = append(matches, cycle)
 			}
@@ -40,7 +40,6 @@ func TestFindCycleAgreesWithBruteForce(t *testing.T) {
 		participantCount := 3 + random.IntN(14)
 		problem := drawProblem(random, participantCount, participantCount+random.IntN(22), 5)
 		network := buildNetwork(problem)
-		network.SetBlocked(random.Int32N(int32(participantCount)), graph.LedgerSet(random.IntN(4)))
 		searcher := graph.NewSearcher(network)
 		for index, edge := range problem.Edges {
 			query := buildQuery(network, int32(index))
@@ -51,7 +50,7 @@ func TestFindCycleAgreesWithBruteForce(t *testing.T) {
 			if random.IntN(8) == 0 {
 				query.Ledgers &^= graph.Ledger(random.IntN(3)).AsSet()
 			}
-			expected := listMatches(problem, network, query)
+			expected := listMatches(problem, query)
 			result := searcher.FindCycle(query)
 			cycle, outcome := result.Cycle, result.Outcome
 			if outcome == graph.OutcomeFound && !containsCycle(expected, cycle.GetEdges()) || outcome != graph.OutcomeFound && len(expected) > 0 {
@@ -100,32 +99,8 @@ func TestSearchesRespectHopLimitAndScanLimit(t *testing.T) {
 		query := buildQuery(network, 0)
 		query.ScanLimit = testCase.scanLimit
 		outcome := graph.NewSearcher(network).FindCycle(query).Outcome
-		if _, amount := network.FindMatchingCycle(0, graph.AllLedgers); outcome != testCase.expectedOutcome || amount != testCase.expectedMatch {
+		if _, amount := network.FindMatchingCycle(0); outcome != testCase.expectedOutcome || amount != testCase.expectedMatch {
 			t.Errorf("%+v: outcome=%d, matching amount=%d", testCase, outcome, amount)
-		}
-	}
-}
-
-func TestFindMatchingCycleMatchesNewDebtOnOlderEdge(t *testing.T) {
-	problem := buildRing(3, 50)
-	problem.Edges[1].Capacity = 7
-	network := buildNetwork(problem)
-	network.SetCapacity(1, 57)
-	if _, amount := network.FindMatchingCycle(0, graph.AllLedgers); amount != 50 {
-		t.Errorf("matching amount=%d, expected 50", amount)
-	}
-}
-
-func TestFindShortestCycleAgreesWithBruteForce(t *testing.T) {
-	for seed := range uint64(500) {
-		problem := drawProblem(rand.New(rand.NewPCG(seed, 1)), 20, 32, 5)
-		network := buildNetwork(problem)
-		for index := range int32(len(problem.Edges)) {
-			cycles, actual := listCycles(problem, index), network.FindShortestCycle(index, graph.AllLedgers)
-			hasShorter := slices.ContainsFunc(cycles, func(cycle []int32) bool { return len(cycle) < len(actual) })
-			if hasShorter || (len(cycles) > 0 || actual != nil) && !containsCycle(cycles, actual) {
-				t.Fatalf("seed=%d: FindShortestCycle(%d) = %v, expected the shortest of %v", seed, index, actual, cycles)
-			}
 		}
 	}
 }

@@ -52,11 +52,13 @@ type Book struct {
 	ids            []byte
 	pairs          compact.Slab[pair]
 	pairsByParties compact.HashIndex
+	// hopLimitedBounds holds the results of GetHopLimitedBound, by currency.
+	hopLimitedBounds map[string]money.Total
 }
 
 // NewBook returns an empty book.
 func NewBook(config Config) *Book {
-	return &Book{config: config}
+	return &Book{config: config, hopLimitedBounds: map[string]money.Total{}}
 }
 
 // ListParticipants returns the participants' names, by number.

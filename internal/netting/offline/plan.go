@@ -8,12 +8,6 @@ import (
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
-const (
-	// partCapacity lets the cutter run ahead of settlement by about half a million cycles.
-	partCapacity       = 256
-	prefetchCycleCount = 32
-)
-
 // planner nets the debts of one currency.
 type planner struct {
 	book       *Book
@@ -23,7 +17,7 @@ type planner struct {
 	// pairIndexes maps the edges of the current problem to Book.pairs.
 	pairIndexes []int32
 
-	// network holds what the maximum circulation has left. Every fundable cycle
+	// network holds what the batch plan has left. Every fundable cycle
 	// in it contains the edge or the account of one of queries.
 	network *graph.Network
 	queries graph.SizeQueue[graph.Query]
@@ -39,7 +33,7 @@ func (b *Book) Plan(ctx context.Context, visitCycle func(*SettledCycle)) error {
 			continue
 		}
 		p := &planner{book: b, visitCycle: visitCycle, dust: map[graph.Account]graph.DustRecord{}}
-		if err := p.settleCirculation(ctx, currency); err != nil {
+		if err := p.settleBatch(ctx, currency); err != nil {
 			return err
 		}
 		if err := p.settleRemainder(ctx, currency); err != nil {
@@ -51,38 +45,6 @@ func (b *Book) Plan(ctx context.Context, visitCycle func(*SettledCycle)) error {
 
 func (p *planner) getPair(edge int32) *pair {
 	return p.book.pairs.Get(p.pairIndexes[edge])
-}
-
-// settleCirculation settles each part of the cut circulation while the next one is computed.
-func (p *planner) settleCirculation(ctx context.Context, currency string) error {
-	var problem *graph.Problem
-	problem, p.pairIndexes = p.book.buildProblem(currency)
-	parts := make(chan []graph.PlannedCycle, partCapacity)
-	go func() {
-		defer close(parts)
-		graph.ComputePlan(problem, p.book.config.WorkerCount, func(part []graph.PlannedCycle) {
-			select {
-			case parts <- part:
-			case <-ctx.Done():
-			}
-		})
-	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case part, isOpen := <-parts:
-			if !isOpen {
-				return ctx.Err()
-			}
-			for batch := range slices.Chunk(part, prefetchCycleCount) {
-				p.prefetchCycles(batch)
-				for index := range batch {
-					p.settleCycle(&batch[index].Cycle, batch[index].Amount)
-				}
-			}
-		}
-	}
 }
 
 // settleRemainder settles the shortest cycle through each edge that can still have one, largest edge first.

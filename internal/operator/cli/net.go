@@ -58,6 +58,10 @@ func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory s
 			fmt.Fprintf(writer, "Bound with these balances\t%s %s\n", figures.FundedUpperBound, figures.Currency)
 		}
 		fmt.Fprintf(writer, "Value cleared\t%s %s (%.2f%% of the bound)\n", figures.ValueCleared, figures.Currency, 100*figures.ClearedShare)
+		if figures.HopLimitedUpperBound != figures.FundedUpperBound {
+			fmt.Fprintf(writer, "Bound with the hop limit\t%s %s (%.2f%% of it cleared)\n",
+				figures.HopLimitedUpperBound, figures.Currency, 100*figures.HopLimitedShare)
+		}
 		fmt.Fprintf(writer, "Cash used\t%s %s\n", figures.CashUsed, figures.Currency)
 	}
 	writeUnusedColumns(writer, report.UnusedColumns)

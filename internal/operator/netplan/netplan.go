@@ -64,10 +64,16 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	// The rows are garbage now. Collecting them lets planning reuse their memory.
 	runtime.GC()
 	startTime := time.Now()
-	r.tally.computeBounds(r.book, options.AccountsFile != "")
+	boundsDone := r.tally.startBounds(r.book, options.AccountsFile != "")
 	if err := r.writeLegs(ctx); err != nil {
 		return nil, err
 	}
+	select {
+	case <-boundsDone:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	r.tally.selectHopLimitedBounds(r.book)
 	report := r.tally.buildReport(r.book.ListParticipants())
 	report.UnusedColumns = r.unusedColumns
 	report.PlanningSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()

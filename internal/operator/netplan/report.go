@@ -36,10 +36,14 @@ type CurrencyReport struct {
 	UpperBound string `json:"upper_bound"`
 	// FundedUpperBound also respects the accounts' balances.
 	FundedUpperBound string `json:"funded_upper_bound"`
+	// HopLimitedUpperBound also respects the hop limit. Unlike the other bounds, it need not be tight.
+	HopLimitedUpperBound string `json:"hop_limited_upper_bound"`
 	// IsBoundExact is false if the bounds are merely the sum of the debts that lie on a cycle.
 	IsBoundExact bool `json:"upper_bound_is_exact"`
 	// ClearedShare is ValueCleared / FundedUpperBound, or 1 if nothing can be cleared.
 	ClearedShare float64 `json:"cleared_share_of_bound"`
+	// HopLimitedShare is ValueCleared / HopLimitedUpperBound, or 1 if nothing can be cleared.
+	HopLimitedShare float64 `json:"cleared_share_of_hop_limited_bound"`
 	// CashUsed sums each account's greatest fall below its opening balance, with
 	// the cycles settled in order: the least funding with which this plan runs.
 	CashUsed  string     `json:"cash_used"`
@@ -66,10 +70,11 @@ type accountTally struct {
 
 type currencyTally struct {
 	// ledger is the currency's first ledger.
-	ledger                                    config.Ledger
-	posted, cleared, bound, fundedBound, cash money.Total
-	isBoundExact                              bool
-	positions                                 compact.Table[positionTally]
+	ledger                              config.Ledger
+	posted, cleared, cash               money.Total
+	bound, fundedBound, hopLimitedBound money.Total
+	isBoundExact                        bool
+	positions                           compact.Table[positionTally]
 }
 
 // tally accumulates a Report.
@@ -132,19 +137,51 @@ func (t *tally) addCycle(cycle *offline.SettledCycle) {
 	}
 }
 
-// computeBounds must run before any cycle. Without limited balances the two bounds are equal.
-func (t *tally) computeBounds(book *offline.Book, hasBalances bool) {
+// startBounds must run before any cycle. It copies the debts, and solves them
+// on another goroutine, which closes the returned channel.
+func (t *tally) startBounds(book *offline.Book, hasBalances bool) <-chan struct{} {
+	var problems []*graph.Problem
 	for _, currency := range t.currencies {
-		problem := book.BuildProblem(currency.ledger.ID)
-		currency.fundedBound, currency.isBoundExact = graph.ComputeBound(problem)
-		currency.bound = currency.fundedBound
-		if hasBalances {
-			var isExact bool
-			problem.Cash = nil
-			currency.bound, isExact = graph.ComputeBound(problem)
-			currency.isBoundExact = currency.isBoundExact && isExact
+		problems = append(problems, book.BuildProblem(currency.ledger.ID))
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for index, currency := range t.currencies {
+			currency.computeBounds(problems[index], hasBalances)
+		}
+	}()
+	return done
+}
+
+// computeBounds solves once if balances are not limited, because the two bounds are then equal.
+func (c *currencyTally) computeBounds(problem *graph.Problem, hasBalances bool) {
+	c.fundedBound, c.isBoundExact = graph.ComputeBound(problem)
+	c.bound = c.fundedBound
+	if hasBalances {
+		var isExact bool
+		problem.Cash = nil
+		c.bound, isExact = graph.ComputeBound(problem)
+		c.isBoundExact = c.isBoundExact && isExact
+	}
+}
+
+// selectHopLimitedBounds must run after the plan and the other bounds.
+func (t *tally) selectHopLimitedBounds(book *offline.Book) {
+	for _, currency := range t.currencies {
+		currency.hopLimitedBound = currency.fundedBound
+		bound, isKnown := book.GetHopLimitedBound(currency.ledger.Currency)
+		if isKnown && bound.ToBigInt().Cmp(currency.fundedBound.ToBigInt()) < 0 {
+			currency.hopLimitedBound = bound
 		}
 	}
+}
+
+func (c *currencyTally) computeClearedShare(bound money.Total) float64 {
+	if bound.ToFloat() == 0 {
+		return 1
+	}
+	return c.cleared.ToFloat() / bound.ToFloat()
 }
 
 func (t *tally) buildReport(participants []string) *Report {
@@ -163,10 +200,8 @@ func (c *currencyTally) buildReport(participants []string) CurrencyReport {
 	report := CurrencyReport{
 		Currency: c.ledger.Currency, ValuePosted: c.posted.Format(decimals), ValueCleared: c.cleared.Format(decimals),
 		UpperBound: c.bound.Format(decimals), FundedUpperBound: c.fundedBound.Format(decimals), IsBoundExact: c.isBoundExact,
-		ClearedShare: 1, CashUsed: c.cash.Format(decimals),
-	}
-	if bound := c.fundedBound.ToFloat(); bound > 0 {
-		report.ClearedShare = c.cleared.ToFloat() / bound
+		ClearedShare: c.computeClearedShare(c.fundedBound), CashUsed: c.cash.Format(decimals),
+		HopLimitedUpperBound: c.hopLimitedBound.Format(decimals), HopLimitedShare: c.computeClearedShare(c.hopLimitedBound),
 	}
 	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
 	for index, name := range participants {
