@@ -45,13 +45,16 @@ type Pacer struct {
 
 // NewPacer leaves precedence to the GOGC variable.
 func NewPacer() *Pacer {
-	return &Pacer{
+	pacer := &Pacer{
 		samples: []metrics.Sample{
 			{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		},
 		sampledAt:  time.Now(),
 		isDisabled: os.Getenv("GOGC") != "",
 	}
+	metrics.Read(pacer.samples)
+	pacer.allocatedBytes = pacer.samples[2].Value.Uint64()
+	return pacer
 }
 
 // Adjust samples the heap and sets the collector's target. Call it several times a second.

@@ -34,8 +34,10 @@ func TestIdleHeapIsCollectedEarly(t *testing.T) {
 	t.Setenv("GOGC", "")
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
 	runtime.GC()
+	// Earlier allocations are not a part of the rate.
+	RequestHugePages()
 	pacer := NewPacer()
-	pacer.sampledAt = time.Time{}
+	pacer.sampledAt = pacer.sampledAt.Add(-time.Second)
 	pacer.Adjust()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)

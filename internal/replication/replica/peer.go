@@ -69,7 +69,8 @@ func (l *peerLink) sendMessages() {
 func (l *peerLink) runStream(messages []core.Message) error {
 	ctx, cancel := context.WithCancel(l.node.ctx)
 	defer cancel()
-	stream, err := l.client.Exchange(ctx)
+	// The peer sends no response, so gRPC would keep thousands of small messages for a retry.
+	stream, err := l.client.Exchange(ctx, grpc.MaxRetryRPCBufferSize(0))
 	if err != nil {
 		return err
 	}

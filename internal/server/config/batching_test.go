@@ -25,7 +25,10 @@ func TestBatchWindowFollowsCommitDelays(t *testing.T) {
 			name: "no delays", overrides: []string{"min_commit_delay=0s", "max_commit_delay=0s"},
 			group: getLedgerID(1), expectedWindow: 4 * time.Millisecond,
 		},
-		{name: "configured", overrides: []string{"batch_window=70ms"}, group: shard, expectedWindow: 70 * time.Millisecond},
+		{
+			name: "configured", overrides: []string{"batch_window=70ms"},
+			group: shard, expectedWindow: 70 * time.Millisecond,
+		},
 	}
 	for _, testCase := range testCases {
 		settings, err := NewSettings(testCase.overrides...)

@@ -15,8 +15,9 @@ const tuningInterval = 250 * time.Millisecond
 // startRuntimeTuning adapts the thread count and the collector to the load. It
 // must run before the heap grows.
 func (e *Environment) startRuntimeTuning() {
-	scaler, pacer := threads.NewScaler(e.file.MaxProcs), heap.NewPacer()
+	// This allocates gigabytes of address space, which the pacer must not take for load.
 	heap.RequestHugePages()
+	scaler, pacer := threads.NewScaler(e.file.MaxProcs), heap.NewPacer()
 	e.Go("tune the runtime", func(ctx context.Context) error {
 		for wait.SleepUnlessDone(ctx, tuningInterval) {
 			scaler.Adjust()

@@ -37,7 +37,8 @@ func TestStreamTimeReplacesStatusQueries(t *testing.T) {
 					if queryCount++; !testCase.isAnswering {
 						continue
 					}
-					if err := driver.HandleResponse(call, pb.Encode(&pb.LedgerQueryResult{TimeMs: nowMS + 1}), nowMS); err != nil {
+					response := pb.Encode(&pb.LedgerQueryResult{TimeMs: nowMS + 1})
+					if err := driver.HandleResponse(call, response, nowMS); err != nil {
 						t.Fatal(err)
 					}
 				}

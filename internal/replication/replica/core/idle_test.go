@@ -15,7 +15,8 @@ func TestIdleEntriesReplaceHeartbeats(t *testing.T) {
 	var longestGap time.Duration
 	g.observe = func(message Message) bool {
 		messageType := message.Raft.GetType()
-		if message.To == followers[0].core.config.MemberID && (messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat) {
+		isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat
+		if isFromLeader && message.To == followers[0].core.config.MemberID {
 			messageCount++
 			longestGap, lastSentAt = max(longestGap, g.now-lastSentAt), g.now
 		}
@@ -23,6 +24,7 @@ func TestIdleEntriesReplaceHeartbeats(t *testing.T) {
 	}
 	g.runFor(duration)
 	if expectedCount := int(duration / idleInterval); messageCount != expectedCount || longestGap > idleInterval {
-		t.Errorf("message_count=%d longest_gap=%s, expected %d and at most %s", messageCount, longestGap, expectedCount, idleInterval)
+		t.Errorf("message_count=%d longest_gap=%s, expected %d and at most %s",
+			messageCount, longestGap, expectedCount, idleInterval)
 	}
 }

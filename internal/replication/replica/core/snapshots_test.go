@@ -58,7 +58,8 @@ func TestSnapshotIntervalGrowsWithState(t *testing.T) {
 			g.runFor(50 * time.Millisecond)
 		}
 		if commandCount != expectedCount {
-			t.Errorf("state_bytes=%d: snapshot is due after %d commands, expected %d", stateBytes, commandCount, expectedCount)
+			t.Errorf("state_bytes=%d: snapshot is due after %d commands, expected %d",
+				stateBytes, commandCount, expectedCount)
 		}
 	}
 }
