@@ -31,3 +31,9 @@ never change. A gateway has no durable state, and cannot tell whether a silent s
 Only the cycle's own ledgers remember an abandoned ID. A client that breaks the rule and uses one ID for two cycles on
 disjoint ledgers, during an outage of the shard, can get one outcome for each instead of ID_CONFLICT, and a look-up by
 that ID can show either. Each submission's answer is true of its own cycle.
+
+## A long outage limited the gateway's rate
+
+Each submission waited 5 s of its own, even if the shard had been silent for minutes. A gateway therefore answered one
+full set of waiters in each 5 to 6 s and refused the rest as overloaded. In 2 of 400 simulated runs, clients that retried
+such refusals got their outcomes after the bound. The 5 s now count from the shard's last progress, and 400 runs pass.
