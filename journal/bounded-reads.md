@@ -60,7 +60,7 @@ rows, and no cycle twice.
 | Read the events since the preceding page | On a busy ledger a slow client never catches up. |
 
 A list now fixes its membership at the first page. Closing an obligation writes one more small history key, by sequence,
-through which later pages find those that have closed since. Time alone cannot separate before from after, because
+through which later pages find those that have closed since (since replaced by an index: `ledger-journal.md`). Time alone cannot separate before from after, because
 several entries can share a millisecond; the key holds the closing's number. Cycles use the last option, which needs no
 stored state. It applies only while more cycles are in flight than fit on one page, and progresses as long as fewer than
 50,000 finish between two pages.

@@ -145,6 +145,6 @@ func (c *eventConverter) addLeg(event *pb.LegEvent) error {
 		}
 		leg.Allocations = append(leg.Allocations, journal.Allocation{Amount: allocation.Amount, Obligation: converted})
 	}
-	c.writer.AddLeg(leg)
+	c.writer.ImportLeg(leg)
 	return nil
 }

@@ -220,7 +220,8 @@ func (r *Renderer) appendLeg(buffer []byte) []byte {
 	buffer = appendStringField(buffer, 2, r.Names.GetName(leg.Payer)) // payer
 	buffer = appendStringField(buffer, 3, r.Names.GetName(leg.Payee)) // payee
 	for index := range leg.Allocations {
-		allocation, start := &leg.Allocations[index], 0
+		allocation := &leg.Allocations[index]
+		var start int
 		buffer, start = startField(buffer, 4)                                     // allocations
 		buffer = appendStringField(buffer, 1, allocation.Obligation.ID)           // obligation_id
 		buffer = finishSized(appendIntField(buffer, 2, allocation.Amount), start) // amount

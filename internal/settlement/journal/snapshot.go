@@ -89,3 +89,6 @@ func (w *Writer) ImportAccounts(names []string) {
 func (w *Writer) ImportPosition(cursor uint64, timeMS int64) {
 	w.lastCursor, w.eventCursor, w.lastTimeMS = cursor, cursor, timeMS
 }
+
+// ImportLeg is AddLeg for a swap that has a history key of its own. It serves a migration.
+func (w *Writer) ImportLeg(leg *Leg) { w.addLeg(leg, SplitSubmissionID(leg.Terms.SubmissionID)) }

@@ -113,18 +113,22 @@ func (w *Writer) AddObligation(change *ObligationChange) {
 // AddLeg is Encoder.AddLeg. Only the record that closes an obligation may have IsClosed.
 func (w *Writer) AddLeg(leg *Leg) {
 	id := SplitSubmissionID(leg.Terms.SubmissionID)
+	w.addLeg(leg, id)
+	if leg.State == pb.LegClaimed && strings.HasPrefix(id.Prefix, swap.FinderPrefix) {
+		w.claims.addClaim(id, w.cursor)
+	}
+	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY {
+		w.relayed.addEntry(w.history, getHashlockTerm(&leg.Terms.Hashlock), w.cursor)
+	}
+}
+
+func (w *Writer) addLeg(leg *Leg, id SubmissionID) {
 	w.encoder.addLeg(leg, id)
 	w.markEvent(leg.Payer, leg.Payee)
 	for index := range leg.Allocations {
 		if paid := &leg.Allocations[index].Obligation; paid.IsClosed {
 			w.indexClosing(leg.Payer, leg.Payee, paid)
 		}
-	}
-	if leg.State == pb.LegClaimed && strings.HasPrefix(id.Prefix, swap.FinderPrefix) {
-		w.claims.addClaim(id, w.cursor)
-	}
-	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY {
-		w.relayed.addEntry(w.history, getHashlockTerm(&leg.Terms.Hashlock), w.cursor)
 	}
 }
 
