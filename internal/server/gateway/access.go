@@ -28,7 +28,7 @@ type callerKey struct{}
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
 // seesEverything is true for an operator and an auditor. An auditor is admitted to no method that writes.
-func (c *caller) seesEverything() bool { return c.claims.Scope != auth.ScopeParticipant }
+func (c *caller) seesEverything() bool { return c.isOperator() || c.claims.Scope == auth.ScopeAuditor }
 
 func (c *caller) isOperator() bool { return c.claims.Scope == auth.ScopeOperator }
 
