@@ -26,12 +26,14 @@ func (f *fixture) sumNettableChanges() (total int64) {
 	var leg journal.Leg
 	err := f.history.GetReader().ReadRecords(machine.StreamEvents, 0, func(_ uint64, batch []byte) bool {
 		for reader.Reset(batch); reader.ReadRecord(); {
-			if reader.Kind == journal.KindObligation {
+			switch reader.Kind {
+			case journal.KindObligation:
 				reader.DecodeObligation(&change)
 				total += change.NettableChange
-			} else if reader.Kind == journal.KindLeg {
+			case journal.KindLeg:
 				reader.DecodeLeg(&leg)
 				total += leg.NettableChange
+			default:
 			}
 		}
 		return true
