@@ -14,6 +14,8 @@ const (
 	claimBlockBits = 10
 	// maxPendingClaims bounds the linear search of a look-up to a few microseconds.
 	maxPendingClaims = 4096
+	// maxCachedClaimBlocks take 2 MiB, and cover the cycles that a shard can have in flight.
+	maxCachedClaimBlocks = 256
 )
 
 // claimIndex maps a finder's submission ID to the batch that claimed its legs.
@@ -76,21 +78,41 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 	*x = claimIndex{pending: make([]claim, 0, maxPendingClaims+maxPendingClaims/4)}
 }
 
-// findCursor returns the cursor of the last claim of id, or 0.
-func (x *claimIndex) findCursor(source Source, id SubmissionID) (found uint64, err error) {
-	for index := len(x.pending) - 1; index >= 0; index-- {
-		if candidate := &x.pending[index]; candidate.number == id.Number && x.prefixes[candidate.prefixIndex] == id.Prefix {
+// claimBlock holds, for each number of a block, the cursor of its last claim or 0.
+type claimBlock [1 << claimBlockBits]uint64
+
+// readStoredClaims returns the block of id without the pending claims.
+func readStoredClaims(source Source, id SubmissionID) (*claimBlock, error) {
+	value, err := source.Get(buildClaimKey(id))
+	d, block := decoder{data: value}, new(claimBlock)
+	for d.hasMore() {
+		for count, cursor := d.readUint(), uint64(0); count > 0 && d.hasMore(); count-- {
+			cursor += d.readUint()
+			block[d.readUint()%uint64(len(block))] = cursor
+		}
+	}
+	return block, cmp.Or(err, d.getError())
+}
+
+// findClaimCursor returns the cursor of the last claim of id, or 0.
+func (l *Lookup) findClaimCursor(id SubmissionID) (uint64, error) {
+	pending := l.claims.pending
+	for index := len(pending) - 1; index >= 0; index-- {
+		if candidate := &pending[index]; candidate.number == id.Number && l.claims.prefixes[candidate.prefixIndex] == id.Prefix {
 			return candidate.cursor, nil
 		}
 	}
-	block, err := source.Get(buildClaimKey(id))
-	d, offset := decoder{data: block}, uint64(id.Number&(1<<claimBlockBits-1))
-	for d.hasMore() {
-		for count, cursor := d.readUint(), uint64(0); count > 0 && d.hasMore(); count-- {
-			if cursor += d.readUint(); d.readUint() == offset {
-				found = cursor
-			}
+	first := SubmissionID{Prefix: id.Prefix, Number: id.Number >> claimBlockBits << claimBlockBits}
+	block := l.claimBlocks[first]
+	if block == nil {
+		var err error
+		if block, err = readStoredClaims(l.Source, id); err != nil {
+			return 0, err
 		}
+		if l.claimBlocks == nil || len(l.claimBlocks) == maxCachedClaimBlocks {
+			l.claimBlocks = map[SubmissionID]*claimBlock{}
+		}
+		l.claimBlocks[SubmissionID{Prefix: strings.Clone(id.Prefix), Number: first.Number}] = block
 	}
-	return found, cmp.Or(err, d.getError())
+	return block[id.Number-first.Number], nil
 }

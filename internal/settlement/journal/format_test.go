@@ -176,7 +176,11 @@ func TestObligationsAreDecodedWithTheirActors(t *testing.T) {
 
 // addTypicalRecords adds a post, a lock and a claim.
 func addTypicalRecords(encoder *Encoder, number int, change *ObligationChange, leg *Leg) {
-	amount := int64(1_000_000 + number)
+	// Sizes vary, as they do in real traffic, so that the processor cannot predict them.
+	random := uint64(number+1) * 0x9e3779b97f4a7c15
+	random = (random ^ random>>31) * 0xbf58476d1ce4e5b9
+	amount := 1 + int64(random>>(28+random>>32&15))
+	leg.PayerBalance, leg.PayeeBalance = int64(random>>(16+random>>36&15)), int64(random>>(16+random>>40&15))
 	change.Debtor, change.Creditor = uint32(number*7919%40_000), uint32(number*104_729%40_000)
 	change.Obligation.Amount, change.Obligation.PostedAmount, change.NettableChange = amount, amount, amount
 	encoder.AddObligation(change)
@@ -197,7 +201,7 @@ func encodeTypicalBatch(encoder *Encoder, debtCount int) []byte {
 	}
 	var allocations [1]Allocation
 	leg := Leg{
-		PayerBalance: 1e11, PayeeBalance: 1e11, Allocations: allocations[:],
+		Allocations: allocations[:],
 		Terms: wire.Terms{
 			SubmissionID: "finder/0123456789abcdef/12345678", HopCount: 4, Ledgers: [8]uint8{1, 2, 3, 4},
 			FirstTimeoutMS: testTimeMS + 30_000, LeaseUntilMS: testTimeMS + 10_000, StaggerMS: 30_000, RefundGuard: true,
@@ -236,7 +240,7 @@ func FuzzRender(f *testing.F) {
 }
 
 func BenchmarkRecords(b *testing.B) {
-	const debtCount = 1000
+	const debtCount = 10_000
 	var encoder Encoder
 	batch := encodeTypicalBatch(new(Encoder), debtCount)
 	renderer := Renderer{Ledger: 1, Names: newTestNames(40_000)}

@@ -55,6 +55,8 @@ type Lookup struct {
 	// are mostly looked up in the order of their records, so searches are short.
 	batches     map[uint64]*Reader
 	cachedBytes int
+	// claimBlocks is indexed by the first ID of each block.
+	claimBlocks map[SubmissionID]*claimBlock
 	// cost is the work so far, in the unit of maxReadCost.
 	cost int
 }
@@ -169,7 +171,7 @@ func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64)
 	id, cursor := SplitSubmissionID(submissionID), clientCursor
 	var err error
 	if strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		if cursor, err = l.claims.findCursor(l.Source, id); err != nil {
+		if cursor, err = l.findClaimCursor(id); err != nil {
 			return nil, err
 		}
 	}

@@ -46,18 +46,25 @@ func wrapObligationsQuery(query *pb.ObligationsQuery) *pb.LedgerQuery {
 	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}}
 }
 
+// drawSubmissionsQuery asks for count consecutive cycles, as a shard's new leader does.
+func (l *storedLedger) drawSubmissionsQuery(count int) *pb.LedgerQuery {
+	query, first := &pb.SubmissionsQuery{}, 1+l.random.IntN(l.cycleCount)
+	for number := first; number < first+count; number++ {
+		query.SubmissionIds = append(query.SubmissionIds, swap.FinderPrefix+"incarnation/"+strconv.Itoa(number))
+	}
+	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}}
+}
+
 // buildReads returns, by name, queries about a closed obligation and its debtor.
 func (l *storedLedger) buildReads(closed *pb.Obligation) map[string]*pb.LedgerQuery {
-	submissions := &pb.SubmissionsQuery{
-		SubmissionIds: []string{swap.FinderPrefix + "incarnation/" + strconv.Itoa(1+l.random.IntN(l.cycleCount))},
-	}
 	return map[string]*pb.LedgerQuery{
-		"obligation":  wrapObligationsQuery(&pb.ObligationsQuery{Debtor: closed.Debtor, Id: closed.Id}),
-		"list-by-id":  wrapObligationsQuery(&pb.ObligationsQuery{Id: closed.Id}),
-		"list":        wrapObligationsQuery(&pb.ObligationsQuery{Participant: closed.Debtor}),
-		"closed-list": wrapObligationsQuery(&pb.ObligationsQuery{Participant: closed.Debtor, State: closed.State}),
-		"submission":  {Kind: &pb.LedgerQuery_Submissions{Submissions: submissions}},
-		"payments":    {Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: closed.Debtor, Id: closed.Id}}},
+		"obligation":       wrapObligationsQuery(&pb.ObligationsQuery{Debtor: closed.Debtor, Id: closed.Id}),
+		"list-by-id":       wrapObligationsQuery(&pb.ObligationsQuery{Id: closed.Id}),
+		"list":             wrapObligationsQuery(&pb.ObligationsQuery{Participant: closed.Debtor}),
+		"closed-list":      wrapObligationsQuery(&pb.ObligationsQuery{Participant: closed.Debtor, State: closed.State}),
+		"submission":       l.drawSubmissionsQuery(1),
+		"1000-submissions": l.drawSubmissionsQuery(1000),
+		"payments":         {Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: closed.Debtor, Id: closed.Id}}},
 		"statement": {Kind: &pb.LedgerQuery_Statement{
 			Statement: &pb.StatementQuery{Participant: closed.Debtor, UntilMs: l.getTimeMS()},
 		}},
