@@ -33,9 +33,10 @@ func (p *planner) settleBatch(ctx context.Context, currency string) error {
 	if err != nil {
 		return err
 	}
-	if value := packing.SumValue(cycles); isCashAmple && uncutValue > maxUncutShare*(value+uncutValue) {
+	value := packing.SumValue(cycles)
+	if sufficientValue := (1 - maxUncutShare) * (value + uncutValue); isCashAmple && value < sufficientValue {
 		problem, _ = p.book.buildProblem(currency)
-		solution := packing.Solve(ctx, problem, cycles, p.book.config.WorkerCount)
+		solution := packing.Solve(ctx, problem, cycles, sufficientValue, p.book.config.WorkerCount)
 		if solution.HasBound {
 			p.book.hopLimitedBounds[currency] = solution.Bound
 		}

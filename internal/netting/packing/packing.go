@@ -53,7 +53,10 @@ type solver struct {
 
 // Solve improves on the cycles of initial, with up to workerCount goroutines.
 // The result is valid even if ctx ends, but it may then be empty.
-func Solve(ctx context.Context, problem *graph.Problem, initial []graph.PlannedCycle, workerCount int) Solution {
+// It computes no bound if the cycles clear more than sufficientValue.
+func Solve(
+	ctx context.Context, problem *graph.Problem, initial []graph.PlannedCycle, sufficientValue float64, workerCount int,
+) Solution {
 	s := &solver{ctx: ctx, problem: problem, program: newProgram(problem.Edges)}
 	for range max(workerCount, 1) {
 		s.searchers = append(s.searchers, newSearcher(problem.ParticipantCount))
@@ -79,8 +82,10 @@ func Solve(ctx context.Context, problem *graph.Problem, initial []graph.PlannedC
 	}
 	s.program.optimizeAmounts(finalSweepCount)
 	solution := Solution{Cycles: s.program.roundAmounts()}
-	s.remainingWork = workLimit
-	solution.Bound, solution.HasBound = s.computeBound(subgraphs)
+	if SumValue(solution.Cycles) <= sufficientValue {
+		s.remainingWork = workLimit
+		solution.Bound, solution.HasBound = s.computeBound(subgraphs)
+	}
 	return solution
 }
 

@@ -2,6 +2,7 @@ package packing
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -69,7 +70,7 @@ func TestSolveReturnsValidCyclesNearItsBound(t *testing.T) {
 		participantCount := 2 + random.IntN(200)
 		maxAmount := []int64{3, 1e6, 1e12, swap.MaxAmount}[seed%4]
 		problem := drawProblem(random, participantCount, participantCount*(1+random.IntN(3)), maxAmount)
-		solution := Solve(t.Context(), problem, nil, 1)
+		solution := Solve(t.Context(), problem, nil, math.Inf(1), 1)
 		checkCycles(t, problem, solution.Cycles)
 		if !solution.HasBound || SumValue(solution.Cycles) > solution.Bound.ToFloat()*(1+1e-12) {
 			t.Fatalf("seed=%d: value=%g exceeds bound=%g with HasBound=%t",
@@ -119,7 +120,8 @@ func TestComputeBoundPricesEveryCycle(t *testing.T) {
 
 func TestSolveDoesNotDependOnWorkerCount(t *testing.T) {
 	problem := drawProblem(rand.New(rand.NewPCG(1, 2)), 2000, 8000, 1e6)
-	serial, parallel := Solve(t.Context(), problem, nil, 1), Solve(t.Context(), problem, nil, 4)
+	serial := Solve(t.Context(), problem, nil, math.Inf(1), 1)
+	parallel := Solve(t.Context(), problem, nil, math.Inf(1), 4)
 	if len(serial.Cycles) == 0 || !reflect.DeepEqual(serial, parallel) {
 		t.Errorf("1 worker planned %d cycles and 4 workers %d, expected equal non-empty solutions",
 			len(serial.Cycles), len(parallel.Cycles))
@@ -129,7 +131,8 @@ func TestSolveDoesNotDependOnWorkerCount(t *testing.T) {
 func TestCanceledSolveHasNoBound(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if solution := Solve(ctx, drawProblem(rand.New(rand.NewPCG(1, 3)), 20, 80, 100), nil, 1); solution.HasBound {
+	problem := drawProblem(rand.New(rand.NewPCG(1, 3)), 20, 80, 100)
+	if solution := Solve(ctx, problem, nil, math.Inf(1), 1); solution.HasBound {
 		t.Errorf("bound=%s, expected none", solution.Bound.Format(0))
 	}
 }
