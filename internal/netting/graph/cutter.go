@@ -171,7 +171,11 @@ func (c *cutter) cutBatch(queue *SizeQueue[int32]) bool {
 	for _, index := range edges {
 		if edge := c.network.GetEdge(index); edge.Capacity >= c.threshold {
 			queries = append(queries, Query{
-				Payer: edge.GetPayerAccount(), Edge: index, Ledgers: AllLedgers, MinAmount: c.threshold, ScanLimit: cutScanLimit,
+				Payer:     edge.GetPayerAccount(),
+				Edge:      index,
+				Ledgers:   AllLedgers,
+				MinAmount: c.threshold,
+				ScanLimit: cutScanLimit,
 			})
 		}
 	}
@@ -199,7 +203,10 @@ func (c *cutter) prefetchPayments(edges []int32) {
 	c.network.prefetchPayments(&c.prefetcher, edges)
 	for _, index := range edges {
 		compact.Prefetch(&c.prefetcher, &c.problem.Edges[c.originals[index]])
-		compact.Prefetch(&c.prefetcher, &c.receipts[c.problem.GetAccountIndex(c.network.GetEdge(index).GetPayeeAccount())])
+		compact.Prefetch(
+			&c.prefetcher,
+			&c.receipts[c.problem.GetAccountIndex(c.network.GetEdge(index).GetPayeeAccount())],
+		)
 	}
 	c.prefetcher.Flush()
 }

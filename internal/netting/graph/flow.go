@@ -70,8 +70,20 @@ func newFlowGraph(nodeCount int, listArcs func(addArc func(flowArcSpec))) *flowG
 		g.starts[spec.tail]--
 		g.starts[spec.head]--
 		position, reverse := g.starts[spec.tail], g.starts[spec.head]
-		g.arcs[position] = flowArc{residual: spec.capacity, head: spec.head, reverse: reverse, id: spec.id, cost: spec.cost}
-		g.arcs[reverse] = flowArc{head: spec.tail, reverse: position, id: compact.None, cost: -spec.cost, hasReverseResidual: spec.capacity > 0}
+		g.arcs[position] = flowArc{
+			residual: spec.capacity,
+			head:     spec.head,
+			reverse:  reverse,
+			id:       spec.id,
+			cost:     spec.cost,
+		}
+		g.arcs[reverse] = flowArc{
+			head:               spec.tail,
+			reverse:            position,
+			id:                 compact.None,
+			cost:               -spec.cost,
+			hasReverseResidual: spec.capacity > 0,
+		}
 		g.excess[spec.tail] += spec.supply
 		g.excess[spec.head] -= spec.supply
 	})

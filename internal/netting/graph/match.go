@@ -69,7 +69,10 @@ func (m *matchSearch) extendPath(index int32) bool {
 	}
 	if m.cycle.hopCount < swap.MaxHops && !slices.Contains(m.debtors[:hopIndex], edge.Creditor) {
 		for next := range m.network.matches.Find(hashMatch(edge.Creditor, m.amount)) {
-			if candidate := m.network.edges.Get(next); candidate.Debtor != edge.Creditor || candidate.Capacity != m.amount {
+			if candidate := m.network.edges.Get(
+				next,
+			); candidate.Debtor != edge.Creditor ||
+				candidate.Capacity != m.amount {
 				continue
 			}
 			if m.stepCount++; m.stepCount > matchStepLimit {

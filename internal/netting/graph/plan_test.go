@@ -19,7 +19,13 @@ func TestComputeCirculationAgreesWithBruteForce(t *testing.T) {
 		amounts, isExact := graph.ComputeCirculation(problem)
 		expected := findBestTotal(problem, make([]int64, 0, len(problem.Edges)))
 		if !isExact || !isFeasible(problem, amounts) || sumAmounts(amounts) != expected {
-			t.Fatalf("seed=%d: amounts=%v isExact=%t, expected a feasible total of %d", seed, amounts, isExact, expected)
+			t.Fatalf(
+				"seed=%d: amounts=%v isExact=%t, expected a feasible total of %d",
+				seed,
+				amounts,
+				isExact,
+				expected,
+			)
 		}
 	}
 }
@@ -79,7 +85,8 @@ func applyPlan(t *testing.T, seed uint64, problem *graph.Problem, cycles []graph
 			clear(receipts)
 		}
 		cycle := planned.GetEdges()
-		if planned.Amount < 1 || !containsCycle(listCycles(problem, cycle[0]), cycle) || !canCarry(problem, cycle, planned.Amount) {
+		if planned.Amount < 1 || !containsCycle(listCycles(problem, cycle[0]), cycle) ||
+			!canCarry(problem, cycle, planned.Amount) {
 			t.Fatalf("seed=%d: cycle %v cannot carry amount=%d", seed, cycle, planned.Amount)
 		}
 		for hopIndex, index := range cycle {
@@ -145,21 +152,40 @@ func TestFindFeedbackEdgesIsEmptyForLongAcyclicChain(t *testing.T) {
 func TestComputePlanOfLargeProblemIsFundableForAnyWorkerCount(t *testing.T) {
 	const participantCount = 20_000
 	random := rand.New(rand.NewPCG(1, 6))
-	problem := &graph.Problem{ParticipantCount: participantCount, LedgerCount: 1, Cash: slices.Repeat([]int64{4_000}, participantCount)}
+	problem := &graph.Problem{
+		ParticipantCount: participantCount,
+		LedgerCount:      1,
+		Cash:             slices.Repeat([]int64{4_000}, participantCount),
+	}
 	for range 150_000 {
 		debtor := random.Int32N(participantCount)
 		creditor := (debtor + 1 + random.Int32N(participantCount-1)) % participantCount
-		problem.Edges = append(problem.Edges,
-			graph.Edge{Debtor: debtor, Creditor: creditor, Capacity: 256}, graph.Edge{Debtor: creditor, Creditor: debtor, Capacity: 256})
+		problem.Edges = append(
+			problem.Edges,
+			graph.Edge{
+				Debtor:   debtor,
+				Creditor: creditor,
+				Capacity: 256,
+			},
+			graph.Edge{Debtor: creditor, Creditor: debtor, Capacity: 256},
+		)
 	}
 	for index := 0; index < len(problem.Edges); index += 20 {
 		problem.Edges[index].Capacity += random.Int64N(256)
 	}
 	cycles, _ := collectPlan(cloneProblem(problem))
 	var parallelCycles []graph.PlannedCycle
-	graph.ComputePlan(cloneProblem(problem), 4, func(part []graph.PlannedCycle) { parallelCycles = append(parallelCycles, part...) })
+	graph.ComputePlan(
+		cloneProblem(problem),
+		4,
+		func(part []graph.PlannedCycle) { parallelCycles = append(parallelCycles, part...) },
+	)
 	if len(cycles) == 0 || !slices.Equal(cycles, parallelCycles) {
-		t.Fatalf("1 worker planned %d cycles and 4 workers %d, expected equal non-empty plans", len(cycles), len(parallelCycles))
+		t.Fatalf(
+			"1 worker planned %d cycles and 4 workers %d, expected equal non-empty plans",
+			len(cycles),
+			len(parallelCycles),
+		)
 	}
 	for _, planned := range cycles {
 		if !canCarry(problem, planned.GetEdges(), planned.Amount) {

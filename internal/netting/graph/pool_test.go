@@ -49,7 +49,9 @@ func TestPoolSkipsOnlyEdgesWithoutShortCycle(t *testing.T) {
 		}
 		// An edge that skips one layer closes cycles of exactly 8 hops through edges that were excluded.
 		for range 3 {
-			network.AddEdge(graph.Edge{Debtor: random.Int32N(width), Creditor: 2*width + random.Int32N(width), Capacity: 1})
+			network.AddEdge(
+				graph.Edge{Debtor: random.Int32N(width), Creditor: 2*width + random.Int32N(width), Capacity: 1},
+			)
 		}
 		if savedCount := checkPool(t, network, pool, edgeCount); savedCount == 0 {
 			t.Errorf("seed=%d: the pool saved no search once some cycles were short", seed)

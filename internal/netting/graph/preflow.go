@@ -26,7 +26,12 @@ type preflowPusher struct {
 
 func newPreflowPusher(g *flowGraph) *preflowPusher {
 	nodeCount := len(g.excess)
-	return &preflowPusher{flowGraph: g, nodes: make([]preflowNode, nodeCount), heights: make([]int32, nodeCount), order: make([]int32, 0, nodeCount)}
+	return &preflowPusher{
+		flowGraph: g,
+		nodes:     make([]preflowNode, nodeCount),
+		heights:   make([]int32, nodeCount),
+		order:     make([]int32, 0, nodeCount),
+	}
 }
 
 // partitionArcs moves each node's arcs of zero reduced cost to the front of its

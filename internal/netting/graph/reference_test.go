@@ -10,7 +10,11 @@ import (
 
 // drawProblem returns a random graph. About half of its accounts have no cash.
 func drawProblem(random *rand.Rand, participantCount, edgeCount int, maxAmount int64) *graph.Problem {
-	problem := &graph.Problem{ParticipantCount: participantCount, LedgerCount: 1 + random.IntN(3), SetOff: random.IntN(4) > 0}
+	problem := &graph.Problem{
+		ParticipantCount: participantCount,
+		LedgerCount:      1 + random.IntN(3),
+		SetOff:           random.IntN(4) > 0,
+	}
 	for range edgeCount {
 		debtor := random.IntN(participantCount)
 		problem.Edges = append(problem.Edges, graph.Edge{
@@ -82,7 +86,8 @@ func isSetOff(problem *graph.Problem, cycle []int32, hopIndex int) bool {
 func canCarry(problem *graph.Problem, cycle []int32, amount int64) bool {
 	for hopIndex, index := range cycle {
 		edge := problem.Edges[index]
-		if edge.Capacity < amount || !isSetOff(problem, cycle, hopIndex) && *getCash(problem, edge.GetPayerAccount()) < amount {
+		if edge.Capacity < amount ||
+			!isSetOff(problem, cycle, hopIndex) && *getCash(problem, edge.GetPayerAccount()) < amount {
 			return false
 		}
 	}

@@ -86,7 +86,13 @@ func (p *planner) queueSearch(payer graph.Account, edge int32) {
 	if edge != compact.None {
 		amount = p.network.GetEdge(edge).Capacity
 	}
-	query := graph.Query{Payer: payer, Edge: edge, Ledgers: graph.AllLedgers, MinAmount: 1, ScanLimit: graph.MaxScanLimit}
+	query := graph.Query{
+		Payer:     payer,
+		Edge:      edge,
+		Ledgers:   graph.AllLedgers,
+		MinAmount: 1,
+		ScanLimit: graph.MaxScanLimit,
+	}
 	p.queries.Push(query, amount)
 }
 
@@ -96,7 +102,8 @@ func (p *planner) settleFoundCycle(cycle *graph.Cycle) {
 	p.settleCycle(cycle, amount)
 	for hopIndex, index := range cycle.GetEdges() {
 		payer := p.network.GetEdge(index).GetPayerAccount()
-		if graph.IsDust(amount, debtLimit) && p.network.NeedsCash(cycle, hopIndex) && amount == p.network.GetCash(payer) {
+		if graph.IsDust(amount, debtLimit) && p.network.NeedsCash(cycle, hopIndex) &&
+			amount == p.network.GetCash(payer) {
 			p.dust[payer] = p.dust[payer].AddCycle(debtLimit)
 		}
 	}

@@ -13,7 +13,10 @@ import (
 
 func planAmounts(t *testing.T, book *offline.Book) (amounts []int64) {
 	t.Helper()
-	if err := book.Plan(t.Context(), func(cycle *offline.SettledCycle) { amounts = append(amounts, cycle.Amount) }); err != nil {
+	if err := book.Plan(
+		t.Context(),
+		func(cycle *offline.SettledCycle) { amounts = append(amounts, cycle.Amount) },
+	); err != nil {
 		t.Fatal(err)
 	}
 	return amounts
@@ -27,12 +30,22 @@ func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
 		for index := range 20_000 {
 			debtor := random.IntN(2000)
 			creditor := (debtor + 1 + random.IntN(1999)) % 2000
-			book.AddObligation(1, fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor), 1+random.Int64N(1_000_000))
+			book.AddObligation(
+				1,
+				fmt.Sprint(index),
+				fmt.Sprint(debtor),
+				fmt.Sprint(creditor),
+				1+random.Int64N(1_000_000),
+			)
 		}
 		amounts[variant] = planAmounts(t, book)
 	}
 	if len(amounts[0]) == 0 || !slices.Equal(amounts[0], amounts[1]) {
-		t.Errorf("1 worker settled %d cycles and 4 settled %d, expected the same ones", len(amounts[0]), len(amounts[1]))
+		t.Errorf(
+			"1 worker settled %d cycles and 4 settled %d, expected the same ones",
+			len(amounts[0]),
+			len(amounts[1]),
+		)
 	}
 }
 
@@ -46,7 +59,9 @@ func TestLegsRespectAllocationAndAmountLimits(t *testing.T) {
 		book.AddObligation(1, fmt.Sprint(index), "c", "d", swap.MaxAmount)
 		book.AddObligation(1, fmt.Sprint(index), "d", "c", swap.MaxAmount)
 	}
-	expected := append([]int64{1, swap.MaxAllocations, swap.MaxAllocations}, slices.Repeat([]int64{swap.MaxAmount}, 20)...)
+	expected := append(
+		[]int64{1, swap.MaxAllocations, swap.MaxAllocations},
+		slices.Repeat([]int64{swap.MaxAmount}, 20)...)
 	if actual := slices.Sorted(slices.Values(planAmounts(t, book))); !slices.Equal(actual, expected) {
 		t.Errorf("amounts=%v, expected %v", actual, expected)
 	}
@@ -75,7 +90,13 @@ func TestPlanOverdrawsNothingAndLeavesNoFundableCycle(t *testing.T) {
 		for index := range 80 {
 			debtor := random.IntN(participantCount)
 			creditor := (debtor + 1 + random.IntN(participantCount-1)) % participantCount
-			book.AddObligation(1+random.Uint32N(3), fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor), 1+random.Int64N(12))
+			book.AddObligation(
+				1+random.Uint32N(3),
+				fmt.Sprint(index),
+				fmt.Sprint(debtor),
+				fmt.Sprint(creditor),
+				1+random.Int64N(12),
+			)
 			book.SetBalance(1+random.Uint32N(3), fmt.Sprint(debtor), random.Int64N(2)*random.Int64N(12))
 		}
 		err := book.Plan(t.Context(), func(cycle *offline.SettledCycle) {

@@ -95,8 +95,14 @@ func (p *planner) prefetchCycles(cycles []graph.PlannedCycle) {
 		for _, edge := range cycles[index].GetEdges() {
 			leg := p.getPair(edge)
 			compact.Prefetch(&p.prefetcher, p.book.obligations.Get(leg.oldest))
-			compact.Prefetch(&p.prefetcher, p.book.getBalance(graph.Account{Participant: leg.debtor, Ledger: leg.ledger}))
-			compact.Prefetch(&p.prefetcher, p.book.getBalance(graph.Account{Participant: leg.creditor, Ledger: leg.ledger}))
+			compact.Prefetch(
+				&p.prefetcher,
+				p.book.getBalance(graph.Account{Participant: leg.debtor, Ledger: leg.ledger}),
+			)
+			compact.Prefetch(
+				&p.prefetcher,
+				p.book.getBalance(graph.Account{Participant: leg.creditor, Ledger: leg.ledger}),
+			)
 		}
 	}
 	p.prefetcher.Flush()

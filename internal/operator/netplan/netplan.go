@@ -112,7 +112,10 @@ func (r *run) writeLegs(ctx context.Context) error {
 		return err
 	}
 	// An interrupted run must not leave its legs beside the report of an earlier run.
-	if err := os.Remove(filepath.Join(r.options.OutputDirectory, dayfile.ReportFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Remove(
+		filepath.Join(r.options.OutputDirectory, dayfile.ReportFile),
+	); err != nil &&
+		!errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	legs, err := r.format.CreateLegFile(r.options.OutputDirectory)
@@ -144,7 +147,10 @@ func newCycleBatch() *cycleBatch {
 func (r *run) copyCycle(cycle *offline.SettledCycle) {
 	batch, firstIndex := r.batch, len(r.batch.payments)
 	batch.payments = append(batch.payments, cycle.Payments...)
-	batch.cycles = append(batch.cycles, offline.SettledCycle{Amount: cycle.Amount, Payments: batch.payments[firstIndex:]})
+	batch.cycles = append(
+		batch.cycles,
+		offline.SettledCycle{Amount: cycle.Amount, Payments: batch.payments[firstIndex:]},
+	)
 	if len(batch.payments) >= batchPaymentCount {
 		r.batches <- batch
 		r.batch = newCycleBatch()

@@ -90,7 +90,10 @@ type tally struct {
 func newTally(ledgers []config.Ledger) *tally {
 	t := &tally{accounts: make([]compact.Table[accountTally], len(ledgers))}
 	for _, ledger := range ledgers {
-		index := slices.IndexFunc(t.currencies, func(known *currencyTally) bool { return known.ledger.Currency == ledger.Currency })
+		index := slices.IndexFunc(
+			t.currencies,
+			func(known *currencyTally) bool { return known.ledger.Currency == ledger.Currency },
+		)
 		if index < 0 {
 			index, t.currencies = len(t.currencies), append(t.currencies, &currencyTally{ledger: ledger})
 		}
@@ -186,8 +189,12 @@ func (c *currencyTally) computeClearedShare(bound money.Total) float64 {
 
 func (t *tally) buildReport(participants []string) *Report {
 	report := &Report{
-		ObligationCount: t.obligationCount, RepeatedRowCount: t.repeatedRowCount, DischargedObligationCount: t.dischargedCount,
-		CycleCount: t.cycleCount, LegCount: t.legCount, CurrencyReport: t.currencies[0].buildReport(participants),
+		ObligationCount:           t.obligationCount,
+		RepeatedRowCount:          t.repeatedRowCount,
+		DischargedObligationCount: t.dischargedCount,
+		CycleCount:                t.cycleCount,
+		LegCount:                  t.legCount,
+		CurrencyReport:            t.currencies[0].buildReport(participants),
 	}
 	for _, currency := range t.currencies[1:] {
 		report.OtherCurrencies = append(report.OtherCurrencies, currency.buildReport(participants))
@@ -198,21 +205,32 @@ func (t *tally) buildReport(participants []string) *Report {
 func (c *currencyTally) buildReport(participants []string) CurrencyReport {
 	decimals := c.ledger.Decimals
 	report := CurrencyReport{
-		Currency: c.ledger.Currency, ValuePosted: c.posted.Format(decimals), ValueCleared: c.cleared.Format(decimals),
-		UpperBound: c.bound.Format(decimals), FundedUpperBound: c.fundedBound.Format(decimals), IsBoundExact: c.isBoundExact,
-		ClearedShare: c.computeClearedShare(c.fundedBound), CashUsed: c.cash.Format(decimals),
-		HopLimitedUpperBound: c.hopLimitedBound.Format(decimals), HopLimitedShare: c.computeClearedShare(c.hopLimitedBound),
+		Currency:             c.ledger.Currency,
+		ValuePosted:          c.posted.Format(decimals),
+		ValueCleared:         c.cleared.Format(decimals),
+		UpperBound:           c.bound.Format(decimals),
+		FundedUpperBound:     c.fundedBound.Format(decimals),
+		IsBoundExact:         c.isBoundExact,
+		ClearedShare:         c.computeClearedShare(c.fundedBound),
+		CashUsed:             c.cash.Format(decimals),
+		HopLimitedUpperBound: c.hopLimitedBound.Format(decimals),
+		HopLimitedShare:      c.computeClearedShare(c.hopLimitedBound),
 	}
 	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
 	for index, name := range participants {
 		if position := c.positions.Extend(int32(index)); position.isUsed {
 			net := new(big.Int).Sub(position.receivable.ToBigInt(), position.payable.ToBigInt())
 			report.Positions = append(report.Positions, Position{
-				Participant: name, Payable: position.payable.Format(decimals), Receivable: position.receivable.Format(decimals),
-				Net: new(big.Rat).SetFrac(net, unit).FloatString(decimals),
+				Participant: name,
+				Payable:     position.payable.Format(decimals),
+				Receivable:  position.receivable.Format(decimals),
+				Net:         new(big.Rat).SetFrac(net, unit).FloatString(decimals),
 			})
 		}
 	}
-	slices.SortFunc(report.Positions, func(left, right Position) int { return strings.Compare(left.Participant, right.Participant) })
+	slices.SortFunc(
+		report.Positions,
+		func(left, right Position) int { return strings.Compare(left.Participant, right.Participant) },
+	)
 	return report
 }
