@@ -2,10 +2,11 @@ package graph
 
 import "math"
 
+// MinLargeEdgeCount is the size from which a plan trades value for time; see journal/netting-value.md.
+const MinLargeEdgeCount = 100_000
+
 const (
-	// A problem of at least minLargeEdgeCount edges is planned with shortcuts; see journal/netting-value.md.
-	minLargeEdgeCount = 100_000
-	// Its smallest debts, up to 1/matchFirstRatio of the value, are first matched
+	// A large problem's smallest debts, up to 1/matchFirstRatio of the value, are first matched
 	// by equal amounts. That takes one leg for each debt where the circulation
 	// takes five, and costs about one percent of the value.
 	matchFirstRatio = 8
@@ -35,7 +36,7 @@ type PlannedCycle struct {
 func CutCirculation(problem *Problem, workerCount int, emit func([]PlannedCycle)) (uncutValue float64) {
 	c := &cutter{problem: problem, workerCount: workerCount, emit: emit, receipts: make([]int64, len(problem.Cash))}
 	tolerance, minGainShare := 0.0, smallRoundGainShare
-	if len(problem.Edges) >= minLargeEdgeCount {
+	if len(problem.Edges) >= MinLargeEdgeCount {
 		tolerance, minGainShare = largeTolerance, largeRoundGainShare
 		c.loadEdges(selectSmallDebts(problem))
 		c.cutMatchingCycles()

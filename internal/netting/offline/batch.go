@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// The packing solver runs if more than maxUncutShare of the circulation is left in cycles that are too long.
-	maxUncutShare = 0.01
+	// The packing solver runs if more than this share of the circulation is left in
+	// cycles that are too long. On a large, dense graph it would take minutes for 1%.
+	maxSmallUncutShare = 0.01
+	maxLargeUncutShare = 0.03
 	// It ignores cash, so it does not run if cash falls short of the debts by more than maxShortfallShare.
 	maxShortfallShare  = 0.05
 	prefetchCycleCount = 32
@@ -33,7 +35,10 @@ func (p *planner) settleBatch(ctx context.Context, currency string) error {
 	if err != nil {
 		return err
 	}
-	value := packing.SumValue(cycles)
+	value, maxUncutShare := packing.SumValue(cycles), maxSmallUncutShare
+	if len(p.pairIndexes) >= graph.MinLargeEdgeCount {
+		maxUncutShare = maxLargeUncutShare
+	}
 	if sufficientValue := (1 - maxUncutShare) * (value + uncutValue); isCashAmple && value < sufficientValue {
 		problem, _ = p.book.buildProblem(currency)
 		solution := packing.Solve(ctx, problem, cycles, sufficientValue, p.book.config.WorkerCount)

@@ -30,7 +30,7 @@ const (
 	generatedWalksPerArc = 2
 	// The plan and the bound may each scan this many arcs, which only dense graphs reach.
 	minWorkLimit     = 3_000_000_000
-	workLimitPerEdge = 3000
+	workLimitPerEdge = 1000
 )
 
 // Solution is a plan and a bound on all plans.
