@@ -14,7 +14,7 @@ const (
 	readBufferBytes = 256 << 10
 	// writebackBytes limits the dirty pages of a large file, whose sync would
 	// otherwise delay the log's syncs on the same device.
-	writebackBytes = 8 << 20
+	writebackBytes = 2 << 20
 )
 
 // File is a member of a FileSet. One goroutine may append while others read.
@@ -94,9 +94,19 @@ func (f *File) Append(frames []byte) error {
 // device, so that a large file is written at an even rate.
 func (f *File) AppendWithWriteback(frames []byte) error {
 	previousSize := f.GetSize()
-	if err := f.Append(frames); err != nil || previousSize/writebackBytes == f.GetSize()/writebackBytes {
+	if err := f.Append(frames); err != nil || !f.IsWritebackDue(previousSize) {
 		return err
 	}
+	return f.WriteBack()
+}
+
+// IsWritebackDue reports whether WriteBack should follow the Append that began at previousSize.
+func (f *File) IsWritebackDue(previousSize int64) bool {
+	return previousSize/writebackBytes != f.GetSize()/writebackBytes
+}
+
+// WriteBack waits for the earlier writebacks, and starts one of the file's other dirty pages. It gives no durability.
+func (f *File) WriteBack() error {
 	_, err := f.handle.SyncTo(f.GetSize())
 	return f.WrapError(err)
 }

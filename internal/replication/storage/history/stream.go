@@ -17,6 +17,9 @@ const (
 	minTailBytes   = 2 << 20
 	maxTailBytes   = 32 << 20
 	tailDurationMS = 500
+	// cachedSegmentBytes at the end of a stream stay in the page cache, and later writes reuse
+	// the pages before them. A page that a virtual machine has never used costs it a host's fault.
+	cachedSegmentBytes = 16 << 20
 	// recordOverheadBytes is charged for each record in the tail on top of its data.
 	recordOverheadBytes = 64
 )
@@ -109,7 +112,8 @@ func (h *History) maintainStream(streamID machine.Stream) {
 	target.deletedCursor = expired.getLastCursor()
 	target.segments = slices.Delete(target.segments, 0, 1)
 	h.mutex.Unlock()
-	expired.file.Release()
+	// Removing a large file takes tens of milliseconds.
+	h.runWorker(expired.file.Release)
 }
 
 // writeRecordBlock writes the records of target that are in no segment yet.
@@ -134,6 +138,9 @@ func (h *History) writeRecordBlock(writer *streamWriter, target *stream) (err er
 		}
 		return err
 	}
+	if file.IsWritebackDue(offset) {
+		h.startWriteback(file, offset)
+	}
 	writer.items, writer.writtenCursor = writer.items[:0], writer.lastRecord.cursor
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -144,6 +151,24 @@ func (h *History) writeRecordBlock(writer *streamWriter, target *stream) (err er
 	active.size, active.newestTimeMS = file.GetSize(), writer.lastRecord.timeMS
 	active.lastCursors, active.offsets = append(active.lastCursors, writer.writtenCursor), append(active.offsets, offset)
 	return nil
+}
+
+// startWriteback keeps a segment's dirty pages few, after an append at offset. A snapshot
+// would otherwise sync hundreds of megabytes at once, and every log on the device would wait.
+func (h *History) startWriteback(file *disk.File, offset int64) {
+	size := file.GetSize()
+	evictedEnd := size - cachedSegmentBytes
+	if size >= h.options.SegmentBytes {
+		evictedEnd = size
+	}
+	file.Retain()
+	h.runWorker(func() {
+		defer file.Release()
+		// The kernel reports a failed writeback once, so a later sync would succeed.
+		_ = h.recordFailure(file.WriteBack())
+		// Consecutive ranges overlap, because a page at the edge of one may be large.
+		file.EvictRange(offset-cachedSegmentBytes-cachedSegmentBytes/4, evictedEnd)
+	})
 }
 
 // readRecordsAfter returns the records after cursor in the first block that has any.

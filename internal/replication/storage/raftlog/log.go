@@ -14,8 +14,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxSpareCount bounds the compacted segments that are kept for reuse.
-const maxSpareCount = 8
+// minSpareLimit compacted segments are kept for reuse, or as many as the last
+// compaction freed, because the log will grow by as much before the next.
+const minSpareLimit = 8
 
 // Log provides the entry methods of raft.Storage. It is safe for concurrent
 // use, and reads do not wait for a sync. After a failed write every later write
@@ -138,13 +139,26 @@ func (l *Log) AllowCompaction(index uint64) {
 // Compact discards the entries up to and including index, which a durable
 // snapshot must cover. Some of them may be available again after a restart.
 func (l *Log) Compact(index uint64) error {
+	surplusNames, err := l.discardSegments(index)
+	// Removing a file can take tens of milliseconds, for which writes must not wait.
+	return errors.Join(err, l.removeFiles(surplusNames))
+}
+
+func (l *Log) removeFiles(names []string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, l.directory.FS.Remove(l.directory.GetPath(name)))
+	}
+	return err
+}
+
+func (l *Log) discardSegments(index uint64) (surplusNames []string, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if l.writeError != nil || index <= l.index.baseIndex {
-		return l.writeError
+		return nil, l.writeError
 	}
 	if limit := min(l.snapshotIndex, l.index.getLastIndex()); index > limit {
-		return fmt.Errorf("compact log: index=%d, expected at most %d", index, limit)
+		return nil, fmt.Errorf("compact log: index=%d, expected at most %d", index, limit)
 	}
 	l.mutex.Lock()
 	l.index.discardThrough(index)
@@ -153,8 +167,8 @@ func (l *Log) Compact(index uint64) error {
 	for obsoleteCount < len(l.segments)-1 && l.segments[obsoleteCount].maxIndex <= index {
 		obsoleteCount++
 	}
-	l.writeError = l.recycleSegments(obsoleteCount)
-	return l.writeError
+	surplusNames, l.writeError = l.recycleSegments(obsoleteCount)
+	return surplusNames, l.writeError
 }
 
 // Reset discards every entry, so that the log continues a durable snapshot at
@@ -171,7 +185,8 @@ func (l *Log) Reset(index, term uint64) error {
 	l.adoptSnapshot(index, term)
 	l.mutex.Unlock()
 	if l.writeError = l.startSegment(0); l.writeError == nil {
-		l.writeError = l.recycleSegments(len(l.segments) - 1)
+		surplusNames, err := l.recycleSegments(len(l.segments) - 1)
+		l.writeError = errors.Join(err, l.removeFiles(surplusNames))
 	}
 	return l.writeError
 }
@@ -186,24 +201,25 @@ func (l *Log) adoptSnapshot(index, term uint64) {
 	}
 }
 
-// recycleSegments turns the oldest segments into spares, or removes them.
-func (l *Log) recycleSegments(segmentCount int) (err error) {
+// recycleSegments turns the oldest segments into spares, and returns the spares that the caller has to remove.
+func (l *Log) recycleSegments(segmentCount int) (surplusNames []string, err error) {
 	if segmentCount == 0 {
-		return nil
+		return nil, nil
 	}
 	for _, obsolete := range l.segments[:segmentCount] {
-		name := formatSegmentName(obsolete.sequence)
-		err = errors.Join(err, obsolete.file.Close())
-		if len(l.spareNames) < maxSpareCount && obsolete.allocatedSize >= l.segmentBytes {
-			l.spareNames = append(l.spareNames, formatSpareName(obsolete.sequence))
-			err = errors.Join(err, l.directory.Rename(name, formatSpareName(obsolete.sequence)))
+		spareName := formatSpareName(obsolete.sequence)
+		err = errors.Join(err, obsolete.file.Close(), l.directory.Rename(formatSegmentName(obsolete.sequence), spareName))
+		if obsolete.allocatedSize >= l.segmentBytes {
+			l.spareNames = append(l.spareNames, spareName)
 		} else {
-			err = errors.Join(err, l.directory.FS.Remove(l.directory.GetPath(name)))
+			surplusNames = append(surplusNames, spareName)
 		}
 	}
+	keptCount := min(len(l.spareNames), max(minSpareLimit, segmentCount))
+	l.spareNames, surplusNames = l.spareNames[:keptCount], append(surplusNames, l.spareNames[keptCount:]...)
 	l.segments = l.segments[segmentCount:]
 	// A spare must not get its old name back once its header is overwritten.
-	return errors.Join(err, l.directory.Sync())
+	return surplusNames, errors.Join(err, l.directory.Sync())
 }
 
 // Close closes the files. It writes nothing, so every restart is a crash recovery.
