@@ -12,6 +12,8 @@ import (
 const (
 	// maxTaskCycleCount keeps one large debt from delaying a step. Its search continues in a later one.
 	maxTaskCycleCount = 32
+	// A worker takes up to maxChunkSize tasks at once and prefetches them, if it still gets minChunkCount turns.
+	maxChunkSize, minChunkCount = 16, 8
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
 )
@@ -38,14 +40,19 @@ type worker struct {
 // runWorkers runs tasks on as many goroutines as expectedScanCount pays for, and returns their work.
 func (f *Finder) runWorkers(tasks []task, scanLimit int, share capacityShare, expectedScanCount int) (scanCount int) {
 	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/minWorkerScanCount), 1)]
+	chunkSize := min(1+len(tasks)/len(workers)/minChunkCount, maxChunkSize)
 	var takenCount atomic.Int64
 	var running sync.WaitGroup
 	for index := len(workers) - 1; index >= 0; index-- {
 		w := workers[index]
 		w.scanLimit, w.share, w.searcher.ScanCount = scanLimit, share, 0
 		runTasks := func() {
-			for next := takenCount.Add(1) - 1; next < int64(len(tasks)); next = takenCount.Add(1) - 1 {
-				tasks[next].outcome = w.runSearch(tasks[next].search)
+			for {
+				start := int(takenCount.Add(int64(chunkSize))) - chunkSize
+				if start >= len(tasks) {
+					return
+				}
+				w.runTasks(tasks[start:min(start+chunkSize, len(tasks))])
 			}
 		}
 		if index > 0 {
@@ -59,6 +66,16 @@ func (f *Finder) runWorkers(tasks []task, scanLimit int, share capacityShare, ex
 		scanCount += w.searcher.ScanCount
 	}
 	return scanCount
+}
+
+func (w *worker) runTasks(tasks []task) {
+	for index := range tasks {
+		w.finder.graph.PrefetchSearch(&w.prefetcher, tasks[index].Pair)
+	}
+	w.prefetcher.Flush()
+	for index := range tasks {
+		tasks[index].outcome = w.runSearch(tasks[index].search)
+	}
 }
 
 // runSearch nets the cycles of one search in each of its currencies.
@@ -113,7 +130,7 @@ func (w *worker) commitPath(path *pairgraph.Path, ledgers graph.LedgerSet) (isSt
 	f := w.finder
 	w.searcher.ScanCount += legScanCount * int(path.HopCount)
 	for hopIndex := range int(path.HopCount) {
-		f.graph.PrefetchPair(&w.prefetcher, path.GetPair(hopIndex))
+		f.graph.PrefetchArcs(&w.prefetcher, path.GetPair(hopIndex))
 		f.debts.Prefetch(&w.prefetcher, debt{Pair: path.GetPair(hopIndex)}.getKey())
 	}
 	w.prefetcher.Flush()

@@ -20,14 +20,15 @@ type enumeration struct {
 
 // enumeratePaths tries every simple path that can still reach the query's debtor, depth first.
 func (s *Searcher) enumeratePaths(firstLedgers, lastLedgers graph.LedgerSet) graph.Outcome {
-	// Without a forward tree to meet, the backward tree grows to its full depth.
 	s.clearTrees()
 	s.addVisit(Backward, s.query.First.Debtor, compact.None, lastLedgers)
 	e := enumeration{Searcher: s, lastLedgers: lastLedgers, distances: map[int32]int{}}
 	for distance := 1; distance < swap.MaxHops; distance++ {
-		if s.expandLevel(Backward, false) == graph.OutcomeLimited {
+		s.measureFrontier(Backward)
+		if s.ScanCount += s.trees[Backward].frontierCost; s.ScanCount > s.scanLimit {
 			return graph.OutcomeLimited
 		}
+		s.storeLevel(Backward)
 		for _, reached := range s.trees[Backward].getFrontier() {
 			if e.distances[reached.participant] == 0 {
 				e.distances[reached.participant] = distance

@@ -86,13 +86,7 @@ func getBitPosition(participant int32) (wordIndex int, shift uint) {
 type Graph struct {
 	setOff bool
 	pairs  compact.Map[pairRecord]
-	// One list handle refers to the same positions in both arenas, which change in step.
-	// Most scans read only neighbors. The arc of an emptied pair leads back to its owner.
-	lists      [2][]compact.List
-	neighbors  compact.Arena[int32]
-	arcLedgers compact.Arena[uint64]
-	// traits is a bit table for each direction.
-	traits [2][]uint64
+	arcs   [2]adjacency
 	// constraints holds Unfunded and Blocked for each participant.
 	constraints [][2]uint64
 	// usedLedgers holds every ledger that an arc has had.
@@ -114,12 +108,8 @@ func (g *Graph) GetParticipantCount() int {
 
 // AddParticipant adds a participant without debts or constraints.
 func (g *Graph) AddParticipant() {
-	for direction := range g.lists {
-		if len(g.constraints)%participantsPerWord == 0 {
-			g.traits[direction] = append(g.traits[direction], 0)
-		}
-		g.lists[direction] = append(g.lists[direction], compact.List{})
-	}
+	g.arcs[Forward].addParticipant()
+	g.arcs[Backward].addParticipant()
 	g.constraints = append(g.constraints, [2]uint64{})
 }
 
@@ -134,7 +124,7 @@ func (g *Graph) GetConstraints(participant int32) Constraints {
 // IsConstrained reports whether participant has an unfunded or a blocked ledger.
 func (g *Graph) IsConstrained(participant int32) bool {
 	wordIndex, shift := getBitPosition(participant)
-	return atomic.LoadUint64(&g.traits[Forward][wordIndex])>>shift&traitIsConstrained != 0
+	return atomic.LoadUint64(&g.arcs[Forward].traits[wordIndex])>>shift&traitIsConstrained != 0
 }
 
 // SetConstraints replaces the constraints of participant.
@@ -143,7 +133,7 @@ func (g *Graph) SetConstraints(participant int32, constraints Constraints) {
 	atomic.StoreUint64(&g.constraints[participant][1], uint64(constraints.Blocked))
 	if isConstrained := constraints != (Constraints{}); isConstrained != g.IsConstrained(participant) {
 		wordIndex, shift := getBitPosition(participant)
-		for _, traits := range g.traits {
+		for _, traits := range [2][]uint64{g.arcs[Forward].traits, g.arcs[Backward].traits} {
 			atomic.StoreUint64(&traits[wordIndex], traits[wordIndex]^traitIsConstrained<<shift)
 		}
 	}
@@ -167,15 +157,15 @@ func (g *Graph) AddLedger(pair Pair, ledger graph.Ledger) (previous graph.Ledger
 	record.ledgers |= uint64(ledger.AsSet())
 	for direction := range Backward + 1 {
 		owner, neighbor := pair.getEnds(direction)
-		list := &g.lists[direction][owner]
-		position := list.GetLength()
+		arcs := &g.arcs[direction]
+		position := int(arcs.lines[owner].length)
 		if record.isListed {
 			position = g.findArc(pair, record, direction)
 		} else {
-			g.resizeList(direction, owner, position+1)
+			arcs.resizeArcs(owner, position+1)
 			record.positions[direction] = int32(position)
 		}
-		g.neighbors.Get(*list)[position], g.arcLedgers.Get(*list)[position] = neighbor, record.ledgers
+		arcs.getNeighbors(owner)[position], arcs.getLedgers(owner)[position] = neighbor, record.ledgers
 	}
 	record.isListed = true
 	return previous
@@ -190,9 +180,10 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 	ledgers := record.ledgers &^ uint64(ledger.AsSet())
 	for direction := range Backward + 1 {
 		owner, _ := pair.getEnds(direction)
-		list, position := g.lists[direction][owner], g.findArc(pair, record, direction)
-		if atomic.StoreUint64(&g.arcLedgers.Get(list)[position], ledgers); ledgers == 0 {
-			atomic.StoreInt32(&g.neighbors.Get(list)[position], owner)
+		if position := g.findArc(pair, record, direction); ledgers != 0 {
+			atomic.StoreUint64(&g.arcs[direction].getLedgers(owner)[position], ledgers)
+		} else {
+			atomic.StoreInt32(&g.arcs[direction].getNeighbors(owner)[position], owner)
 			record.positions[direction] = int32(position)
 		}
 	}
@@ -204,22 +195,11 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 // findArc returns the position of the arc of a listed pair.
 func (g *Graph) findArc(pair Pair, record *pairRecord, direction Direction) int {
 	owner, neighbor := pair.getEnds(direction)
-	neighbors := g.neighbors.Get(g.lists[direction][owner])
+	neighbors := g.arcs[direction].getNeighbors(owner)
 	if position := slices.Index(neighbors[:min(len(neighbors), scannedArcCount)], neighbor); position >= 0 {
 		return position
 	}
 	return int(record.positions[direction])
-}
-
-func (g *Graph) resizeList(direction Direction, owner int32, length int) {
-	list := &g.lists[direction][owner]
-	sameList := *list
-	g.neighbors.Resize(list, length)
-	g.arcLedgers.Resize(&sameList, length)
-	wordIndex, shift := getBitPosition(owner)
-	if g.traits[direction][wordIndex] &^= traitHasArcs << shift; length > 0 {
-		g.traits[direction][wordIndex] |= traitHasArcs << shift
-	}
 }
 
 // RemoveEmptyPairs frees the arcs of the pairs that have lost their last ledger.
@@ -244,8 +224,8 @@ func (g *Graph) RemoveEmptyPairs() {
 // removeArc frees the emptied arc at position. It fills the hole from the end of the list, but never moves
 // another emptied arc, whose pair is unknown. Such an arc stays in place until it is at the end.
 func (g *Graph) removeArc(direction Direction, owner int32, position int) {
-	list := g.lists[direction][owner]
-	neighbors, ledgers := g.neighbors.Get(list), g.arcLedgers.Get(list)
+	arcs := &g.arcs[direction]
+	neighbors, ledgers := arcs.getNeighbors(owner), arcs.getLedgers(owner)
 	last := len(neighbors) - 1
 	for last >= position && neighbors[last] == owner {
 		last--
@@ -258,7 +238,7 @@ func (g *Graph) removeArc(direction Direction, owner int32, position int) {
 		}
 		last--
 	}
-	g.resizeList(direction, owner, last+1)
+	arcs.resizeArcs(owner, last+1)
 }
 
 // GetMarks returns the marks of pair.
@@ -292,11 +272,10 @@ func (g *Graph) RemoveMark(pair Pair, mark Marks) (hasLedger bool) {
 // ListArcs visits the neighbors of participant in direction, with the ledgers of each pair.
 func (g *Graph) ListArcs(participant int32, direction Direction) iter.Seq2[int32, graph.LedgerSet] {
 	return func(yield func(int32, graph.LedgerSet) bool) {
-		list := g.lists[direction][participant]
-		neighbors, arcLedgers := g.neighbors.Get(list), g.arcLedgers.Get(list)
+		neighbors, arcLedgers := g.arcs[direction].getNeighbors(participant), g.arcs[direction].getLedgers(participant)
 		for position := range neighbors {
 			neighbor, ledgers := atomic.LoadInt32(&neighbors[position]), atomic.LoadUint64(&arcLedgers[position])
-			if ledgers != 0 && !yield(neighbor, graph.LedgerSet(ledgers)) {
+			if neighbor != participant && !yield(neighbor, graph.LedgerSet(ledgers)) {
 				return
 			}
 		}
@@ -306,10 +285,10 @@ func (g *Graph) ListArcs(participant int32, direction Direction) iter.Seq2[int32
 // CopyPairs returns every pair that has a ledger.
 func (g *Graph) CopyPairs() []Pair {
 	pairs := make([]Pair, 0, g.pairs.GetCount())
-	for debtor, list := range g.lists[Forward] {
-		for _, creditor := range g.neighbors.Get(list) {
-			if creditor != int32(debtor) {
-				pairs = append(pairs, Pair{Debtor: int32(debtor), Creditor: creditor})
+	for debtor := range int32(g.GetParticipantCount()) {
+		for _, creditor := range g.arcs[Forward].getNeighbors(debtor) {
+			if creditor != debtor {
+				pairs = append(pairs, Pair{Debtor: debtor, Creditor: creditor})
 			}
 		}
 	}
@@ -321,18 +300,35 @@ func (g *Graph) PrefetchPair(prefetcher *compact.Prefetcher, pair Pair) {
 	g.pairs.Prefetch(prefetcher, pair.getKey())
 }
 
-// PrefetchPairs loads what adding or removing a ledger of each of pairs changes.
+// PrefetchSearch queues what a search through first reads first.
+func (g *Graph) PrefetchSearch(prefetcher *compact.Prefetcher, first Pair) {
+	if compact.Prefetch(prefetcher, &g.arcs[Backward].lines[first.Debtor]); first.Creditor != compact.None {
+		compact.Prefetch(prefetcher, &g.arcs[Forward].lines[first.Creditor])
+		g.PrefetchPair(prefetcher, first)
+		g.PrefetchPair(prefetcher, first.Reverse())
+	}
+}
+
+// PrefetchArcs queues the record of pair and the cache lines of its participants.
+func (g *Graph) PrefetchArcs(prefetcher *compact.Prefetcher, pair Pair) {
+	g.PrefetchPair(prefetcher, pair)
+	compact.Prefetch(prefetcher, &g.arcs[Forward].lines[pair.Debtor])
+	compact.Prefetch(prefetcher, &g.arcs[Backward].lines[pair.Creditor])
+}
+
+// PrefetchPairs loads what adding or removing each of pairs changes.
 func (g *Graph) PrefetchPairs(prefetcher *compact.Prefetcher, pairs []Pair) {
 	for _, pair := range pairs {
-		g.PrefetchPair(prefetcher, pair)
-		compact.Prefetch(prefetcher, &g.lists[Forward][pair.Debtor])
-		compact.Prefetch(prefetcher, &g.lists[Backward][pair.Creditor])
+		g.PrefetchArcs(prefetcher, pair)
+		compact.Prefetch(prefetcher, &g.arcs[Forward].lists[pair.Debtor])
+		compact.Prefetch(prefetcher, &g.arcs[Backward].lists[pair.Creditor])
 	}
 	prefetcher.Flush()
 	for _, pair := range pairs {
-		for _, list := range [2]compact.List{g.lists[Forward][pair.Debtor], g.lists[Backward][pair.Creditor]} {
-			compact.PrefetchEnds(prefetcher, g.neighbors.Get(list))
-			compact.PrefetchEnds(prefetcher, g.arcLedgers.Get(list))
+		for direction := range Backward + 1 {
+			owner, _ := pair.getEnds(direction)
+			compact.PrefetchEnds(prefetcher, g.arcs[direction].getNeighbors(owner))
+			compact.PrefetchEnds(prefetcher, g.arcs[direction].getLedgers(owner))
 		}
 	}
 	prefetcher.Flush()

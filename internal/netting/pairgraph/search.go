@@ -104,7 +104,7 @@ func NewSearcher(g *Graph) *Searcher {
 // FindCycle looks for a fundable cycle that matches query. The cycle has the fewest
 // hops among those whose first hop is paid in cash or, failing that, by set-off on one ledger.
 func (s *Searcher) FindCycle(query Query) graph.Outcome {
-	if missing := len(s.graph.traits[Forward]) - len(s.members); missing > 0 {
+	if missing := len(s.graph.arcs[Forward].traits) - len(s.members); missing > 0 {
 		s.members = append(s.members, make([]uint64, missing)...)
 	}
 	s.query, s.scanLimit = query, s.ScanCount+query.ScanLimit
@@ -156,8 +156,13 @@ func (s *Searcher) growTrees() graph.Outcome {
 		if len(s.trees[Forward].getFrontier()) == 0 || len(s.trees[Backward].getFrontier()) == 0 {
 			break
 		}
-		if outcome := s.expandLevel(s.chooseDirection(), hopCount == swap.MaxHops); outcome != graph.OutcomeNone {
+		// Testing a level costs a fraction of storing it, which only the next level needs.
+		direction := s.chooseDirection()
+		if outcome := s.testLevel(direction); outcome != graph.OutcomeNone {
 			return outcome
+		}
+		if hopCount < swap.MaxHops {
+			s.storeLevel(direction)
 		}
 	}
 	return graph.OutcomeNone
@@ -167,48 +172,77 @@ func (t *tree) getFrontier() []visit {
 	return t.visits[t.frontierStart:]
 }
 
-// chooseDirection returns the direction whose frontier has fewer arcs, so that a hub
-// is expanded only if the other side is as large. It counts arcs only as far as needed.
+// chooseDirection returns the direction whose frontier has fewer arcs, so that a hub is expanded only if
+// the other side is as large. It loads a large frontier only if that can change the choice much.
 func (s *Searcher) chooseDirection() Direction {
-	for {
-		var costs [2]int
-		for direction := range costs {
-			costs[direction] = max(s.trees[direction].frontierCost, visitCost*len(s.trees[direction].getFrontier()))
-		}
-		direction := Forward
-		if costs[Backward] < costs[Forward] {
-			direction = Backward
-		}
-		chosen := &s.trees[direction]
-		if chosen.frontierCost > 0 {
-			return direction
-		}
-		lists, cost := s.graph.lists[direction], costs[direction]
-		for _, next := range chosen.getFrontier() {
-			cost += lists[next.participant].GetLength()
-		}
-		chosen.frontierCost = cost
+	direction := Forward
+	if s.trees[Backward].estimateCost() < s.trees[Forward].estimateCost() {
+		direction = Backward
 	}
+	chosen, other := &s.trees[direction], &s.trees[1-direction]
+	if s.measureFrontier(direction); len(other.getFrontier()) <= prefetchCount || chosen.frontierCost > 3*other.estimateCost() {
+		s.measureFrontier(1 - direction)
+	}
+	if other.frontierCost > 0 && other.frontierCost < chosen.frontierCost {
+		return 1 - direction
+	}
+	return direction
 }
 
-// expandLevel scans the arcs of a frontier. The last level is only tested against the other tree.
-func (s *Searcher) expandLevel(direction Direction, isLast bool) graph.Outcome {
-	own, lists := &s.trees[direction], s.graph.lists[direction]
-	start, end := own.frontierStart, len(own.visits)
-	own.frontierStart, own.frontierCost = end, 0
-	for ; start < end; start += prefetchCount {
-		var blocks [prefetchCount][]int32
-		batchSize := min(prefetchCount, end-start)
-		for offset, next := range own.visits[start:][:batchSize] {
-			blocks[offset] = s.graph.neighbors.Get(lists[next.participant])
-			compact.PrefetchEnds(&s.prefetcher, blocks[offset])
+func (t *tree) estimateCost() int {
+	return max(t.frontierCost, visitCost*len(t.getFrontier()))
+}
+
+// measureFrontier sets frontierCost. Its loads are independent, so it also prefetches the frontier's lines.
+func (s *Searcher) measureFrontier(direction Direction) {
+	measured, lines := &s.trees[direction], s.graph.arcs[direction].lines
+	if measured.frontierCost > 0 {
+		return
+	}
+	cost := measured.estimateCost()
+	for _, next := range measured.getFrontier() {
+		cost += int(lines[next.participant].length)
+	}
+	measured.frontierCost = cost
+}
+
+// getLimit returns the ledgers on which the visit at index continues.
+func (s *Searcher) getLimit(direction Direction, index int) graph.LedgerSet {
+	limits := s.trees[direction].limits
+	position, isLimited := slices.BinarySearchFunc(limits, index, func(limit visitLimit, index int) int {
+		return int(limit.visitIndex) - index
+	})
+	if isLimited {
+		return limits[position].ledgers
+	}
+	return s.query.Ledgers
+}
+
+// testLevel looks for an arc from a frontier to the other tree that closes a cycle.
+func (s *Searcher) testLevel(direction Direction) graph.Outcome {
+	own, arcs := &s.trees[direction], &s.graph.arcs[direction]
+	if own.frontierCost > (visitCost+inlineArcCount/2)*len(own.getFrontier()) {
+		s.prefetchLongLists(arcs, own.getFrontier())
+	}
+	for index := own.frontierStart; index < len(own.visits); index++ {
+		owner := own.visits[index].participant
+		neighbors := arcs.getNeighbors(owner)
+		if s.ScanCount += visitCost + len(neighbors); s.ScanCount > s.scanLimit {
+			return graph.OutcomeLimited
 		}
-		s.prefetcher.Flush()
-		for offset, neighbors := range blocks[:batchSize] {
-			if s.ScanCount += visitCost + len(neighbors); s.ScanCount > s.scanLimit {
-				return graph.OutcomeLimited
+		for position := 0; ; position++ {
+			if position += findMember(neighbors[position:], s.members, 1-direction); position == len(neighbors) {
+				break
 			}
-			if s.expandVisit(direction, int32(start+offset), neighbors, isLast) {
+			member, ledgers := atomic.LoadInt32(&neighbors[position]), s.getLimit(direction, index)
+			if member == owner {
+				continue
+			}
+			if s.graph.usedLedgers&^ledgers != 0 || s.graph.IsConstrained(member) {
+				ledgers &= graph.LedgerSet(atomic.LoadUint64(&arcs.getLedgers(owner)[position]))
+				ledgers, _ = s.getOnwardLedgers(direction, member, ledgers)
+			}
+			if ledgers != 0 && s.joinTrees(direction, int32(index), member, ledgers) {
 				return graph.OutcomeFound
 			}
 		}
@@ -216,66 +250,74 @@ func (s *Searcher) expandLevel(direction Direction, isLast bool) graph.Outcome {
 	return graph.OutcomeNone
 }
 
-// expandVisit scans the arcs of one visit, and reports whether one of them closes a cycle.
-func (s *Searcher) expandVisit(direction Direction, index int32, neighbors []int32, isLast bool) bool {
-	own, ledgers := &s.trees[direction], s.query.Ledgers
-	if own.limitIndex < len(own.limits) && own.limits[own.limitIndex].visitIndex == index {
-		ledgers = own.limits[own.limitIndex].ledgers
-		own.limitIndex++
-	}
-	isFiltered := s.graph.usedLedgers&^ledgers != 0
-	var arcLedgers []uint64
-	for position := 0; ; position++ {
-		switch {
-		case isLast:
-			position += findMember(neighbors[position:], s.members, 1-direction)
-		case !isFiltered:
-			position += s.addPlainVisits(direction, index, neighbors[position:])
-		}
-		if position == len(neighbors) {
-			return false
-		}
-		if arcLedgers == nil {
-			arcLedgers = s.graph.arcLedgers.Get(s.graph.lists[direction][own.visits[index].participant])
-		}
-		neighbor := atomic.LoadInt32(&neighbors[position])
-		usable := ledgers & graph.LedgerSet(atomic.LoadUint64(&arcLedgers[position]))
-		if usable != 0 && s.followArc(direction, index, neighbor, usable) {
-			return true
+func (s *Searcher) prefetchLongLists(arcs *adjacency, frontier []visit) {
+	for _, next := range frontier[:min(len(frontier), 8*prefetchCount)] {
+		if arcs.lines[next.participant].length > inlineArcCount {
+			compact.PrefetchEnds(&s.prefetcher, arcs.getNeighbors(next.participant))
 		}
 	}
+	s.prefetcher.Flush()
 }
 
 // findMember returns the position of the first of neighbors that is in the tree of direction, or their count.
 func findMember(neighbors []int32, members []uint64, direction Direction) int {
+	bit := uint64(1) << (direction & 1)
 	for position := range neighbors {
 		wordIndex, shift := getBitPosition(atomic.LoadInt32(&neighbors[position]))
-		if members[wordIndex]>>((shift+uint(direction))&63)&1 != 0 {
+		if members[wordIndex]>>(shift&63)&bit != 0 {
 			return position
 		}
 	}
 	return len(neighbors)
 }
 
-// addPlainVisits visits the new ones of neighbors that have arcs to continue on. It stops at the first one
-// that is constrained or in the other tree, and returns its position, or else the count of neighbors.
+// storeLevel makes the neighbors of a frontier the next frontier.
+func (s *Searcher) storeLevel(direction Direction) {
+	own, arcs := &s.trees[direction], &s.graph.arcs[direction]
+	start, end := own.frontierStart, len(own.visits)
+	own.frontierStart, own.frontierCost = end, 0
+	for index := int32(start); index < int32(end); index++ {
+		owner, ledgers := own.visits[index].participant, s.query.Ledgers
+		if own.limitIndex < len(own.limits) && own.limits[own.limitIndex].visitIndex == index {
+			ledgers = own.limits[own.limitIndex].ledgers
+			own.limitIndex++
+		}
+		neighbors, isFiltered := arcs.getNeighbors(owner), s.graph.usedLedgers&^ledgers != 0
+		for position := 0; position < len(neighbors); position++ {
+			if !isFiltered {
+				if position += s.addPlainVisits(direction, index, neighbors[position:]); position == len(neighbors) {
+					break
+				}
+			}
+			usable := ledgers & graph.LedgerSet(atomic.LoadUint64(&arcs.getLedgers(owner)[position]))
+			if neighbor := atomic.LoadInt32(&neighbors[position]); usable != 0 && neighbor != owner {
+				s.followArc(direction, index, neighbor, usable)
+			}
+		}
+	}
+}
+
+// addPlainVisits visits the new ones of neighbors that have arcs to continue on. It stops at the
+// first such one that is constrained, and returns its position, or else the count of neighbors.
 // Whether a neighbor is new is unpredictable, so that case has no branch.
 func (s *Searcher) addPlainVisits(direction Direction, parent int32, neighbors []int32) int {
 	own := &s.trees[direction]
 	count := len(own.visits)
-	visits := slices.Grow(own.visits, len(neighbors)+1)[:count+len(neighbors)+1]
-	members, traits := s.members, s.graph.traits[direction][:len(s.members)]
-	ownShift, otherBit := uint(direction)&1, uint64(2)>>(direction&1)
+	if cap(own.visits) <= count+len(neighbors) {
+		own.visits = slices.Grow(own.visits, len(neighbors)+1)
+	}
+	visits, members, traits := own.visits[:cap(own.visits)], s.members, s.graph.arcs[direction].traits[:len(s.members)]
 	position := 0
 	for ; position < len(neighbors); position++ {
 		neighbor := atomic.LoadInt32(&neighbors[position])
 		wordIndex, shift := getBitPosition(neighbor)
-		word, trait := members[wordIndex], atomic.LoadUint64(&traits[wordIndex])>>shift
-		if word>>shift&otherBit|trait&traitIsConstrained != 0 {
+		trait := atomic.LoadUint64(&traits[wordIndex]) >> (shift & 63) & (traitHasArcs | traitIsConstrained)
+		if trait == traitHasArcs|traitIsConstrained {
 			break
 		}
-		isAdded := trait &^ (word >> shift >> ownShift) & traitHasArcs
-		members[wordIndex] = word | isAdded<<ownShift<<shift
+		word, ownShift := members[wordIndex], (shift+uint(direction))&63
+		isAdded := trait &^ (word >> ownShift) & traitHasArcs
+		members[wordIndex] = word | isAdded<<ownShift
 		visits[count] = visit{participant: neighbor, parent: parent}
 		count += int(isAdded)
 	}
@@ -289,24 +331,20 @@ func (s *Searcher) isMember(direction Direction, participant int32) bool {
 }
 
 // followArc extends a tree from the visit at parent to neighbor, on one of ledgers.
-// It reports whether that closes a cycle, which it then stores in s.Path.
-func (s *Searcher) followArc(direction Direction, parent, neighbor int32, ledgers graph.LedgerSet) bool {
+func (s *Searcher) followArc(direction Direction, parent, neighbor int32, ledgers graph.LedgerSet) {
+	wordIndex, shift := getBitPosition(neighbor)
+	trait := atomic.LoadUint64(&s.graph.arcs[direction].traits[wordIndex]) >> shift
+	if trait&traitHasArcs == 0 || neighbor == s.query.First.Debtor {
+		return
+	}
 	onward := s.query.Ledgers
-	if s.graph.IsConstrained(neighbor) {
+	if trait&traitIsConstrained != 0 {
 		s.ScanCount += visitCost
 		ledgers, onward = s.getOnwardLedgers(direction, neighbor, ledgers)
 	}
-	if ledgers == 0 {
-		return false
-	}
-	if s.isMember(1-direction, neighbor) && s.joinTrees(direction, parent, neighbor, ledgers) {
-		return true
-	}
-	wordIndex, shift := getBitPosition(neighbor)
-	if neighbor != s.query.First.Debtor && atomic.LoadUint64(&s.graph.traits[direction][wordIndex])>>shift&traitHasArcs != 0 {
+	if ledgers != 0 {
 		s.addVisit(direction, neighbor, parent, onward)
 	}
-	return false
 }
 
 // getOnwardLedgers returns those of ledgers on which a tree can reach participant, and those on which it can continue.
@@ -365,10 +403,7 @@ func (s *Searcher) joinTrees(direction Direction, parent, member int32, ledgers 
 		if other.visits[index].participant != member || direction == Backward && index == 0 {
 			continue
 		}
-		limitIndex, isLimited := slices.BinarySearchFunc(other.limits, int32(index), func(limit visitLimit, index int32) int {
-			return int(limit.visitIndex - index)
-		})
-		if isLimited && other.limits[limitIndex].ledgers&ledgers == 0 {
+		if s.getLimit(1-direction, index)&ledgers == 0 {
 			continue
 		}
 		var ends [2]int32
@@ -406,9 +441,13 @@ func (s *Searcher) clearTrees() {
 		for _, limit := range own.limits {
 			own.denied[own.visits[limit.visitIndex].participant] = 0
 		}
-		for _, reached := range own.visits {
-			wordIndex, _ := getBitPosition(reached.participant)
-			s.members[wordIndex] = 0
+		if len(own.visits) > len(s.members)/4 {
+			clear(s.members)
+		} else {
+			for _, reached := range own.visits {
+				wordIndex, _ := getBitPosition(reached.participant)
+				s.members[wordIndex] = 0
+			}
 		}
 		*own = tree{visits: own.visits[:0], limits: own.limits[:0], denied: own.denied}
 	}
