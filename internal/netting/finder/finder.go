@@ -85,6 +85,8 @@ type Finder struct {
 	schedule schedule
 	batch    batchState
 	workers  []*worker
+	// minWorkerScanCount is the work that pays for waking one more goroutine.
+	minWorkerScanCount int
 
 	prefetcher compact.Prefetcher
 }
@@ -92,15 +94,16 @@ type Finder struct {
 // New returns a standby finder that has loaded no ledger.
 func New(config Config) *Finder {
 	f := &Finder{
-		config:       config,
-		idPrefix:     swap.FinderPrefix + config.Incarnation + "/",
-		ledgers:      make([]ledgerState, len(config.Ledgers)),
-		graph:        pairgraph.New(config.SetOff),
-		debts:        compact.Map[int64]{LocalBitCount: ledgerBitCount},
-		accounts:     accountTable{limits: map[graph.Account]*accountLimits{}},
-		participants: newParticipantTable(),
-		backOffs:     backOffTable{records: map[int32]*backOff{}},
-		window:       windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
+		config:             config,
+		minWorkerScanCount: stepScanCount / 2,
+		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
+		ledgers:            make([]ledgerState, len(config.Ledgers)),
+		graph:              pairgraph.New(config.SetOff),
+		debts:              compact.Map[int64]{LocalBitCount: ledgerBitCount},
+		accounts:           accountTable{limits: map[graph.Account]*accountLimits{}},
+		participants:       newParticipantTable(),
+		backOffs:           backOffTable{records: map[int32]*backOff{}},
+		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
 	}
 	for range max(config.WorkerCount, 1) {
 		f.workers = append(f.workers, &worker{finder: f, searcher: pairgraph.NewSearcher(f.graph)})

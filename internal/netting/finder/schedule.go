@@ -13,13 +13,13 @@ const (
 	firstScanLimit = 8_000
 	// stepScanCount is the work of one worker in one call of Plan.
 	stepScanCount = 1_000_000
-	// minWorkerScanCount is the work that pays for waking one more goroutine.
-	minWorkerScanCount = 500_000
 	// minTaskScanCount is the cost of a search apart from its scans.
 	minTaskScanCount = 250
-	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS,
-	// which is about a third of a core. After quietPeriodMS without any, they get every worker.
-	deferredScansPerMS = 100_000
+	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS, which is about a
+	// fifth of a core, and cycleScanCredit for each cycle that they find. So they are throttled only
+	// if they find little. After quietPeriodMS without a limited search, they get every worker.
+	deferredScansPerMS = 50_000
+	cycleScanCredit    = 30_000
 	quietPeriodMS      = 250
 )
 
@@ -32,7 +32,7 @@ const (
 	shareAll    capacityShare = 8
 	shareSearch capacityShare = 7
 	// shareBackground is for deferred searches and for a job's plan.
-	shareBackground capacityShare = 4
+	shareBackground capacityShare = 6
 
 	reservedTaskCount = 32
 	// oldestFirstInterval makes every fourth step start with the oldest searches and with the plan.
@@ -65,7 +65,7 @@ func (f *Finder) IsWaitingForTime() bool {
 // SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
 func (f *Finder) SetTime(nowMS int64) {
 	credit := f.schedule.deferredScanCredit + int(min(nowMS-f.nowMS, quietPeriodMS))*deferredScansPerMS
-	f.nowMS, f.schedule.deferredScanCredit = nowMS, min(credit, stepScanCount)
+	f.nowMS, f.schedule.deferredScanCredit = nowMS, min(credit, len(f.workers)*stepScanCount)
 }
 
 // Plan calls SetTime and returns new cycles to submit, which the caller may keep. It does
@@ -140,19 +140,20 @@ func (f *Finder) runDeferredSearches() {
 	if !f.canSearchDeferred() || !f.hasCapacity(shareBackground) {
 		return
 	}
-	scanCount := schedule.deferredScanCredit
-	if f.isQuiet() {
-		scanCount = len(f.workers) * stepScanCount
+	scanCount := len(f.workers) * stepScanCount
+	if !f.isQuiet() {
+		scanCount = min(scanCount, schedule.deferredScanCredit)
 	}
 	taskCount := 1 + scanCount/max(schedule.meanScanCounts[1], firstScanLimit/8)
 	tasks := schedule.tasks[:0]
 	for range min(taskCount, f.getCapacity(shareBackground), schedule.deferred.GetLength()) {
 		tasks = append(tasks, task{queuedSearch: schedule.deferred.popSearch(false)})
 	}
+	firstNumber := f.cycles.getNextNumber()
 	scanCount = f.runSearches(tasks, markDeferred, shareBackground)
 	f.batch.deferredScanCount += scanCount
 	if !f.isQuiet() {
-		schedule.deferredScanCredit -= scanCount
+		schedule.deferredScanCredit += cycleScanCredit*int(f.cycles.getNextNumber()-firstNumber) - scanCount
 	}
 }
 

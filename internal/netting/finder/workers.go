@@ -39,7 +39,7 @@ type worker struct {
 
 // runWorkers runs tasks on as many goroutines as expectedScanCount pays for, and returns their work.
 func (f *Finder) runWorkers(tasks []task, scanLimit int, share capacityShare, expectedScanCount int) (scanCount int) {
-	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/minWorkerScanCount), 1)]
+	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/f.minWorkerScanCount), 1)]
 	chunkSize := min(1+len(tasks)/len(workers)/minChunkCount, maxChunkSize)
 	var takenCount atomic.Int64
 	var running sync.WaitGroup

@@ -1,6 +1,10 @@
 package pairgraph
 
-import "github.com/cervane/cervane/internal/base/compact"
+import (
+	"sync/atomic"
+
+	"github.com/cervane/cervane/internal/base/compact"
+)
 
 // inlineArcCount fills a cache line, so that a search reads one line for most participants.
 const inlineArcCount = 15
@@ -9,6 +13,15 @@ type neighborLine struct {
 	length int32
 	// neighbors is unused if length exceeds inlineArcCount.
 	neighbors [inlineArcCount]int32
+}
+
+// copyNeighbors copies the whole line, so that no branch depends on its length.
+func (l *neighborLine) copyNeighbors(target *[inlineArcCount]int32) {
+	for start := 0; start < inlineArcCount-2; start += 3 {
+		target[start] = atomic.LoadInt32(&l.neighbors[start])
+		target[start+1] = atomic.LoadInt32(&l.neighbors[start+1])
+		target[start+2] = atomic.LoadInt32(&l.neighbors[start+2])
+	}
 }
 
 // adjacency holds the arcs of one direction. The neighbors are apart from the ledgers,

@@ -8,58 +8,72 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
+// firstEnumerationLimit is enough where one end of the cycle has few simple paths, which is the usual case.
+const firstEnumerationLimit = 1_000
+
 // enumeration is the exact search for the case that breadth-first search cannot
 // decide. With set-off, a closed walk can pass through one participant on two
 // ledgers and yet not split into fundable cycles, and it can hide a longer cycle.
+// It tries every simple path from the query's debtor, depth first, in one direction.
 type enumeration struct {
 	*Searcher
-	lastLedgers graph.LedgerSet
-	// distances holds the fewest hops from a participant to the query's debtor.
-	distances map[int32]int
+	direction Direction
+	scanLimit int
 }
 
-// enumeratePaths tries every simple path that can still reach the query's debtor, depth first.
-func (s *Searcher) enumeratePaths(firstLedgers, lastLedgers graph.LedgerSet) graph.Outcome {
-	s.clearTrees()
-	s.addVisit(Backward, s.query.First.Debtor, compact.None, lastLedgers)
-	e := enumeration{Searcher: s, lastLedgers: lastLedgers, distances: map[int32]int{}}
-	for distance := 1; distance < swap.MaxHops; distance++ {
-		s.measureFrontier(Backward)
-		if s.ScanCount += s.trees[Backward].frontierCost; s.ScanCount > s.scanLimit {
-			return graph.OutcomeLimited
-		}
-		s.storeLevel(Backward)
-		for _, reached := range s.trees[Backward].getFrontier() {
-			if e.distances[reached.participant] == 0 {
-				e.distances[reached.participant] = distance
-			}
-		}
-	}
-	s.Path = Path{}
-	return e.extendPath(s.query.First.Debtor, firstLedgers)
-}
-
-// extendPath appends payer, which pays on one of ledgers, to the path, and tries to close the path.
-func (e enumeration) extendPath(payer int32, ledgers graph.LedgerSet) graph.Outcome {
-	e.Path.AddPayer(payer)
-	first, hopCount := e.query.First, int(e.Path.HopCount)
-	for payee, arcLedgers := range e.graph.ListArcs(payer, Forward) {
-		if e.ScanCount += visitCost; e.ScanCount > e.scanLimit {
-			return graph.OutcomeLimited
-		}
-		if payee == first.Debtor && hopCount > 1 && arcLedgers&ledgers&e.lastLedgers != 0 {
-			return graph.OutcomeFound
-		}
-		if distance := e.distances[payee]; distance == 0 || hopCount+distance > swap.MaxHops ||
-			slices.Contains(e.Path.GetPayers(), payee) || hopCount == 1 && first.Creditor != compact.None && payee != first.Creditor {
+// enumeratePaths tries each direction for up to scanCount scans.
+func (s *Searcher) enumeratePaths(scanCount int) (outcome graph.Outcome) {
+	for direction := range Backward + 1 {
+		s.Path = Path{}
+		e := enumeration{Searcher: s, direction: direction, scanLimit: min(s.ScanCount+scanCount, s.scanLimit)}
+		if outcome = e.extendPath(s.query.First.Debtor, s.endLedgers[direction]); outcome == graph.OutcomeLimited {
 			continue
 		}
-		if reached, onward := e.getOnwardLedgers(Forward, payee, arcLedgers&ledgers); reached != 0 && onward != 0 {
-			if outcome := e.extendPath(payee, onward); outcome != graph.OutcomeNone {
+		if outcome == graph.OutcomeFound && direction == Backward {
+			slices.Reverse(s.Path.GetPayers()[1:])
+		}
+		break
+	}
+	return outcome
+}
+
+// extendPath appends participant, from which the path continues on one of ledgers, and tries to close the path.
+func (e enumeration) extendPath(participant int32, ledgers graph.LedgerSet) graph.Outcome {
+	e.Path.AddPayer(participant)
+	first, hopCount := e.query.First, int(e.Path.HopCount)
+	e.ScanCount += visitCost
+	for next, arcLedgers := range e.graph.ListArcs(participant, e.direction) {
+		if e.ScanCount++; e.ScanCount > e.scanLimit {
+			return graph.OutcomeLimited
+		}
+		debtor, creditor := Pair{Debtor: participant, Creditor: next}.getEnds(e.direction)
+		if arcLedgers &= ledgers; arcLedgers == 0 ||
+			debtor == first.Debtor && first.Creditor != compact.None && creditor != first.Creditor {
+			continue
+		}
+		if next == first.Debtor && arcLedgers&e.endLedgers[1-e.direction] != 0 {
+			return graph.OutcomeFound
+		}
+		if !e.mayClosePath(next, arcLedgers, swap.MaxHops-hopCount) || slices.Contains(e.Path.GetPayers(), next) {
+			continue
+		}
+		if reached, onward := e.getOnwardLedgers(e.direction, next, arcLedgers); reached != 0 && onward != 0 {
+			if outcome := e.extendPath(next, onward); outcome != graph.OutcomeNone {
 				return outcome
 			}
 		}
 	}
 	e.Path.HopCount--
 	return graph.OutcomeNone
+}
+
+// mayClosePath reports false if the other tree proves that no walk of at most
+// hopCount hops leads from participant, which is reached on ledgers, to the debtor.
+func (e enumeration) mayClosePath(participant int32, ledgers graph.LedgerSet, hopCount int) bool {
+	other := &e.trees[1-e.direction]
+	wordIndex, shift := getBitPosition(participant)
+	if hopCount > other.depth && len(other.getFrontier()) > 0 {
+		return e.graph.getTraits(e.direction, participant)&traitHasArcs != 0
+	}
+	return hopCount > 0 && e.members[wordIndex]>>shift>>(1-e.direction)&1 != 0 && ledgers&^other.getDenied(participant) != 0
 }

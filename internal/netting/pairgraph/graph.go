@@ -123,8 +123,13 @@ func (g *Graph) GetConstraints(participant int32) Constraints {
 
 // IsConstrained reports whether participant has an unfunded or a blocked ledger.
 func (g *Graph) IsConstrained(participant int32) bool {
+	return g.getTraits(Forward, participant)&traitIsConstrained != 0
+}
+
+// getTraits returns a word whose low bits are the traits of participant.
+func (g *Graph) getTraits(direction Direction, participant int32) uint64 {
 	wordIndex, shift := getBitPosition(participant)
-	return atomic.LoadUint64(&g.arcs[Forward].traits[wordIndex])>>shift&traitIsConstrained != 0
+	return atomic.LoadUint64(&g.arcs[direction].traits[wordIndex]) >> shift
 }
 
 // SetConstraints replaces the constraints of participant.

@@ -1,0 +1,89 @@
+package finder_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The ledgers refuse any leg that two workers have both planned. Run it with -race.
+func TestConcurrentWorkersPlanNothingTwice(t *testing.T) {
+	const participantCount, hubCount = 1500, 10
+	config := newConfig()
+	config.WorkerCount, config.MaxInFlight = 8, 100_000
+	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
+	f.finder.UseEveryWorker()
+	drawParticipant := func() string {
+		return fmt.Sprint("p", random.IntN([]int{hubCount, participantCount, participantCount}[random.IntN(3)]))
+	}
+	for index := range participantCount {
+		for ledger := range uint32(3) {
+			f.depositFunds(ledger+1, fmt.Sprint("p", index), []int64{1, 20, 1e9}[random.IntN(3)])
+		}
+	}
+	f.configureAccount(1, &pb.ConfigureAccountCommand{Participant: "p0", EscrowCap: new(int64(50))})
+	f.setSelfLocking("p1", true)
+	f.approveLock = func(*pb.CycleSubmission) bool { return true }
+	for range 40 {
+		for range 300 {
+			f.postObligation(1+random.Uint32N(3), drawParticipant(), drawParticipant(), 1+random.Int64N(40))
+		}
+		f.runStep()
+		f.settleQueued()
+	}
+	if f.runUntilIdle(); f.refusedCount > 0 || len(f.settled) < 2000 {
+		t.Fatalf("%d cycles were refused and %d settled, expected 0 and at least 2000", f.refusedCount, len(f.settled))
+	}
+	settledCount := len(f.settled)
+	f.config.WorkerCount = 1
+	f.restartFinder()
+	if f.runUntilIdle(); len(f.settled) != settledCount {
+		t.Errorf("a new finder settled %d more cycles, expected 0", len(f.settled)-settledCount)
+	}
+}
+
+func TestImportDoesNotDelayOtherParticipants(t *testing.T) {
+	config := newConfig()
+	config.MaxInFlight = 40
+	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
+	for debtor := range 100 {
+		for creditor := range 100 {
+			f.postObligation(1, fmt.Sprint(debtor), fmt.Sprint(creditor), 1000+random.Int64N(1e9))
+		}
+		if debtor%5 == 4 {
+			f.runStep()
+			f.settleQueued()
+		}
+	}
+	f.runFor(time.Second)
+	f.postObligation(1, "a", "b", 3)
+	f.postObligation(1, "b", "c", 4)
+	f.postObligation(1, "c", "a", 5)
+	f.runFor(500 * time.Millisecond)
+	isSettled := slices.ContainsFunc(f.settled, func(submission *pb.CycleSubmission) bool { return submission.Amount == 3 })
+	if pendingCount := f.finder.GetStatus().PendingSearchCount; !isSettled || pendingCount < 1000 {
+		t.Errorf("settled=%t with pending_search_count=%d, expected true with at least 1000", isSettled, pendingCount)
+	}
+}
+
+func TestStandbyFindsOldAndRecentCyclesAfterTakeover(t *testing.T) {
+	f := newFixture(t, newConfig())
+	f.finder.SetActive(false)
+	f.postObligation(1, "a", "b", 10)
+	f.postObligation(1, "b", "a", 15)
+	f.runFor(time.Minute)
+	if pendingCount := f.finder.GetStatus().PendingSearchCount; pendingCount != 0 {
+		t.Errorf("the standby has pending_search_count=%d, expected 0", pendingCount)
+	}
+	f.postObligation(1, "c", "d", 1)
+	f.postObligation(1, "d", "c", 2)
+	f.runStep()
+	f.finder.SetActive(true)
+	if f.expectCleared(22); f.settled[0].Amount != 1 {
+		t.Errorf("the first cycle has amount=%d, expected the recent one of 1", f.settled[0].Amount)
+	}
+}

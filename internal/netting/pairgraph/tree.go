@@ -1,0 +1,145 @@
+package pairgraph
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// visit is a participant that a tree has reached.
+type visit struct {
+	participant int32
+	// arcNumber is that of the arc that has led here, or compact.None.
+	arcNumber int32
+}
+
+type visitLimit struct {
+	visitIndex int
+	ledgers    graph.LedgerSet
+}
+
+// tree is the breadth-first tree of one direction. An unconstrained participant has
+// one visit. A constrained one has another whenever set-off lets it use more ledgers.
+//
+// The arcs of a level are copied to one array and scanned from there. Most lists are
+// short, and a loop for each would mispredict its end.
+type tree struct {
+	// visits[0] is the query's debtor. The frontier starts at frontierStart, and is depth hops from there.
+	visits               []visit
+	frontierStart, depth int
+	// frontierCost is the cost of expanding the frontier, or 0 if that is not yet known.
+	frontierCost int
+	// arcs holds the neighbors of the expanded visits, and arcEnds the end of each visit's part.
+	arcs, arcEnds []int32
+	// limits holds the ledgers on which each constrained visit continues, in the order of visits.
+	limits []visitLimit
+	// denied holds, for each participant with a limit, the ledgers on which none of its visits continues.
+	denied []graph.LedgerSet
+}
+
+func (t *tree) getFrontier() []visit {
+	return t.visits[t.frontierStart:]
+}
+
+func (t *tree) estimateCost() int {
+	return max(t.frontierCost, visitCost*len(t.getFrontier()))
+}
+
+// measureFrontier sets frontierCost. Its loads are independent, so it also prefetches the frontier's lines.
+func (t *tree) measureFrontier(lines []neighborLine) {
+	if t.frontierCost > 0 {
+		return
+	}
+	cost := t.estimateCost()
+	for _, next := range t.getFrontier() {
+		cost += int(lines[next.participant].length)
+	}
+	t.frontierCost = cost
+}
+
+// copyArcs expands up to gatherCount more visits, and returns their cost. It stops once that exceeds maxCost.
+func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
+	visits := t.visits[len(t.arcEnds):]
+	visits = visits[:min(len(visits), gatherCount)]
+	count, arcEnds := len(t.arcs), t.arcEnds
+	arcs := slices.Grow(t.arcs, gatherCount*inlineArcCount)
+	for _, next := range visits {
+		line := &source.lines[next.participant]
+		if cost += visitCost + int(line.length); line.length <= inlineArcCount {
+			line.copyNeighbors((*[inlineArcCount]int32)(arcs[count : count+inlineArcCount]))
+		} else if cost <= maxCost {
+			neighbors := source.getNeighbors(next.participant)
+			arcs = slices.Grow(arcs[:count], len(neighbors)+gatherCount*inlineArcCount)
+			copied := arcs[count : count+len(neighbors)]
+			for position := range copied {
+				copied[position] = atomic.LoadInt32(&neighbors[position])
+			}
+		} else {
+			break
+		}
+		count += int(line.length)
+		arcEnds = append(arcEnds, int32(count))
+	}
+	t.arcs, t.arcEnds = arcs[:count], arcEnds
+	return cost
+}
+
+// getArcStart returns the number of the first arc of the visit at index, which may be one past the expanded ones.
+func (t *tree) getArcStart(index int) int {
+	if index == 0 {
+		return 0
+	}
+	return int(t.arcEnds[index-1])
+}
+
+// findOwner returns the index of the visit that has the arc with number.
+func (t *tree) findOwner(arcNumber int) int {
+	index, _ := slices.BinarySearch(t.arcEnds, int32(arcNumber+1))
+	return index
+}
+
+// getParent returns the index of the visit before the one at index, which is not the root.
+func (t *tree) getParent(index int) int {
+	if t.visits[index].arcNumber == compact.None {
+		return 0
+	}
+	return t.findOwner(int(t.visits[index].arcNumber))
+}
+
+// findLimit returns the position in limits of the first visit from index on.
+func (t *tree) findLimit(index int) (position int, isLimited bool) {
+	return slices.BinarySearchFunc(t.limits, index, func(limit visitLimit, index int) int { return limit.visitIndex - index })
+}
+
+// getLimit returns those of ledgers on which the visit at index continues.
+func (t *tree) getLimit(index int, ledgers graph.LedgerSet) graph.LedgerSet {
+	if position, isLimited := t.findLimit(index); isLimited {
+		return t.limits[position].ledgers
+	}
+	return ledgers
+}
+
+func (t *tree) getDenied(participant int32) graph.LedgerSet {
+	if int(participant) < len(t.denied) {
+		return t.denied[participant]
+	}
+	return 0
+}
+
+// clearVisits empties the tree, and removes its visits from members.
+func (t *tree) clearVisits(members []uint64) {
+	for _, limit := range t.limits {
+		t.denied[t.visits[limit.visitIndex].participant] = 0
+	}
+	if len(t.visits) > len(members)/4 {
+		clear(members)
+	} else {
+		for _, reached := range t.visits {
+			wordIndex, _ := getBitPosition(reached.participant)
+			members[wordIndex] = 0
+		}
+	}
+	*t = tree{visits: t.visits[:0], arcs: t.arcs[:0], arcEnds: t.arcEnds[:0], limits: t.limits[:0], denied: t.denied}
+}
