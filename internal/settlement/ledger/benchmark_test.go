@@ -61,7 +61,7 @@ type benchmarkDebt struct {
 
 func formatFirm(number int32) string { return "firm-" + strconv.Itoa(int(number)) }
 
-func newLargeLedger() *largeLedger {
+func newFundedLedger() *largeLedger {
 	heap.RequestHugePages()
 	l := &largeLedger{
 		Ledger: ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount}),
@@ -73,6 +73,11 @@ func newLargeLedger() *largeLedger {
 		deposits = append(deposits, &pb.TransferCommand{RequestId: name, Payer: swap.Issuer, Payee: name, Amount: 1e12})
 	}
 	l.applyRequest(buildRequest(deposits))
+	return l
+}
+
+func newLargeLedger() *largeLedger {
+	l := newFundedLedger()
 	for l.postCount < benchmarkObligationCount {
 		l.applyRequest(l.drawPosts(10_000))
 	}
@@ -183,6 +188,31 @@ func BenchmarkApply(b *testing.B) {
 	b.ReportMetric(float64(spent[0])/float64(b.N*postsPerEntry), "ns/post")
 	b.ReportMetric(float64(spent[1])/float64(b.N*legsPerEntry), "ns/reserve")
 	b.ReportMetric(float64(spent[2])/float64(b.N*legsPerEntry), "ns/claim")
+}
+
+// BenchmarkGrowth reports the processor time of the slowest entry of posts while a ledger fills.
+func BenchmarkGrowth(b *testing.B) {
+	var slowest time.Duration
+	for b.Loop() {
+		for large := newFundedLedger(); large.postCount < benchmarkObligationCount; {
+			slowest = max(slowest, large.applyRequest(large.drawPosts(postsPerEntry)))
+		}
+	}
+	b.ReportMetric(slowest.Seconds()*1000, "max-ms")
+}
+
+// BenchmarkRestore measures the restore of a large ledger's snapshot.
+func BenchmarkRestore(b *testing.B) {
+	large := newLargeLedger()
+	var snapshot bytes.Buffer
+	if err := large.Snapshot()(&snapshot); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		if err := large.Restore(bytes.NewReader(snapshot.Bytes())); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
 
 // BenchmarkCapture reports the processor time for which each read stops a large ledger, that of the

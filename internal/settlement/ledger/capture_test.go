@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -55,5 +60,51 @@ func TestCapturesIgnoreLaterEntries(t *testing.T) {
 	}
 	if !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("open obligations are %v, expected %v", actualIDs, expectedIDs)
+	}
+}
+
+// TestCapturesAreReadWhileEntriesApply gives the race detector each kind of capture beside each kind of change.
+func TestCapturesAreReadWhileEntriesApply(t *testing.T) {
+	const roundCount, debtsPerRound = 20, 200
+	f := newFundedFixture(t)
+	f.depositFunds("alice", 1e9)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for round := range roundCount {
+		var posts, reserves, claims []any
+		for index := round * debtsPerRound; index < (round+1)*debtsPerRound; index++ {
+			posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%700), Amount: 2})
+			reserve := buildPairLeg(fmt.Sprint(swap.FinderPrefix, "a/", index), int64(1+index%2))
+			reserve.Leg.Payee = fmt.Sprint("firm-", index%700)
+			reserves, claims = append(reserves, reserve), append(claims, buildClaim(reserve.Terms.SubmissionId))
+		}
+		f.applyEntry(buildRequest(posts), buildRequest(reserves))
+		expectedSnapshot, writeSnapshot := f.takeSnapshot(), f.ledger.Snapshot()
+		readers.Go(func() {
+			var snapshot bytes.Buffer
+			if err := writeSnapshot(&snapshot); err != nil || !bytes.Equal(snapshot.Bytes(), expectedSnapshot) {
+				t.Errorf("round=%d: the snapshot has error=%v or differs from the state at its capture", round, err)
+			}
+		})
+		for _, query := range []*pb.LedgerQuery{
+			buildDebtGraphQuery(),
+			buildPositionsQuery(&pb.PositionsQuery{Participant: "alice", ByCounterparty: true}),
+			{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: &pb.OpenSwapsQuery{Participant: "alice"}}},
+			{Kind: &pb.LedgerQuery_Reveals{Reveals: &pb.RevealsQuery{DestinationLedger: 2}}},
+		} {
+			expected, read := f.executeQuery(query), f.ledger.Query(machine.Request{Payload: pb.Encode(query)})
+			readers.Go(func() {
+				actual := &pb.LedgerQueryResult{}
+				encoded, err := read(memory.NewHistory().GetReader())
+				if err != nil || actual.UnmarshalVT(encoded) != nil || !proto.Equal(actual, expected) {
+					t.Errorf("round=%d: query={%v} has error=%v or differs from the state at its capture", round, query, err)
+				}
+			})
+		}
+		f.applyEntry(buildRequest(claims))
+		f.timeMS++
+	}
+	if claimedCount := f.ledger.GetStatus().ClaimedLegCount; claimedCount != roundCount*debtsPerRound {
+		t.Errorf("claimed_leg_count=%d, expected %d", claimedCount, roundCount*debtsPerRound)
 	}
 }

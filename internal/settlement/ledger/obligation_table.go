@@ -100,7 +100,7 @@ func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, text []b
 type obligationTable struct {
 	records compact.SharedSlab[obligation]
 	texts   compact.SharedText
-	index   compact.HashIndex
+	index   compact.ShardedIndex
 	// order is ascending, apart from gap. Up to about half of its entries are of closed obligations.
 	order compact.SharedArray[orderEntry]
 	gap   orderGap

@@ -44,7 +44,7 @@ func (p *pair) isEmpty() bool { return p.nettableRoot == compact.None && p.other
 // pairTable holds each pair that has an open obligation.
 type pairTable struct {
 	records compact.SharedSlab[pair]
-	index   compact.HashIndex
+	index   compact.ShardedIndex
 }
 
 func hashPair(debtor, creditor int32) uint64 {
