@@ -75,6 +75,8 @@ type recorder struct {
 	outcomes, refusals, rejections        map[string]int64
 	supersededCount                       int64
 	latency, steadyLatency, fundedLatency *distribution
+	// These are the parts of latency before and after a cycle's submission.
+	findingLatency, settlingLatency *distribution
 	// secondLatency covers the last entry of series.
 	secondLatency                      *distribution
 	refusalLatency, lateness, eventLag *distribution
@@ -89,6 +91,7 @@ func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 		refusals: map[string]int64{}, rejections: map[string]int64{},
 		latency: newDistribution(), steadyLatency: newDistribution(), secondLatency: newDistribution(),
 		refusalLatency: newDistribution(), lateness: newDistribution(),
+		findingLatency: newDistribution(), settlingLatency: newDistribution(),
 		eventLag: newDistribution(), fundedLatency: newDistribution(),
 	}
 }
@@ -146,6 +149,9 @@ func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
 			r.activeUntilMS = nowMS
 			r.latency.addDuration(nowMS - scheduledMS)
 			r.secondLatency.addDuration(nowMS - scheduledMS)
+			submittedMS := cycle.SubmittedAtMs - r.startMS.Load()
+			r.findingLatency.addDuration(submittedMS - scheduledMS)
+			r.settlingLatency.addDuration(nowMS - submittedMS)
 			// Selecting by scheduled time keeps the cycles that finish after the steady state.
 			if scheduledMS >= int64(r.steadyFromSecond)*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
 				r.steadyLatency.addDuration(nowMS - scheduledMS)

@@ -28,6 +28,9 @@ type Report struct {
 
 	// RefusalLatency runs from a cycle's scheduled time to the receipt of REFUSED or of an error.
 	RefusalLatency Latency `json:"refusal_latency_ms"`
+	// FindingLatency and SettlingLatency are the parts of Latency before and after a shard logs the cycle.
+	FindingLatency  Latency `json:"finding_latency_ms"`
+	SettlingLatency Latency `json:"settling_latency_ms"`
 	// FundedLatency is Latency from the event that made a cycle fundable, if that follows its last posting.
 	FundedLatency *Latency `json:"funded_latency_ms,omitempty"`
 	// SendLateness is how far the runner itself fell behind the rows' at_ms.

@@ -32,6 +32,7 @@ func (r *run) submitCycles(ctx context.Context) error {
 	submit := func(atMS int64, onResult func()) error {
 		submission := r.day.Pool.CreateSubmission(sequence, atMS)
 		sequence++
+		r.auditor.ExpectReply(submission.SubmissionId, r.startTime.UnixMilli()+atMS)
 		return pipelines[sequence%len(pipelines)].Send(ctx, submission, func(result *pb.SubmitResult) {
 			r.observeSubmitResult(submission, atMS, result)
 			onResult()
@@ -97,7 +98,6 @@ func (r *run) observeSubmitResult(submission *pb.CycleSubmission, atMS int64, re
 	}
 	if result.Error != nil {
 		r.recorder.recordRejectedSubmission(result.Error.Code, time.Since(r.startTime).Milliseconds()-atMS)
-	} else {
-		r.auditor.ObserveOutcome(result.Cycle, time.Now().UnixMilli())
 	}
+	r.auditor.ObserveReply(submission.SubmissionId, result.Cycle, time.Now().UnixMilli())
 }

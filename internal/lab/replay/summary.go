@@ -63,6 +63,8 @@ func WriteFigures(writer io.Writer, report *Report) {
 		writeLine(name, "p50 %d ms, p99 %d ms, max %d ms", latency.P50, latency.P99, latency.Max)
 	}
 	writeLatency("Latency", report.Latency)
+	writeLatency("  until submitted", report.FindingLatency)
+	writeLatency("  from then on", report.SettlingLatency)
 	if report.FundedLatency != nil {
 		writeLatency("  once fundable", *report.FundedLatency)
 	}

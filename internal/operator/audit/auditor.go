@@ -196,7 +196,21 @@ func (a *Auditor) ObserveSubmission(submission *pb.CycleSubmission, submittedAtM
 // was told. With receivedAtMS = 0, the cycle's finished_at_ms is checked against
 // the outcome bound instead.
 func (a *Auditor) ObserveOutcome(cycle *pb.Cycle, receivedAtMS int64) {
-	a.cycles.observeOutcome(cycle, receivedAtMS)
+	a.cycles.observeOutcome(cycle, receivedAtMS, false)
+}
+
+// ExpectReply records the start of a call that may return the outcome of submissionID, which a
+// stream also delivers. The auditor then matches the two however far apart they arrive.
+func (a *Auditor) ExpectReply(submissionID string, nowMS int64) {
+	a.cycles.updateSubmission(submissionID, nowMS, func(record *submission, _ *cycleShard) { record.expectedReplyCount++ })
+}
+
+// ObserveReply is ObserveOutcome at the end of a call that ExpectReply announced. cycle is nil if the call failed.
+func (a *Auditor) ObserveReply(submissionID string, cycle *pb.Cycle, receivedAtMS int64) {
+	if cycle != nil {
+		a.cycles.observeOutcome(cycle, receivedAtMS, true)
+	}
+	a.cycles.updateSubmission(submissionID, 0, func(record *submission, _ *cycleShard) { record.expectedReplyCount-- })
 }
 
 // ObserveOutage records an injected fault that may explain a missed bound. It

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"go/build"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -186,6 +187,37 @@ func TestAuditorForgetsConcludedState(t *testing.T) {
 	}
 	if violationCount := auditor.GetViolationCount(); retainedCount != 0 || violationCount != 0 {
 		t.Errorf("retained_count=%d violation_count=%d, expected 0 and 0", retainedCount, violationCount)
+	}
+}
+
+func TestAuditorMatchesReplyAndStreamBeyondItsWindow(t *testing.T) {
+	for _, isReplyFirst := range []bool{true, false} {
+		history := newTestHistory()
+		cycle := history.prepareCycle("c", 1, 2)
+		history.moveAllLegs(cycle, locked, claimed)
+		outcome := history.addOutcome(cycle, statusSettled)
+		history.clientRecords = nil
+		history.addRecord(func(a *Auditor) {
+			a.ExpectReply("c", testStartMS)
+			a.ExpectReply("rejected", testStartMS)
+			a.ObserveReply("rejected", nil, testStartMS)
+			copies := []func(){
+				func() { a.ObserveOutcome(outcome, testStartMS) },
+				func() { a.ObserveReply("c", outcome, testStartMS) },
+			}
+			if isReplyFirst {
+				slices.Reverse(copies)
+			}
+			for _, observeCopy := range copies {
+				for index := range a.cycles.shards {
+					a.cycles.shards[index].concluded = recentMap[verdict]{capacity: 1}
+				}
+				observeCopy()
+			}
+		})
+		if report := history.assertVerdict(t, ""); report.Outcomes["SETTLED"] != 1 || report.InFlightCycleCount != 0 {
+			t.Errorf("outcomes=%v in_flight=%d, expected one SETTLED and 0", report.Outcomes, report.InFlightCycleCount)
+		}
 	}
 }
 

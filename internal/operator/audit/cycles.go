@@ -26,6 +26,8 @@ type verdict struct {
 	reportedStatus pb.CycleStatus
 	// fullyClaimed is true once every leg of one attempt is claimed.
 	fullyClaimed bool
+	// isStreamed is true once the outcome has come from another source than a reply.
+	isStreamed bool
 	// claimedHashlock is the prefix of the first attempt with a claim, or 0.
 	claimedHashlock uint64
 }
@@ -33,6 +35,8 @@ type verdict struct {
 // submission is kept until its outcome is known and agrees with the ledgers.
 type submission struct {
 	verdict
+	// expectedReplyCount is the number of calls in progress that may return the outcome.
+	expectedReplyCount int
 	// attempts starts in firstAttempt, which saves an allocation and a cache miss.
 	attempts []attempt
 	// reportedCycleID and the digests of legs (0 if unknown) are compared with the claimed attempt.
@@ -103,12 +107,17 @@ func (s *cycleShard) openSubmission(key fingerprint, id string, timeMS int64) *s
 
 // concludeSubmission reduces record to its verdict if nothing more is expected.
 func (c *cycleAudit) concludeSubmission(shard *cycleShard, key fingerprint, record *submission) {
-	if !record.isConcluded() {
+	switch {
+	case record.expectedReplyCount > 0:
 		return
+	case record.isConcluded():
+		c.compareClaimedAttempt(record)
+		shard.concluded.putValue(key, record.verdict)
+	case record.verdict != (verdict{}) || record.firstTimeoutMS != 0 || len(record.attempts) > 0:
+		return
+	default: // Its only call was rejected.
 	}
-	c.compareClaimedAttempt(record)
 	shard.open.removeKey(key)
-	shard.concluded.putValue(key, record.verdict)
 	if len(shard.freeRecords) < maxFreeRecords {
 		shard.freeRecords = append(shard.freeRecords, record)
 	}
@@ -137,7 +146,8 @@ func (s *submission) listLedgers() (ledgers []uint32) {
 }
 
 func (s *submission) isConcluded() bool {
-	if s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED || s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_PARTIAL ||
+	// A stream may trail a reply by more than the window of verdicts, and its copy would then count as a new outcome.
+	if !s.isStreamed || s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_PARTIAL ||
 		s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_SETTLED && !s.fullyClaimed {
 		return false
 	}

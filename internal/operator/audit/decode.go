@@ -138,6 +138,7 @@ func (l *ledgerAudit) decodeChunk(encodedEvents [][]byte) []decodedEvent {
 	l.accounts.prefetchKeys(keys.accounts)
 	l.obligations.prefetchKeys(keys.obligations)
 	l.openLegs.prefetchKeys(keys.legs)
+	l.openLegs.prefetchFreeBuffers(len(keys.legs))
 	l.writes.prefetchKeys(keys.writes)
 	return l.chunk[:len(encodedEvents)]
 }

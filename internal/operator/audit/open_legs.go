@@ -37,6 +37,19 @@ func (t *openLegTable) storeLeg(event *legEvent, digest fingerprint) {
 	*buffer = append((*buffer)[:0], event.encoded...)
 }
 
+// prefetchFreeBuffers loads the buffers that the next count new legs will overwrite.
+func (t *openLegTable) prefetchFreeBuffers(count int) {
+	const cacheLineBytes = 64
+	var sum byte
+	for _, number := range t.freeBufferNumbers[max(len(t.freeBufferNumbers)-count, 0):] {
+		buffer := t.buffers[number-1]
+		for offset := 0; offset < len(buffer); offset += cacheLineBytes {
+			sum += buffer[offset]
+		}
+	}
+	t.prefetchSum = fingerprint(sum)
+}
+
 // removeLeg takes the value of key, which is zero if it is absent.
 func (t *openLegTable) removeLeg(key fingerprint, open openLeg) {
 	if open.bufferNumber != 0 {

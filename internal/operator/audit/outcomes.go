@@ -21,13 +21,14 @@ func isFinalStatus(status pb.CycleStatus) bool {
 
 // observeOutcome ignores a status that is not final. Replies and streams race,
 // so PENDING may legitimately be observed after the outcome.
-func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64) {
+func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64, isReply bool) {
 	if !isFinalStatus(cycle.Status) || c.config.beginsBeforeAudit(cycle.FirstTimeoutMs) {
 		return
 	}
 	observedAtMS := cmp.Or(receivedAtMS, cycle.FinishedAtMs)
 	isFirst := false
 	c.updateSubmission(cycle.SubmissionId, observedAtMS, func(record *submission, shard *cycleShard) {
+		record.isStreamed = record.isStreamed || !isReply
 		if record.reportedStatus != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
 			if record.reportedStatus != cycle.Status {
 				c.findings.addFinding(checkOutcomeStable, "submission_id=%q was %s and is now %s", record.id, record.reportedStatus, cycle.Status)

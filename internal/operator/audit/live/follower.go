@@ -186,20 +186,20 @@ func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *str
 			if err := cycle.UnmarshalVTUnsafe(encoded); err != nil {
 				return err
 			}
-			f.observeOutcome(cycle, nowMS)
+			f.auditor.ObserveOutcome(cycle, f.getReceiptTime(cycle, nowMS))
 		}
 		position.cursor.Store(batch.Cursor)
 		return nil
 	})
 }
 
-// observeOutcome judges a cycle by the time of its receipt only if this client
-// could have been waiting for it.
-func (f *Follower) observeOutcome(cycle *pb.Cycle, receivedAtMS int64) {
-	if f.auditor.GetConfig().Detached || cycle.FirstTimeoutMs != 0 && cycle.FirstTimeoutMs < f.startedAt.UnixMilli() {
-		receivedAtMS = 0
+// getReceiptTime returns nowMS only if this client could have been waiting for cycle, and 0 otherwise.
+func (f *Follower) getReceiptTime(cycle *pb.Cycle, nowMS int64) int64 {
+	firstTimeoutMS := cycle.GetFirstTimeoutMs()
+	if f.auditor.GetConfig().Detached || firstTimeoutMS != 0 && firstTimeoutMS < f.startedAt.UnixMilli() {
+		return 0
 	}
-	f.auditor.ObserveOutcome(cycle, receivedAtMS)
+	return nowMS
 }
 
 // taskGroup is a set of goroutines that stop together. One that ends earlier

@@ -51,13 +51,13 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 		queries.Go(func() error {
 			queryCtx, cancel := context.WithTimeout(ctx, outcomeQueryTimeout)
 			defer cancel()
-			if cycle, err := f.api.GetCycle(queryCtx, &pb.GetCycleRequest{SubmissionId: submissionID}); err == nil {
-				nowMS := time.Now().UnixMilli()
-				f.observeOutcome(cycle, nowMS)
-				finalTimeoutMS := cycle.FirstTimeoutMs + (int64(cycle.HopCount)-1)*cycle.StaggerMs
-				if cycle.Status == pb.CycleStatus_CYCLE_STATUS_PENDING && nowMS <= finalTimeoutMS+outcomeBoundMS {
-					pending[index] = submissionID
-				}
+			f.auditor.ExpectReply(submissionID, time.Now().UnixMilli())
+			cycle, _ := f.api.GetCycle(queryCtx, &pb.GetCycleRequest{SubmissionId: submissionID})
+			nowMS := time.Now().UnixMilli()
+			f.auditor.ObserveReply(submissionID, cycle, f.getReceiptTime(cycle, nowMS))
+			if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_PENDING &&
+				nowMS <= cycle.FirstTimeoutMs+(int64(cycle.HopCount)-1)*cycle.StaggerMs+outcomeBoundMS {
+				pending[index] = submissionID
 			}
 			return nil
 		})
