@@ -125,7 +125,9 @@ func (r *recorder) updateSecond(update func(second *Second, nowMS int64)) {
 // recordCounts counts a batch of events whose time, on this process's clock, is timeMS.
 func (r *recorder) recordCounts(ledger uint32, timeMS int64, added audit.Counts) {
 	r.updateSecond(func(second *Second, nowMS int64) {
-		r.eventLag.addDuration(r.startMS.Load() + nowMS - timeMS)
+		lagMS := r.startMS.Load() + nowMS - timeMS
+		r.eventLag.addDuration(lagMS)
+		second.EventLagMS = max(second.EventLagMS, lagMS)
 		second.ObligationsPosted += added.PostedObligations
 		second.ObligationsDischarged += added.DischargedObligations
 		if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.
@@ -173,7 +175,19 @@ func (r *recorder) recordFundedSettlement(fundableMS int64) {
 
 // recordLateness notes that the rows due from scheduledMS on are being sent now.
 func (r *recorder) recordLateness(scheduledMS int64) {
-	r.updateSecond(func(_ *Second, nowMS int64) { r.lateness.addDuration(nowMS - scheduledMS) })
+	r.updateSecond(func(second *Second, nowMS int64) {
+		r.lateness.addDuration(nowMS - scheduledMS)
+		second.SendLatenessMS = max(second.SendLatenessMS, nowMS-scheduledMS)
+	})
+}
+
+// recordPostingResult notes that a posting that was due at scheduledMS has its result now.
+func (r *recorder) recordPostingResult(ledger uint32, scheduledMS int64) {
+	r.updateSecond(func(second *Second, nowMS int64) {
+		if nowMS-scheduledMS > second.PostingLatencyMS {
+			second.PostingLatencyMS, second.SlowestLedger = nowMS-scheduledMS, ledger
+		}
+	})
 }
 
 func (r *recorder) recordRejection(code pb.ErrorCode) {

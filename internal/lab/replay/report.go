@@ -93,4 +93,10 @@ type Second struct {
 	CyclesRefunded        int64   `json:"cycles_refunded"`
 	Latency               Latency `json:"latency_ms"`
 	CPUCores              float64 `json:"cpu_cores"`
+	// These locate a stall: the second's highest send lateness, time to a sampled posting's result, and event lag.
+	SendLatenessMS   int64 `json:"send_lateness_ms"`
+	PostingLatencyMS int64 `json:"posting_latency_ms"`
+	EventLagMS       int64 `json:"event_lag_ms"`
+	// SlowestLedger is the ledger of that posting.
+	SlowestLedger uint32 `json:"slowest_ledger"`
 }

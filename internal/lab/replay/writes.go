@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -21,6 +22,8 @@ const (
 	// exceeds the SDK's retry interval, at most maxResendCount times.
 	resendDelay    = 250 * time.Millisecond
 	maxResendCount = 20
+	// One posting of each ledger is timed in each postingSampleIntervalMS.
+	postingSampleIntervalMS = 20
 )
 
 // writer sends writes through one pipeline for each ledger, so that an
@@ -31,6 +34,8 @@ type writer struct {
 	requestCount atomic.Int64
 	// unresolved counts each ledger's changes that may yet be sent again.
 	unresolved []sync.WaitGroup
+	// nextSampleMS is, by ledger, the at_ms from which the next posting is timed. It belongs to the caller of sendEvent.
+	nextSampleMS [audit.MaxLedgerCount]int64
 }
 
 func newWriter(r *run) *writer {
@@ -57,7 +62,15 @@ func (w *writer) sendEvent(ctx context.Context, event dayfile.Event) error {
 	if event.Action == dayfile.ActionAmend || event.Action == dayfile.ActionCancel {
 		return w.sendChange(ctx, event, 0)
 	}
-	return w.sendWrite(ctx, event.Ledger, w.createWrite(event))
+	write, ledger, atMS := w.createWrite(event), event.Ledger, event.AtMS
+	if event.Action != dayfile.ActionPost || atMS < w.nextSampleMS[ledger-1] {
+		return w.sendWrite(ctx, ledger, write)
+	}
+	w.nextSampleMS[ledger-1] = atMS + postingSampleIntervalMS
+	return w.pipelines[ledger-1].Send(ctx, write, func(result *pb.WriteResult) {
+		w.run.recorder.recordPostingResult(ledger, atMS)
+		w.observeResult(ledger, write, result)
+	})
 }
 
 func (w *writer) createWrite(event dayfile.Event) *pb.Write {
