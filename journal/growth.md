@@ -48,3 +48,19 @@ any shard, so found cycles scale fully.
 
 - The loss report of a restore read the backup's ledgers only, and would have omitted everything on an added one.
 - `FollowParticipant` from the tip would have started an added ledger at its tip too, whenever the stream happened to reopen.
+
+## Measurements
+
+The standard profile with one gateway, on a shared 32-core machine, one run of 50 s each. The audit ran throughout and passed.
+
+| Load | Added, with the command's duration | Cycles | p99 | Worst latency |
+|---|---|---|---|---|
+| `tiered-peak`, found cycles | shard 2.5 s, ledger 4.8 s, gateway 1.8 s, finder 2.9 s | 78,475 settled, none refused | 2.1 s | 2.9 s |
+| 2,000 submitted cycles/s | shard 2.5 s, ledger 4.5 s, gateway 1.8 s, shard 3.1 s | 100,042 settled, none refused | 1.9 s | 2.3 s |
+
+Between additions the first run's p99 was 1.05 s. A third run added a first finder under submitted cycles. It netted the debts
+that those cycles name, and 45,286 cycles were refused, nearly all as stale, as with any finder. The throughput of submitted
+cycles on added shards was not measured.
+
+The simulation adds shards in half of its runs. With the ownership check moved before the look-up of a known ID, 9 of its 60
+seeds fail.
