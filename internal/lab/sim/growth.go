@@ -7,7 +7,8 @@ import (
 	"github.com/cervane/cervane/internal/settlement/coordinator"
 )
 
-// drawAddedShards adds up to two shards, which run from the start. Each earlier shard learns of one at a time of its own.
+// drawAddedShards adds up to two shards, which run from the start. Each earlier shard learns of an added
+// shard at a separately drawn time.
 func (w *world) drawAddedShards() {
 	for range drawElement(w, []int{0, 0, 0, 1, 1, 2}) {
 		var err error

@@ -12,7 +12,8 @@ import (
 )
 
 var addableRoles = map[string]config.Role{
-	"ledger": config.RoleLedger, "shard": config.RoleCoordinator, "gateway": config.RoleGateway, "finder": config.RoleFinder,
+	"ledger": config.RoleLedger, "shard": config.RoleCoordinator,
+	"gateway": config.RoleGateway, "finder": config.RoleFinder,
 }
 
 func newClusterAddCommand() *cobra.Command {
@@ -32,8 +33,10 @@ command is interrupted, "cluster restart" completes the addition.`,
 		ValidArgs: []string{"ledger", "shard", "gateway", "finder"},
 	}
 	flag, flags := addClusterFlag(command), command.Flags()
-	flags.StringArrayVar(&addition.LedgerValues, "set", nil, "`KEY=VALUE` for a new ledger, such as currency=EUR; repeatable")
-	flags.StringSliceVar(&addition.Hosts, "hosts", nil, "one machine `name` for each new node (default: those with the fewest nodes)")
+	flags.StringArrayVar(&addition.LedgerValues, "set", nil,
+		"`KEY=VALUE` for a new ledger, such as currency=EUR; repeatable")
+	flags.StringSliceVar(&addition.Hosts, "hosts", nil,
+		"one machine `name` for each new node (default: those with the fewest nodes)")
 	flags.DurationVar(&addition.StartTimeout, "start-timeout", 30*time.Minute, "time to wait for the new nodes")
 	flags.DurationVar(&addition.NodeTimeout, "node-timeout", 5*time.Minute, "time that one restart may take")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {

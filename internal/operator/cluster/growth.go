@@ -104,7 +104,9 @@ func listAddedIDs(earlier, later config.Settings) []config.NodeID {
 	return slices.DeleteFunc(later.ListNodeIDs(), func(id config.NodeID) bool { return slices.Contains(earlierIDs, id) })
 }
 
-func (a *Access) writeLocalAddition(grown *config.Cluster, added []config.Node, hosts []string, ports *portReservations) (err error) {
+func (a *Access) writeLocalAddition(
+	grown *config.Cluster, added []config.Node, hosts []string, ports *portReservations,
+) (err error) {
 	if len(hosts) > 0 {
 		return fmt.Errorf("hosts=%v: a local cluster runs on this machine only", hosts)
 	}

@@ -131,7 +131,8 @@ func TestGrowthUnderLoadThenRestore(t *testing.T) {
 	}
 
 	lostLedgers := map[uint32]bool{}
-	loss, err := started.MeasureLoss(t.Context(), earlierBackup, func(event cluster.LostEvent) { lostLedgers[event.Ledger] = true })
+	loss, err := started.MeasureLoss(t.Context(), earlierBackup,
+		func(event cluster.LostEvent) { lostLedgers[event.Ledger] = true })
 	if err != nil || len(loss.UnreadLedgers) > 0 || !lostLedgers[4] {
 		t.Errorf("MeasureLoss = %+v, %v on ledgers %v; expected a loss on the added ledger 4", loss, err, lostLedgers)
 	}
@@ -186,7 +187,8 @@ func TestGrowthOnSeparateHosts(t *testing.T) {
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
-	created, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
+	created, err := cluster.Initialize(directory, deployment,
+		[]string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
 	requireNoError(t, err)
 	superviseNodes := func(nodes []config.Node) {
 		for _, node := range nodes {

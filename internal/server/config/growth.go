@@ -60,7 +60,8 @@ func (s Settings) ValidateGrowth(next Settings) error {
 
 func (s Settings) validateAddedCounts() error {
 	if s.GetInitialLedgerCount() < 1 || s.GetInitialShardCount() < 1 {
-		return fmt.Errorf("added_ledger_count=%d and added_shard_count=%d: expected less than ledger_count=%d and shard_count=%d",
+		return fmt.Errorf(
+			"added_ledger_count=%d and added_shard_count=%d: expected less than ledger_count=%d and shard_count=%d",
 			s.AddedLedgerCount, s.AddedShardCount, s.LedgerCount, s.ShardCount)
 	}
 	return nil

@@ -30,7 +30,9 @@ type ledgerRole struct {
 
 func startLedger(environment *Environment) error {
 	// The state has room for every ledger that can be added. Gateways and shards refuse one that does not exist.
-	ledgerConfig := ledger.Config{ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID}
+	ledgerConfig := ledger.Config{
+		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
+	}
 	role := &ledgerRole{
 		environment: environment,
 		state:       ledger.New(ledgerConfig),
