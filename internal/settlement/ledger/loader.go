@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,7 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -23,6 +20,8 @@ import (
 type Loader struct {
 	target, loaded *Ledger
 	lastSequence   uint64
+	// decoded is reused for each block of obligations.
+	decoded []loadedObligation
 }
 
 // NewLoader returns a loader whose FinishLoading replaces the state of target.
@@ -69,67 +68,6 @@ func (d *Loader) LoadAccount(source *pb.Account) error {
 	target.selfLocking, target.suspended, target.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
 	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
 	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
-	return nil
-}
-
-// LoadObligation adds the next open obligation. lastPaymentCursor is 0 if the journal has no payment of it.
-func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
-	loaded := obligation{
-		debtor: d.loaded.accounts.findNumber(message.Debtor), creditor: d.loaded.accounts.findNumber(message.Creditor),
-		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
-		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
-		lastPaymentCursor: lastPaymentCursor,
-	}
-	if message.CancelRequested {
-		loaded.flags = flagCancelRequested
-	}
-	return d.addObligation(&loaded, message.Id, nil)
-}
-
-func (d *Loader) addObligation(loaded *obligation, id string, attributes []byte) error {
-	l := d.loaded
-	switch accountCount := uint32(l.accounts.getCount()); {
-	case uint32(loaded.debtor) >= accountCount || uint32(loaded.creditor) >= accountCount || loaded.debtor == loaded.creditor:
-		return fmt.Errorf("obligation id=%q has debtor=%d and creditor=%d, expected two of %d accounts",
-			id, loaded.debtor, loaded.creditor, accountCount)
-	case len(id) == 0 || len(id) > swap.MaxIDBytes || loaded.sequence <= d.lastSequence:
-		return fmt.Errorf("obligation id=%.32q has sequence=%d, expected 1 to %d bytes and more than %d",
-			id, loaded.sequence, swap.MaxIDBytes, d.lastSequence)
-	}
-	d.lastSequence = loaded.sequence
-	l.storeObligation(loaded, machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), id), id, attributes)
-	return nil
-}
-
-// loadObligations adds a block that appendObligation has encoded.
-func (d *Loader) loadObligations(block []byte) error {
-	isTruncated := false
-	readNumber := func() int64 {
-		value, size := binary.Uvarint(block)
-		block, isTruncated = block[max(size, 0):], isTruncated || size <= 0
-		return int64(value)
-	}
-	for previous := (obligation{}); len(block) > 0; {
-		flags := readNumber()
-		loaded := obligation{
-			flags:    obligationFlags(flags >> 1),
-			sequence: previous.sequence + uint64(readNumber()), postedAtMS: previous.postedAtMS + readNumber(),
-			debtor: int32(readNumber()), creditor: int32(readNumber()), postedAmount: readNumber(),
-		}
-		idLength, attributesLength := int(uint8(readNumber())), int(min(uint64(readNumber()), compact.MaxTextBytes/2))
-		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
-			loaded.amount, loaded.pending, loaded.settled = readNumber(), readNumber(), readNumber()
-			loaded.cancelled, loaded.lastPaymentCursor = readNumber(), uint64(readNumber())
-		}
-		if isTruncated || idLength+attributesLength > len(block) {
-			return errors.New("a block ends within an obligation")
-		}
-		id, attributes := compact.AliasString(block[:idLength]), block[idLength:][:attributesLength]
-		if err := d.addObligation(&loaded, id, attributes); err != nil {
-			return err
-		}
-		block, previous = block[idLength+attributesLength:], loaded
-	}
 	return nil
 }
 

@@ -52,6 +52,35 @@ func (l *Ledger) prefetchWrites(writes []wire.Write, postKeys []machine.IDKey) {
 		l.obligations.index.Prefetch(&s.prefetcher,
 			hashObligation(parties.numbers[sideDebtor], writes[parties.commandIndex].Post.ID))
 	}
+	if count := len(s.parties); count > 0 {
+		l.obligations.records.PrefetchFree(&s.prefetcher, count)
+		l.obligations.texts.PrefetchFree(&s.prefetcher, idOffset+len(writes[s.parties[0].commandIndex].Post.ID), count)
+		l.pairs.records.PrefetchFree(&s.prefetcher, count)
+	}
+	l.prefetchNewDebts()
+}
+
+// prefetchLoaded is prefetchWrites for a snapshot's obligations, whose accounts exist.
+func (l *Ledger) prefetchLoaded(batch []loadedObligation) {
+	s := l.startPrefetching()
+	for index := range batch {
+		source := &batch[index]
+		s.parties = append(s.parties, prefetchedParties{numbers: [sideCount]int32{source.debtor, source.creditor}})
+		compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.debtor))
+		compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.creditor))
+		l.pairs.index.Prefetch(&s.prefetcher, hashPair(source.debtor, source.creditor))
+		l.obligations.index.Prefetch(&s.prefetcher, hashObligation(source.debtor, source.id))
+	}
+	s.prefetcher.Flush()
+	for _, parties := range s.parties {
+		s.prefetcher.PrefetchString(l.accounts.getName(parties.numbers[sideDebtor]))
+	}
+	l.prefetchNewDebts()
+}
+
+// prefetchNewDebts loads what a new obligation of each of the parties is linked to.
+func (l *Ledger) prefetchNewDebts() {
+	s := &l.prefetching
 	s.prefetcher.Flush()
 	for _, parties := range s.parties {
 		index := l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor]))
@@ -62,11 +91,6 @@ func (l *Ledger) prefetchWrites(writes []wire.Write, postKeys []machine.IDKey) {
 				l.prefetchPair(l.accounts.records.Get(number).firstPairs[side])
 			}
 		}
-	}
-	if count := len(s.parties); count > 0 {
-		l.obligations.records.PrefetchFree(&s.prefetcher, count)
-		l.obligations.texts.PrefetchFree(&s.prefetcher, idOffset+len(writes[s.parties[0].commandIndex].Post.ID), count)
-		l.pairs.records.PrefetchFree(&s.prefetcher, count)
 	}
 	l.prefetchPairs()
 	l.prefetchTreeEdges(childNewer)

@@ -57,6 +57,10 @@ func (l *Ledger) queueForPeers(state *swapState, queued wire.Reveal) {
 	ledgers := wire.NewLedgerSet(state.getLedgers()...) &^ wire.NewLedgerSet(l.config.ID)
 	for ; ledgers != 0; ledgers &= ledgers - 1 {
 		destination := &l.peers[bits.TrailingZeros64(uint64(ledgers))+1]
+		if count := len(destination.reveals); count == cap(destination.reveals) {
+			// Acknowledgements cut off the front, so append's smaller steps would copy each reveal several times.
+			destination.reveals = append(make([]wire.Reveal, 0, 3*count+1), destination.reveals...)
+		}
 		destination.reveals = append(destination.reveals, queued)
 	}
 }

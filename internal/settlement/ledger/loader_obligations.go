@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// loadedObligation is an obligation whose text is not stored yet.
+type loadedObligation struct {
+	obligation
+	id         string
+	attributes []byte
+}
+
+// LoadObligation adds the next open obligation, which has no attributes and no hold.
+// lastPaymentCursor is 0 if the journal has no payment of it.
+func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64) error {
+	loaded := loadedObligation{id: message.Id, obligation: obligation{
+		debtor: d.loaded.accounts.findNumber(message.Debtor), creditor: d.loaded.accounts.findNumber(message.Creditor),
+		amount: message.Amount, pending: message.Pending, settled: message.Settled, cancelled: message.Cancelled,
+		postedAmount: message.PostedAmount, postedAtMS: message.PostedAtMs, sequence: message.Sequence,
+		lastPaymentCursor: lastPaymentCursor,
+	}}
+	if message.CancelRequested {
+		loaded.flags = flagCancelRequested
+	}
+	return d.addObligations([]loadedObligation{loaded})
+}
+
+func (d *Loader) addObligations(obligations []loadedObligation) error {
+	l := d.loaded
+	for batch := range slices.Chunk(obligations, prefetchBatchSize) {
+		for index := range batch {
+			if err := d.checkNextObligation(&batch[index]); err != nil {
+				return err
+			}
+		}
+		l.prefetchLoaded(batch)
+		for index := range batch {
+			loaded := &batch[index]
+			key := machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), loaded.id)
+			l.storeObligation(&loaded.obligation, key, loaded.id, loaded.attributes)
+		}
+	}
+	return nil
+}
+
+func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
+	switch accountCount := uint32(d.loaded.accounts.getCount()); {
+	case max(uint32(loaded.debtor), uint32(loaded.creditor)) >= accountCount || loaded.debtor == loaded.creditor:
+		return fmt.Errorf("obligation id=%q has debtor=%d and creditor=%d, expected two of %d accounts",
+			loaded.id, loaded.debtor, loaded.creditor, accountCount)
+	case loaded.id == "" || len(loaded.id) > swap.MaxIDBytes || loaded.sequence <= d.lastSequence:
+		return fmt.Errorf("obligation id=%.32q has sequence=%d, expected 1 to %d bytes and more than %d",
+			loaded.id, loaded.sequence, swap.MaxIDBytes, d.lastSequence)
+	}
+	d.lastSequence = loaded.sequence
+	return nil
+}
+
+// loadObligations adds a block that appendObligation has encoded.
+func (d *Loader) loadObligations(block []byte) error {
+	isTruncated := false
+	readNumber := func() int64 {
+		value, size := binary.Uvarint(block)
+		block, isTruncated = block[max(size, 0):], isTruncated || size <= 0
+		return int64(value)
+	}
+	d.decoded = d.decoded[:0]
+	for previous := (obligation{}); len(block) > 0; {
+		flags := readNumber()
+		loaded := obligation{
+			flags:    obligationFlags(flags >> 1),
+			sequence: previous.sequence + uint64(readNumber()), postedAtMS: previous.postedAtMS + readNumber(),
+			debtor: int32(readNumber()), creditor: int32(readNumber()), postedAmount: readNumber(),
+		}
+		idLength, attributesLength := int(uint8(readNumber())), int(min(uint64(readNumber()), compact.MaxTextBytes/2))
+		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
+			loaded.amount, loaded.pending, loaded.settled = readNumber(), readNumber(), readNumber()
+			loaded.cancelled, loaded.lastPaymentCursor = readNumber(), uint64(readNumber())
+		}
+		if isTruncated || idLength+attributesLength > len(block) {
+			return errors.New("a block ends within an obligation")
+		}
+		d.decoded = append(d.decoded, loadedObligation{
+			obligation: loaded, id: compact.AliasString(block[:idLength]), attributes: block[idLength:][:attributesLength],
+		})
+		block, previous = block[idLength+attributesLength:], loaded
+	}
+	return d.addObligations(d.decoded)
+}
