@@ -107,7 +107,7 @@ func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerRes
 	attributes.DueAtMS = post.Attributes.DueAtMS
 	if l.accounts.getName(open.creditor) != post.Creditor || open.postedAmount != post.Amount ||
 		attributes != post.Attributes {
-		return l.rejectOtherDebt(l.fillObligation(open, text, &pb.Obligation{}))
+		return l.rejectOtherDebt(post, l.fillObligation(open, text, &pb.Obligation{}))
 	}
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }

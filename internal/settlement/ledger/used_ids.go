@@ -180,7 +180,7 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 			return &pb.LedgerResult{Duplicate: true, ObligationState: state}
 		}
 		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {
-			return l.rejectOtherDebt(closed)
+			return l.rejectOtherDebt(command, closed)
 		}
 		return l.rejectConflict(command.Debtor, command.ID)
 	}
@@ -196,12 +196,15 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 	return addNextAttempt(result, record.Detail)
 }
 
-func (l *Ledger) rejectOtherDebt(existing *pb.Obligation) *pb.LedgerResult {
-	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d "+
-			"(value_date=%q, reference=%q, counterparty_id=%q)",
-		existing.Id, existing.Debtor, l.config.ID, existing.Creditor, existing.PostedAmount,
-		existing.ValueDate, existing.Reference, existing.CounterpartyId)
+func (l *Ledger) rejectOtherDebt(command *wire.Post, existing *pb.Obligation) *pb.LedgerResult {
+	result := newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		"id=%q of debtor=%q was posted on ledger=%d with creditor=%q and amount=%d",
+		existing.Id, existing.Debtor, l.config.ID, existing.Creditor, existing.PostedAmount)
+	if existing.Creditor == command.Creditor && existing.PostedAmount == command.Amount {
+		result.Error.Message += fmt.Sprintf(", but with value_date=%q, reference=%q and counterparty_id=%q",
+			existing.ValueDate, existing.Reference, existing.CounterpartyId)
+	}
+	return result
 }
 
 // recordRejectedPost makes rejection final for this attempt and the earlier ones, unless it is retryable.
