@@ -49,7 +49,8 @@ All on a 32-core machine with a load average of 20-90 from other work.
 | `cervane audit`, 2.1 million events, `GOMAXPROCS=2`, three runs | 9.28, 9.43 and 9.52 s; 7.6 µs of CPU an event, so 2.3 cores at 300,000 events/s |
 | Its profile | 41% checks of ledger events (12% of the total is map probing), 22% decoding, 14% reading the HTTP/2 body, 8% collection |
 
-The profile is flat and the budget of 2-3 cores is met, so nothing was tuned.
+The profile is flat and the budget of 2-3 cores is met, so nothing was tuned. A higher rate later required
+[a faster design](audit-throughput.md).
 
 ## What it found
 

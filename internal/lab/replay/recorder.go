@@ -85,7 +85,8 @@ type recorder struct {
 func newRecorder(format dayfile.Format, length time.Duration) *recorder {
 	ledgerCount := len(format.DecimalPlaces)
 	return &recorder{
-		format: format, steadyFromSecond: GetRampUpSeconds(length), steadyUntilSecond: int(length.Round(time.Second).Seconds()),
+		format:           format,
+		steadyFromSecond: GetRampUpSeconds(length), steadyUntilSecond: int(length.Round(time.Second).Seconds()),
 		valuePosted: make([]money.Total, ledgerCount), valueCleared: make([]money.Total, ledgerCount),
 		outcomes: map[string]int64{"SETTLED": 0, "REFUSED": 0, "REFUNDED": 0},
 		refusals: map[string]int64{}, rejections: map[string]int64{},

@@ -98,7 +98,8 @@ func TestVariationsChangeTheDayOverTime(t *testing.T) {
 	isBetweenTopDealers := func(d debt) bool { return max(d.debtor, d.creditor) < 10 }
 	first, last := computeShare(seconds[0], isBetweenTopDealers), computeShare(seconds[9], isBetweenTopDealers)
 	if first < 0.15 || last > 0.005 {
-		t.Errorf("share between the top 10 dealers went from %.3f to %.3f, expected from over 0.15 to under 0.005", first, last)
+		t.Errorf("share between the top 10 dealers went from %.3f to %.3f, expected from over 0.15 to under 0.005",
+			first, last)
 	}
 }
 

@@ -30,7 +30,8 @@ type Point struct {
 
 // NewBursts returns a variation of the rate that is factor for the last length of each period, and 1 otherwise.
 func NewBursts(factor float64, length, period time.Duration) Variation {
-	return Variation{Name: "rate", Points: []Point{{0, 1}, {period - length, 1}, {period - length, factor}, {period, factor}}}
+	start := period - length
+	return Variation{Name: "rate", Points: []Point{{0, 1}, {start, 1}, {start, factor}, {period, factor}}}
 }
 
 // ParseVariation reads the form NAME=OFFSET:FACTOR,OFFSET:FACTOR,... that String writes.

@@ -113,7 +113,8 @@ func TestBacklogHasNoCycle(t *testing.T) {
 
 func TestWrittenFilesLoadWithGrossFunding(t *testing.T) {
 	directory, reader := t.TempDir(), dayfile.NewStandardFormat().NewReader(dayfile.ReadOptions{})
-	summary, err := createGenerator(t, func(p *Parameters) { p.Rate, p.BacklogCount = 100, 500 }).WriteFiles(t.Context(), directory)
+	generator := createGenerator(t, func(p *Parameters) { p.Rate, p.BacklogCount = 100, 500 })
+	summary, err := generator.WriteFiles(t.Context(), directory)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,7 +26,8 @@ func List(seed uint64) []Benchmark {
 		load.Seed = seed
 		return load
 	}
-	peak, tiered, sparse := createLoad(workload.ShapeChains), createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
+	peak := createLoad(workload.ShapeChains)
+	tiered, sparse := createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
 	tiered.Rate, tiered.Duration, sparse.Duration = 120_000, fullDuration, fullDuration
 	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered, sparse),
 		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak))

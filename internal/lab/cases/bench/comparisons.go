@@ -22,7 +22,8 @@ func executePostingOverload(ctx context.Context, s *session) error {
 	if halfSeconds < 2*rampUpSeconds {
 		return fmt.Errorf("duration=%s, expected at least %d s", load.Duration, 4*rampUpSeconds)
 	}
-	overload := workload.NewBursts(postingOverloadFactor, load.Duration-time.Duration(halfSeconds)*time.Second, load.Duration)
+	overloadLength := load.Duration - time.Duration(halfSeconds)*time.Second
+	overload := workload.NewBursts(postingOverloadFactor, overloadLength, load.Duration)
 	load.Variations = append(slices.Clip(load.Variations), overload)
 	report, err := s.replayLoad(ctx, s.name, load)
 	if err != nil {

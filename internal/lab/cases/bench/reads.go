@@ -39,7 +39,8 @@ func getError[Response any](_ Response, err error) error { return err }
 
 var readKinds = []readKind{
 	{"obligation", func(ctx context.Context, api *client.Client, s readSubject) error {
-		return getError(api.GetObligation(ctx, &pb.GetObligationRequest{Ledger: s.ledger, Debtor: s.payer, Id: s.obligationID}))
+		request := &pb.GetObligationRequest{Ledger: s.ledger, Debtor: s.payer, Id: s.obligationID}
+		return getError(api.GetObligation(ctx, request))
 	}},
 	{"account", func(ctx context.Context, api *client.Client, s readSubject) error {
 		return getError(api.GetAccount(ctx, &pb.GetAccountRequest{Ledger: s.ledger, Participant: s.payer}))
@@ -78,7 +79,9 @@ type readLoad struct {
 }
 
 func newReadLoad(load Load) *readLoad {
-	return &readLoad{perSecond: load.ReadsPerSecond, length: load.Duration, latencies: make([][]time.Duration, len(readKinds))}
+	return &readLoad{
+		perSecond: load.ReadsPerSecond, length: load.Duration, latencies: make([][]time.Duration, len(readKinds)),
+	}
 }
 
 func (r *readLoad) observeOutcome(cycle *pb.Cycle) {
