@@ -95,7 +95,7 @@ type Finder struct {
 func New(config Config) *Finder {
 	f := &Finder{
 		config:             config,
-		minWorkerScanCount: stepScanCount / 2,
+		minWorkerScanCount: stepScanCount / 6,
 		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),

@@ -71,13 +71,13 @@ func (w *windowState) unindexPosting(index int32) {
 	removed.amount, removed.isIndexed = 0, [2]bool{}
 }
 
-// netMatchingCycles plans the cycles of equal amounts that new postings have completed. A candidate
-// that finds no capacity is left to the general search.
+// netMatchingCycles plans the cycles of equal amounts that new postings have completed.
 func (f *Finder) netMatchingCycles() {
-	for candidates := &f.window.candidates; candidates.GetLength() > 0; {
-		index := candidates.PopLargest()
+	candidates := &f.window.candidates
+	for candidates.GetLength() > 0 && (!f.isActive || f.hasCapacity(shareAll)) {
+		index := candidates.popElement(false)
 		match := matchSearch{finder: f, amount: f.window.postings.Get(index).amount}
-		if match.amount == 0 || !f.hasCapacity(shareAll) || !match.extendPath(index) {
+		if match.amount == 0 || !f.isActive || !match.extendPath(index) {
 			continue
 		}
 		f.startCycle(&match.route, match.amount, match.amount)

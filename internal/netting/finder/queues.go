@@ -36,18 +36,18 @@ const (
 	markIncomplete
 )
 
-// searchQueue yields large amounts first.
-type searchQueue struct {
-	graph.SizeQueue[queuedSearch]
-	popCount int
-}
-
 type queuedSearch struct {
 	search
 	amount int64
 }
 
-func (q *searchQueue) popSearch(takesOldest bool) queuedSearch {
+// fairQueue yields large amounts first.
+type fairQueue[T any] struct {
+	graph.SizeQueue[T]
+	popCount int
+}
+
+func (q *fairQueue[T]) popElement(takesOldest bool) T {
 	if q.popCount++; takesOldest || q.popCount%oldestPopInterval == 0 {
 		return q.PopOldest()
 	}
@@ -58,9 +58,9 @@ func (q *searchQueue) popSearch(takesOldest bool) queuedSearch {
 type schedule struct {
 	// quiet and busy hold the searches with a scan limit, and get equal turns. A search is
 	// quiet if few others concern its participants, so a bulk import does not delay the other firms.
-	quiet, busy searchQueue
+	quiet, busy fairQueue[queuedSearch]
 	// deferred holds the searches that have reached that limit, or that a job has left.
-	deferred searchQueue
+	deferred fairQueue[queuedSearch]
 	// incomplete holds the searches that ran without a ledger, until one becomes usable.
 	incomplete []queuedSearch
 	// standby replaces quiet and busy in a standby.

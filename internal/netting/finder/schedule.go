@@ -3,7 +3,6 @@ package finder
 import (
 	"slices"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -12,7 +11,7 @@ const (
 	// firstScanLimit keeps a search around hubs from delaying the other debts.
 	firstScanLimit = 8_000
 	// stepScanCount is the work of one worker in one call of Plan.
-	stepScanCount = 1_000_000
+	stepScanCount = 2_000_000
 	// minTaskScanCount is the cost of a search apart from its scans.
 	minTaskScanCount = 250
 	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS, which is about a
@@ -79,18 +78,18 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.advanceBackOffs()
 	f.maintainStandbyQueue()
 	if schedule.stepCount++; schedule.stepCount%oldestFirstInterval == 0 {
-		f.runLimitedSearches(shareAll, true)
+		f.runSearches(f.takeLimitedTasks(schedule.tasks[:0], shareAll, true))
 		f.followPlan(shareAll, reservedTaskCount)
 	}
 	f.netMatchingCycles()
 	f.closeWindow()
 	f.startJobIfDue()
-	f.runLimitedSearches(shareSearch, false)
+	share := shareSearch
 	if !f.hasCapacity(shareSearch) {
-		f.runLimitedSearches(shareAll, false)
+		share = shareAll
 	}
+	f.runSearches(f.takeLimitedTasks(f.takeDeferredTasks(schedule.tasks[:0]), share, false))
 	f.followPlan(shareBackground, stepCycleCount)
-	f.runDeferredSearches()
 	f.graph.RemoveEmptyPairs()
 	started := slices.Clone(f.cycles.started)
 	f.cycles.started = f.cycles.started[:0]
@@ -102,95 +101,113 @@ func (f *Finder) canSearchLimited() bool {
 	return f.schedule.getLimitedCount() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.startedAtMS+maxPlanWaitMS)
 }
 
+// isQuiet reports whether no search with a scan limit has been due for a while.
 func (f *Finder) isQuiet() bool {
-	return f.nowMS >= f.schedule.lastLimitedStepMS+quietPeriodMS
+	return f.nowMS >= f.schedule.lastLimitedStepMS+quietPeriodMS && f.schedule.getLimitedCount() == 0
+}
+
+// getLimitedTaskCount returns the number of searches with a scan limit that fill a step.
+func (f *Finder) getLimitedTaskCount() int {
+	return len(f.workers) * stepScanCount / max(f.schedule.meanScanCounts[0], minTaskScanCount)
 }
 
 func (f *Finder) canSearchDeferred() bool {
-	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() && f.schedule.getLimitedCount() == 0 &&
-		(f.isQuiet() || f.schedule.deferredScanCredit > 0)
+	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() &&
+		(f.isQuiet() || f.schedule.deferredScanCredit > 0 && f.schedule.getLimitedCount() < f.getLimitedTaskCount())
 }
 
-// runLimitedSearches serves the quiet and the busy queue in turns.
-func (f *Finder) runLimitedSearches(share capacityShare, takesOldest bool) {
-	schedule := &f.schedule
-	if !f.canSearchLimited() || !f.hasCapacity(share) {
-		return
+// takeLimitedTasks appends searches from the quiet and the busy queue in turns.
+func (f *Finder) takeLimitedTasks(tasks []task, share capacityShare, takesOldest bool) []task {
+	schedule, taskCount := &f.schedule, f.getLimitedTaskCount()
+	if !f.canSearchLimited() {
+		return tasks
 	}
-	taskCount := len(f.workers) * stepScanCount / max(schedule.meanScanCounts[0], minTaskScanCount)
-	if share == shareAll {
+	if schedule.lastLimitedStepMS = f.nowMS; share == shareAll {
 		taskCount = reservedTaskCount
 	}
-	taskCount = min(taskCount, f.getCapacity(share))
-	tasks := schedule.tasks[:0]
-	for turn := 0; len(tasks) < taskCount && schedule.getLimitedCount() > 0; turn++ {
+	for turn := range min(taskCount, f.getCapacity(share), schedule.getLimitedCount()) {
 		queue := &schedule.quiet
 		if queue.GetLength() == 0 || schedule.busy.GetLength() > 0 && turn%2 == 1 {
 			queue = &schedule.busy
 		}
-		tasks = append(tasks, task{queuedSearch: queue.popSearch(takesOldest)})
-		f.countQueued(tasks[len(tasks)-1].search, -1)
+		tasks = append(tasks, task{queuedSearch: queue.popElement(takesOldest), share: share})
 	}
-	schedule.lastLimitedStepMS = f.nowMS
-	f.runSearches(tasks, markQueued, share)
+	return tasks
 }
 
-func (f *Finder) runDeferredSearches() {
-	schedule := &f.schedule
-	if !f.canSearchDeferred() || !f.hasCapacity(shareBackground) {
-		return
+func (f *Finder) takeDeferredTasks(tasks []task) []task {
+	schedule, scanCount := &f.schedule, len(f.workers)*stepScanCount/2
+	if !f.canSearchDeferred() {
+		return tasks
 	}
-	scanCount := len(f.workers) * stepScanCount
 	if !f.isQuiet() {
 		scanCount = min(scanCount, schedule.deferredScanCredit)
 	}
 	taskCount := 1 + scanCount/max(schedule.meanScanCounts[1], firstScanLimit/8)
-	tasks := schedule.tasks[:0]
 	for range min(taskCount, f.getCapacity(shareBackground), schedule.deferred.GetLength()) {
-		tasks = append(tasks, task{queuedSearch: schedule.deferred.popSearch(false)})
+		tasks = append(tasks, task{queuedSearch: schedule.deferred.popElement(false), isDeferred: true, share: shareBackground})
 	}
-	firstNumber := f.cycles.getNextNumber()
-	scanCount = f.runSearches(tasks, markDeferred, shareBackground)
-	f.batch.deferredScanCount += scanCount
-	if !f.isQuiet() {
-		schedule.deferredScanCredit += cycleScanCredit*int(f.cycles.getNextNumber()-firstNumber) - scanCount
-	}
+	return tasks
 }
 
-// runSearches runs tasks, which had mark, queues those again that have not ended, and returns their work.
-func (f *Finder) runSearches(tasks []task, mark searchMarks, share capacityShare) (scanCount int) {
-	schedule, scanLimit, meanScanCount := &f.schedule, firstScanLimit, &f.schedule.meanScanCounts[0]
-	if schedule.tasks = tasks; mark == markDeferred {
-		scanLimit, meanScanCount = graph.MaxScanLimit, &schedule.meanScanCounts[1]
+// getClass returns the index of the task in schedule.meanScanCounts, and the mark that it has while it is queued.
+func (t *task) getClass() (index int, mark searchMarks) {
+	if t.isDeferred {
+		return 1, markDeferred
 	}
-	live := tasks[:0]
+	return 0, markQueued
+}
+
+// runSearches runs tasks that have just left their queues.
+func (f *Finder) runSearches(tasks []task) {
+	f.schedule.tasks = tasks
+	live, expectedScanCount := tasks[:0], 0
 	for batch := range slices.Chunk(tasks, prefetchCount) {
-		for _, next := range batch {
-			if next.Creditor != compact.None {
-				f.graph.PrefetchPair(&f.prefetcher, next.Pair)
-			}
+		for index := range batch {
+			f.graph.PrefetchPair(&f.prefetcher, batch[index].Pair)
 		}
 		f.prefetcher.Flush()
 		for _, next := range batch {
+			class, mark := next.getClass()
+			if !next.isDeferred {
+				f.countQueued(next.search, -1)
+			}
 			if f.removeMark(next.search, mark) {
 				live = append(live, next)
+				expectedScanCount += max(f.schedule.meanScanCounts[class], minTaskScanCount)
 			}
 		}
 	}
-	if len(live) == 0 {
-		return 0
+	if len(live) > 0 {
+		f.runWorkers(live, expectedScanCount)
+		f.finishTasks(live)
 	}
-	scanCount = f.runWorkers(live, scanLimit, share, len(live)*max(*meanScanCount, minTaskScanCount))
-	*meanScanCount = (3**meanScanCount + scanCount/len(live)) / 4
-	for _, done := range live {
+}
+
+// finishTasks accounts for the work of tasks, and queues those again that have not ended.
+func (f *Finder) finishTasks(tasks []task) {
+	schedule, isQuiet := &f.schedule, f.isQuiet()
+	var taskCounts, scanCounts [2]int
+	for index := range tasks {
+		done := &tasks[index]
+		class, _ := done.getClass()
+		taskCounts[class]++
+		if scanCounts[class] += done.scanCount; done.isDeferred && !isQuiet {
+			schedule.deferredScanCredit += cycleScanCredit*done.cycleCount - done.scanCount
+		}
 		switch {
-		case done.outcome == graph.OutcomeFound && mark == markQueued:
+		case done.outcome == graph.OutcomeFound && !done.isDeferred:
 			f.queueSearch(done.search, done.amount)
-		case done.outcome == graph.OutcomeFound || done.outcome == graph.OutcomeLimited && mark == markQueued:
+		case done.outcome == graph.OutcomeFound || done.outcome == graph.OutcomeLimited && !done.isDeferred:
 			f.deferSearch(done.queuedSearch)
 		case f.loadedLedgers != f.usableLedgers && f.addMark(done.search, markIncomplete):
 			schedule.incomplete = append(schedule.incomplete, done.queuedSearch)
 		}
 	}
-	return scanCount
+	f.batch.deferredScanCount += scanCounts[1]
+	for class, taskCount := range taskCounts {
+		if taskCount > 0 {
+			schedule.meanScanCounts[class] = (3*schedule.meanScanCounts[class] + scanCounts[class]/taskCount) / 4
+		}
+	}
 }

@@ -50,7 +50,7 @@ type windowState struct {
 	// index maps a participant and an amount to twice the index of a posting, plus 1 if the participant is its creditor.
 	index compact.HashIndex
 	// candidates holds the postings that may complete a cycle of equal amounts.
-	candidates                graph.SizeQueue[int32]
+	candidates                fairQueue[int32]
 	lastArrivalMS, stallEndMS int64
 
 	// Scratch memory.
@@ -70,7 +70,11 @@ func (f *Finder) addPosting(changed debt, amount int64) {
 // closeWindow adds the waiting postings to the graph once the oldest has waited for the netting window.
 func (f *Finder) closeWindow() {
 	window, windowMS := &f.window, f.config.NettingWindow.Milliseconds()
-	window.dueIndexes = window.takeDuePostings(window.dueIndexes[:0], &window.extensions, f.nowMS-f.getExtensionMS())
+	// Chains that wait for capacity stay whole: the general search would take several times the legs.
+	extensionMS := f.getExtensionMS()
+	if window.dueIndexes = window.dueIndexes[:0]; window.candidates.GetLength() == 0 {
+		window.dueIndexes = window.takeDuePostings(window.dueIndexes, &window.extensions, f.nowMS-extensionMS)
+	}
 	oldestMS := int64(math.MaxInt64)
 	for ledger := range window.queues {
 		if queue := &window.queues[ledger]; queue.GetLength() > 0 {

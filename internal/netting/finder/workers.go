@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,10 +11,15 @@ import (
 )
 
 const (
-	// maxTaskCycleCount keeps one large debt from delaying a step. Its search continues in a later one.
-	maxTaskCycleCount = 32
-	// A worker takes up to maxChunkSize tasks at once and prefetches them, if it still gets minChunkCount turns.
-	maxChunkSize, minChunkCount = 16, 8
+	// A task that has had maxTaskRoundCount rounds or maxTaskScanCount scans continues in a later step,
+	// so that one large debt does not delay the others.
+	maxTaskRoundCount = 32
+	maxTaskScanCount  = 300_000
+	// A worker finds one cycle for each of up to maxRoundSize tasks, and commits them together. That
+	// overlaps their cache misses and keeps the workers from queuing for the lock. In a small
+	// graph the cycles would share debts, so a round has one task for every debtsPerTask debts.
+	maxRoundSize = 12
+	debtsPerTask = 10_000
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
 )
@@ -22,141 +28,178 @@ const (
 type task struct {
 	queuedSearch
 	// outcome is graph.OutcomeFound if the search stopped although more cycles may exist.
-	outcome graph.Outcome
+	outcome    graph.Outcome
+	isDeferred bool
+	// share is the capacity that its cycles may use.
+	share                 capacityShare
+	scanCount, cycleCount int
 }
 
-// worker searches the graph without a lock, and commits each of its cycles under Finder.commitMutex.
+// runningTask is a task that a worker has taken.
+type runningTask struct {
+	*task
+	// ledgers holds the usable ledgers of the currencies that remain to be searched.
+	ledgers    graph.LedgerSet
+	roundCount int
+	// skipsLookUp is true after a cycle of two hops has turned out not to be fundable.
+	skipsLookUp bool
+	// The cycle of this round is on cycleLedgers. isRouted is false if one of its pairs has been emptied.
+	cycleLedgers graph.LedgerSet
+	isRouted     bool
+	route        Route
+	choices      ledgerChoices
+}
+
+// taskBatch is the work that the workers of one step share.
+type taskBatch struct {
+	tasks      []task
+	takenCount atomic.Int64
+	roundSize  int
+}
+
+// worker searches the graph without a lock, and commits its cycles under Finder.commitMutex.
 // Commits only remove cycles, so they invalidate no other worker's proof that there is none.
 type worker struct {
 	finder     *Finder
 	searcher   *pairgraph.Searcher
 	prefetcher compact.Prefetcher
-	scanLimit  int
-	share      capacityShare
+	running    []runningTask
 	// The padding keeps the workers from writing to a common cache line.
 	_ [128]byte
 }
 
-// runWorkers runs tasks on as many goroutines as expectedScanCount pays for, and returns their work.
-func (f *Finder) runWorkers(tasks []task, scanLimit int, share capacityShare, expectedScanCount int) (scanCount int) {
+// runWorkers runs tasks on as many goroutines as expectedScanCount pays for.
+func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
 	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/f.minWorkerScanCount), 1)]
-	chunkSize := min(1+len(tasks)/len(workers)/minChunkCount, maxChunkSize)
-	var takenCount atomic.Int64
+	batch := &taskBatch{tasks: tasks}
+	batch.roundSize = min(1+f.debts.GetCount()/debtsPerTask, 1+len(tasks)/len(workers)/maxRoundSize, maxRoundSize)
 	var running sync.WaitGroup
-	for index := len(workers) - 1; index >= 0; index-- {
-		w := workers[index]
-		w.scanLimit, w.share, w.searcher.ScanCount = scanLimit, share, 0
-		runTasks := func() {
-			for {
-				start := int(takenCount.Add(int64(chunkSize))) - chunkSize
-				if start >= len(tasks) {
-					return
-				}
-				w.runTasks(tasks[start:min(start+chunkSize, len(tasks))])
+	for _, w := range workers[1:] {
+		running.Go(func() { w.runBatch(batch) })
+	}
+	workers[0].runBatch(batch)
+	running.Wait()
+}
+
+func (w *worker) runBatch(batch *taskBatch) {
+	for w.takeTasks(batch); len(w.running) > 0; w.takeTasks(batch) {
+		foundCount := 0
+		for index := range w.running {
+			if w.findRoute(&w.running[index]) {
+				w.running[foundCount] = w.running[index]
+				foundCount++
 			}
 		}
-		if index > 0 {
-			running.Go(runTasks)
-		} else {
-			runTasks()
+		if w.running = w.running[:foundCount]; foundCount > 0 {
+			w.prepareRoutes()
+			w.commitRoutes()
 		}
 	}
-	running.Wait()
-	for _, w := range workers {
-		scanCount += w.searcher.ScanCount
-	}
-	return scanCount
 }
 
-func (w *worker) runTasks(tasks []task) {
-	for index := range tasks {
-		w.finder.graph.PrefetchSearch(&w.prefetcher, tasks[index].Pair)
+// takeTasks fills the worker's round.
+func (w *worker) takeTasks(batch *taskBatch) {
+	count := batch.roundSize - len(w.running)
+	if taken := int(batch.takenCount.Load()); taken < len(batch.tasks) && batch.tasks[taken].isDeferred {
+		// Each of these is long, so they are spread over the workers.
+		count = min(count, 1)
+	}
+	start := min(int(batch.takenCount.Add(int64(count)))-count, len(batch.tasks))
+	for index := start; index < min(start+count, len(batch.tasks)); index++ {
+		w.running = append(w.running, runningTask{task: &batch.tasks[index], ledgers: w.finder.usableLedgers})
+		w.finder.graph.PrefetchSearch(&w.prefetcher, batch.tasks[index].Pair)
 	}
 	w.prefetcher.Flush()
-	for index := range tasks {
-		tasks[index].outcome = w.runSearch(tasks[index].search)
-	}
 }
 
-// runSearch nets the cycles of one search in each of its currencies.
-func (w *worker) runSearch(current search) graph.Outcome {
+// findRoute sets the path of the shortest cycle of a task, in one currency after another. It reports false if none is left.
+func (w *worker) findRoute(current *runningTask) bool {
 	f, firstLedgers := w.finder, current.ledger.AsSet()
 	if current.Creditor != compact.None {
 		firstLedgers = f.graph.GetLedgers(current.Pair)
 	}
-	outcome := graph.OutcomeNone
-	for firstLedgers &= f.usableLedgers; firstLedgers != 0 && outcome != graph.OutcomeFound; {
-		ledgers := f.getCycleLedgers(firstLedgers.GetFirst())
-		query := pairgraph.Query{First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: w.scanLimit}
-		if last := w.netCycles(query); last != graph.OutcomeNone {
-			outcome = last
+	for firstLedgers&current.ledgers != 0 {
+		ledgers := f.getCycleLedgers((firstLedgers & current.ledgers).GetFirst())
+		current.cycleLedgers = ledgers
+		// A look-up finds a cycle of two hops between hubs sooner than a scan.
+		if current.Creditor != compact.None && !current.skipsLookUp && f.graph.GetLedgers(current.Reverse())&ledgers != 0 {
+			current.route.HopCount, current.route.Payers[0], current.route.Payers[1] = 2, current.Debtor, current.Creditor
+			return true
 		}
-		firstLedgers &^= ledgers
+		query := pairgraph.Query{First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: firstScanLimit}
+		if w.searcher.ScanCount = 0; current.isDeferred {
+			query.ScanLimit = graph.MaxScanLimit
+		}
+		outcome := w.searcher.FindCycle(query)
+		switch current.scanCount += w.searcher.ScanCount; outcome {
+		case graph.OutcomeFound:
+			current.route.Path = w.searcher.Path
+			return true
+		case graph.OutcomeLimited:
+			current.outcome = graph.OutcomeLimited
+		}
+		current.ledgers &^= ledgers
 	}
-	return outcome
+	return false
 }
 
-// netCycles commits the shortest cycle of query until there is none.
-func (w *worker) netCycles(query pairgraph.Query) graph.Outcome {
-	f, first := w.finder, query.First
-	for range maxTaskCycleCount {
-		if first.Creditor != compact.None {
-			if query.FirstLedgers = f.graph.GetLedgers(first) & query.Ledgers; query.FirstLedgers == 0 {
-				return graph.OutcomeNone
-			}
-			// A look-up finds a cycle of two hops between hubs sooner than a scan.
-			if f.graph.GetLedgers(first.Reverse())&query.Ledgers != 0 {
-				path := pairgraph.Path{HopCount: 2}
-				path.Payers[0], path.Payers[1] = first.Debtor, first.Creditor
-				if isStarted, hasCapacity := w.commitPath(&path, query.Ledgers); isStarted {
-					continue
-				} else if !hasCapacity {
-					break
-				}
-			}
-		}
-		if outcome := w.searcher.FindCycle(query); outcome != graph.OutcomeFound {
-			return outcome
-		}
-		if _, hasCapacity := w.commitPath(&w.searcher.Path, query.Ledgers); !hasCapacity {
-			break
-		}
-	}
-	return graph.OutcomeFound
-}
-
-// commitPath starts a cycle along path, unless other workers have used up a debt, the cash or the capacity.
-func (w *worker) commitPath(path *pairgraph.Path, ledgers graph.LedgerSet) (isStarted, hasCapacity bool) {
+// prepareRoutes chooses the ledgers of the round's paths, and loads what committing them reads.
+func (w *worker) prepareRoutes() {
 	f := w.finder
-	w.searcher.ScanCount += legScanCount * int(path.HopCount)
-	for hopIndex := range int(path.HopCount) {
-		f.graph.PrefetchArcs(&w.prefetcher, path.GetPair(hopIndex))
-		f.debts.Prefetch(&w.prefetcher, debt{Pair: path.GetPair(hopIndex)}.getKey())
+	for index := range w.running {
+		route := &w.running[index].route
+		w.running[index].scanCount += legScanCount * int(route.HopCount)
+		for hopIndex := range int(route.HopCount) {
+			f.graph.PrefetchArcs(&w.prefetcher, route.GetPair(hopIndex))
+			f.debts.Prefetch(&w.prefetcher, debt{Pair: route.GetPair(hopIndex)}.getKey())
+		}
 	}
 	w.prefetcher.Flush()
-	choices, isComplete := f.listChoices(path, ledgers)
-	if !isComplete {
-		return false, true
-	}
-	route := chooseFirstLedgers(path, &choices)
-	for hopIndex := range int(path.HopCount) {
-		compact.Prefetch(&w.prefetcher, f.getAccount(route.getDebt(hopIndex).getPayer()))
+	for index := range w.running {
+		current := &w.running[index]
+		if current.choices, current.isRouted = f.listChoices(&current.route.Path, current.cycleLedgers); !current.isRouted {
+			continue
+		}
+		current.route = chooseFirstLedgers(&current.route.Path, &current.choices)
+		for hopIndex := range int(current.route.HopCount) {
+			compact.Prefetch(&w.prefetcher, f.getAccount(current.route.getDebt(hopIndex).getPayer()))
+		}
 	}
 	w.prefetcher.Flush()
+}
 
+// commitRoutes starts the round's cycles, unless others have used up a debt or the cash.
+// It ends the tasks that find no capacity or have had their rounds.
+func (w *worker) commitRoutes() {
+	f := w.finder
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
-	if !f.hasCapacity(w.share) {
-		return false, false
+	for index := range w.running {
+		current := &w.running[index]
+		hasCapacity := f.hasCapacity(current.share)
+		if hasCapacity && current.isRouted && f.startWidestCycle(&current.route, &current.choices) {
+			current.cycleCount++
+		} else if current.route.HopCount == 2 {
+			current.skipsLookUp = true
+		}
+		current.roundCount++
+		if !hasCapacity || current.roundCount == maxTaskRoundCount || current.scanCount > maxTaskScanCount {
+			current.outcome = graph.OutcomeFound
+		}
 	}
-	debtLimit, cashLimit := f.getRouteLimits(&route)
+	w.running = slices.DeleteFunc(w.running, func(current runningTask) bool { return current.outcome == graph.OutcomeFound })
+}
+
+// startWidestCycle starts a cycle on route or, if cash limits that, on the best of choices. It reports whether it has.
+func (f *Finder) startWidestCycle(route *Route, choices *ledgerChoices) bool {
+	debtLimit, cashLimit := f.getRouteLimits(route)
 	if cashLimit < debtLimit {
-		route = f.chooseWidestLedgers(path, &choices)
-		debtLimit, cashLimit = f.getRouteLimits(&route)
+		*route = f.chooseWidestLedgers(&route.Path, choices)
+		debtLimit, cashLimit = f.getRouteLimits(route)
 	}
-	if amount := min(debtLimit, cashLimit); amount > 0 {
-		f.startCycle(&route, amount, debtLimit)
-		return true, true
+	amount := min(debtLimit, cashLimit)
+	if amount > 0 {
+		f.startCycle(route, amount, debtLimit)
 	}
-	return false, true
+	return amount > 0
 }
