@@ -100,16 +100,17 @@ func (a *Agent) Run(ctx context.Context) error {
 func (a *Agent) loadOpenLegs(ctx context.Context, ledger uint32, reconcile func(cycleID string)) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for leg, err := range iteratePages("", func(pageToken string) ([]*pb.OpenLeg, string, error) {
-		request := &pb.ListOpenLegsRequest{Ledger: ledger, Participant: a.config.Participant, Limit: MaxBatchItems, PageToken: pageToken}
+	listLegs := func(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
 		response, err := a.client.ListOpenLegs(ctx, request)
 		for ctx.Err() == nil && GetError(err).GetRetryable() {
 			if err = new(backoff{delay: maxRetryDelay}).waitForRetry(ctx); err == nil {
 				response, err = a.client.ListOpenLegs(ctx, request)
 			}
 		}
-		return response.GetLegs(), response.GetNextPageToken(), err
-	}) {
+		return response, err
+	}
+	request := &pb.ListOpenLegsRequest{Ledger: ledger, Participant: a.config.Participant, Limit: MaxBatchItems}
+	for leg, err := range iterateList(ctx, request, listLegs, (*pb.ListOpenLegsResponse).GetLegs) {
 		if err != nil {
 			return fmt.Errorf("list the open legs on ledger=%d: %w", ledger, err)
 		}

@@ -5,77 +5,71 @@ import (
 	"iter"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // IterateAccounts yields the accounts of every page of request. An error is the last element.
 func (c *Client) IterateAccounts(ctx context.Context, request *pb.ListAccountsRequest) iter.Seq2[*pb.Account, error] {
-	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.Account, string, error) {
-		pageRequest := proto.CloneOf(request)
-		pageRequest.PageToken = pageToken
-		page, err := c.ListAccounts(ctx, pageRequest)
-		return page.GetAccounts(), page.GetNextPageToken(), err
-	})
+	return iterateList(ctx, request, c.ListAccounts, (*pb.ListAccountsResponse).GetAccounts)
 }
 
 // IterateObligations yields the obligations of every page of request. An error is the last element.
 func (c *Client) IterateObligations(ctx context.Context, request *pb.ListObligationsRequest) iter.Seq2[*pb.Obligation, error] {
-	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.Obligation, string, error) {
-		pageRequest := proto.CloneOf(request)
-		pageRequest.PageToken = pageToken
-		page, err := c.ListObligations(ctx, pageRequest)
-		return page.GetObligations(), page.GetNextPageToken(), err
-	})
+	return iterateList(ctx, request, c.ListObligations, (*pb.ListObligationsResponse).GetObligations)
 }
 
 // IterateCycles yields the cycles of every page of request. An error is the last element.
 func (c *Client) IterateCycles(ctx context.Context, request *pb.ListCyclesRequest) iter.Seq2[*pb.Cycle, error] {
-	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.Cycle, string, error) {
-		pageRequest := proto.CloneOf(request)
-		pageRequest.PageToken = pageToken
-		page, err := c.ListCycles(ctx, pageRequest)
-		return page.GetCycles(), page.GetNextPageToken(), err
-	})
+	return iterateList(ctx, request, c.ListCycles, (*pb.ListCyclesResponse).GetCycles)
 }
 
 // IterateMembers yields the members of every page of request. An error is the last element.
 func (c *Client) IterateMembers(ctx context.Context, request *pb.ListMembersRequest) iter.Seq2[*pb.Member, error] {
-	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.Member, string, error) {
-		pageRequest := proto.CloneOf(request)
-		pageRequest.PageToken = pageToken
-		page, err := c.ListMembers(ctx, pageRequest)
-		return page.GetMembers(), page.GetNextPageToken(), err
-	})
+	return iterateList(ctx, request, c.ListMembers, (*pb.ListMembersResponse).GetMembers)
 }
 
 // IterateTokens yields the tokens of every page of request. An error is the last element.
 func (c *Client) IterateTokens(ctx context.Context, request *pb.ListTokensRequest) iter.Seq2[*pb.ListedToken, error] {
-	return iteratePages(request.GetPageToken(), func(pageToken string) ([]*pb.ListedToken, string, error) {
-		pageRequest := proto.CloneOf(request)
-		pageRequest.PageToken = pageToken
-		page, err := c.ListTokens(ctx, pageRequest)
-		return page.GetTokens(), page.GetNextPageToken(), err
-	})
+	return iterateList(ctx, request, c.ListTokens, (*pb.ListTokensResponse).GetTokens)
 }
 
-func iteratePages[Item any](firstPageToken string, getPage func(pageToken string) ([]*Item, string, error)) iter.Seq2[*Item, error] {
+// IteratePayments yields the payments of every page of request. An error is the last element.
+func (c *Client) IteratePayments(ctx context.Context, request *pb.ListPaymentsRequest) iter.Seq2[*pb.ObligationPayment, error] {
+	return iterateList(ctx, request, c.ListPayments, (*pb.ListPaymentsResponse).GetPayments)
+}
+
+// IteratePositions yields the positions of every page of request. An error is the last element.
+func (c *Client) IteratePositions(ctx context.Context, request *pb.ListPositionsRequest) iter.Seq2[*pb.Position, error] {
+	return iterateList(ctx, request, c.ListPositions, (*pb.ListPositionsResponse).GetPositions)
+}
+
+// iterateList follows the page tokens of a List method.
+func iterateList[Request proto.Message, Response interface{ GetNextPageToken() string }, Item any](
+	ctx context.Context,
+	request Request,
+	list func(context.Context, Request) (Response, error),
+	getItems func(Response) []*Item,
+) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {
-		pageToken := firstPageToken
+		pageRequest := proto.CloneOf(request)
 		for {
-			items, nextPageToken, err := getPage(pageToken)
+			page, err := list(ctx, pageRequest)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, item := range items {
+			for _, item := range getItems(page) {
 				if !yield(item, nil) {
 					return
 				}
 			}
-			if pageToken = nextPageToken; pageToken == "" {
+			if page.GetNextPageToken() == "" {
 				return
 			}
+			fields := pageRequest.ProtoReflect()
+			fields.Set(fields.Descriptor().Fields().ByName("page_token"), protoreflect.ValueOfString(page.GetNextPageToken()))
 		}
 	}
 }

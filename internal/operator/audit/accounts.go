@@ -102,6 +102,9 @@ func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent) {
 	l.applyAccountChange(accountChange{
 		participant: event.Payee, key: hashText(event.Payee), balance: event.Amount, reportedBalance: event.PayeeBalance,
 	})
+	if event.ObligationId != "" {
+		l.openPayment(event)
+	}
 	if l.writes.observeEvent(applied) {
 		l.addViolation(checkAcknowledgedWrite, "the %s was applied twice", applied)
 	}

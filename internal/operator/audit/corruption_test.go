@@ -96,6 +96,20 @@ var debtCorruptions = []corruption{
 		h.addAmendment(1, "c-0", 2*testAmount)
 		h.moveLegs(h.createAttempt(cycle, "second", 0), reserved, 0)
 	}},
+	{"held debt joins a cycle", checkDebt, func(h *testHistory, cycle *testCycle) {
+		state := h.ledgers[1].obligations["c-0"]
+		state.HeldByCreditor = true
+		h.addObligationEvent(1, pb.ObligationAction_OBLIGATION_ACTION_HELD, state)
+		h.moveAllLegs(cycle, locked, claimed)
+	}},
+	{"payment settles a debt without a transfer", checkDebt, func(h *testHistory, _ *testCycle) {
+		state := h.ledgers[1].obligations["c-0"]
+		state.Settled++
+		h.addObligationEvent(1, pb.ObligationAction_OBLIGATION_ACTION_PAID, state).Paid = 1
+	}},
+	{"payment leaves its debt open", checkDebt, func(h *testHistory, _ *testCycle) {
+		h.addTransfer(1, "t", "p0", "p1", 1).ObligationId = "c-0"
+	}},
 	{"debt paid to another creditor", checkDebt, func(h *testHistory, cycle *testCycle) {
 		cycle.legs[0].Payee = "p2"
 		h.moveLegs(cycle, locked, 0)

@@ -99,12 +99,14 @@ func (h *testHistory) addTransfer(ledger uint32, requestID, payer, payee string,
 	return event
 }
 
-func (h *testHistory) addObligationEvent(ledger uint32, action pb.ObligationAction, state *pb.Obligation) {
+func (h *testHistory) addObligationEvent(ledger uint32, action pb.ObligationAction, state *pb.Obligation) *pb.ObligationEvent {
 	reported := &pb.Obligation{
 		Debtor: state.Debtor, Id: state.Id, Creditor: state.Creditor,
-		Amount: state.Amount, Pending: state.Pending, Settled: state.Settled,
+		Amount: state.Amount, Pending: state.Pending, Settled: state.Settled, HeldByCreditor: state.HeldByCreditor,
 	}
-	h.addBatch(ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Obligation{Obligation: &pb.ObligationEvent{Action: action, Obligation: reported}}})
+	event := &pb.ObligationEvent{Action: action, Obligation: reported}
+	h.addBatch(ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Obligation{Obligation: event}})
+	return event
 }
 
 func (h *testHistory) addPost(ledger uint32, debtor, id, creditor string, amount int64) {

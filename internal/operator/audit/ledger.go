@@ -38,6 +38,10 @@ type ledgerAudit struct {
 	// payer in the current batch, and -1 for each set-off leg claimed in it.
 	setOffBalances map[legKey]int
 
+	// paymentKey describes the transfer whose PAID event is next, if hasOpenPayment.
+	paymentKey     fingerprint
+	hasOpenPayment bool
+
 	writes      writeMatcher
 	history     historyDigest
 	counts      Counts
@@ -85,6 +89,7 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	}
 	l.joinQueuedLegs()
 	l.checkSetOffPairs()
+	l.requireNoOpenPayment()
 	if batch.EscrowTotal != l.escrowTotal && !followsSkippedHistory {
 		l.addViolation(checkBalances, "escrow_total=%d, expected %d", batch.EscrowTotal, l.escrowTotal)
 	}

@@ -9,7 +9,9 @@ import (
 type obligation struct {
 	creditor                 fingerprint
 	amount, pending, settled int64
-	cancelled                bool
+	// dueAtMS is 0 without a value date.
+	dueAtMS           int64
+	cancelled, isHeld bool
 }
 
 func (o obligation) isClosed() bool {
@@ -40,6 +42,10 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	if !isOpen && l.isTruncated() && event.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		state, isOpen = adoptObligation(reported.GetCreditor(), progress), true
 	}
+	if event.Action >= pb.ObligationAction_OBLIGATION_ACTION_PAID {
+		l.observePaymentOrHold(event, progress)
+		return
+	}
 	previousAmount := state.amount
 	applied := getObligationWrite(event)
 	isRepeat := l.writes.observeEvent(applied)
@@ -48,7 +54,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		if isRepeat || isOpen {
 			l.addViolation(checkDebt, "the %s repeats an earlier obligation", applied)
 		}
-		state, isOpen = obligation{creditor: hashText(applied.counterparty), amount: applied.amount}, true
+		state, isOpen = obligation{creditor: hashText(applied.counterparty), amount: applied.amount, dueAtMS: reported.DueAtMs}, true
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
 	case writeAmendment:
@@ -83,6 +89,9 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 		case previous == pb.LegState_LEG_STATE_UNSPECIFIED:
 			if state.cancelled {
 				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event), allocation.ObligationId)
+			}
+			if state.isHeld || l.timeMS < state.dueAtMS {
+				l.addViolation(checkDebt, "%s pays id=%q, which is held or not due", describeLeg(event), allocation.ObligationId)
 			}
 			if state.creditor != event.payee {
 				l.addViolation(checkDebt, "%s pays id=%q to payee=%q, which is not its creditor", describeLeg(event), allocation.ObligationId, leg.Payee)

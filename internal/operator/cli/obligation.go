@@ -23,6 +23,9 @@ var obligationTable = messageTable[*pb.Obligation]{
 		if o.CancelRequested && o.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
 			state += " (cancelling)"
 		}
+		if o.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
+			state += describeIneligibility(o)
+		}
 		if o.Cancelled > 0 {
 			state += " (" + s.formatAmount(o.Ledger, o.Cancelled) + " written off)"
 		}
@@ -33,12 +36,29 @@ var obligationTable = messageTable[*pb.Obligation]{
 	},
 }
 
+// describeIneligibility names the holds and the value date of an open obligation.
+func describeIneligibility(o *pb.Obligation) (description string) {
+	if o.HeldByDebtor {
+		description += " (held by " + o.Debtor + ")"
+	}
+	if o.HeldByCreditor {
+		description += " (held by " + o.Creditor + ")"
+	}
+	if o.ValueDate != "" {
+		description += " (due " + o.ValueDate + ")"
+	}
+	return description
+}
+
 func newObligationCommand() *cobra.Command {
 	group := newGroupCommand("obligation", "Post, change and look up debts")
 	connection := addConnectionFlags(group)
 	group.AddCommand(
 		newObligationPostCommand(connection), newObligationAmendCommand(connection), newObligationCancelCommand(connection),
 		newObligationGetCommand(connection), newObligationListCommand(connection), newObligationWatchCommand(connection),
+		newObligationPayCommand(connection), newObligationPaymentsCommand(connection),
+		newObligationHoldCommand(connection, "hold ID", "Keep a disputed debt out of new cycles", false),
+		newObligationHoldCommand(connection, "release ID", "End the party's own hold of a debt", true),
 		newObligationExplainCommand(connection), newObligationImportCommand(connection),
 	)
 	return group
@@ -75,8 +95,7 @@ func completeObligationKey(s *session, key *pb.GetObligationRequest) error {
 		} else if err != nil {
 			return err
 		}
-		// An obligation that closes between two pages is listed twice.
-		if found != nil && (found.Ledger != match.Ledger || found.Debtor != match.Debtor) {
+		if found != nil {
 			return fmt.Errorf("id=%q is ambiguous: add --ledger %d --debtor %q, or --ledger %d --debtor %q",
 				key.Id, found.Ledger, found.Debtor, match.Ledger, match.Debtor)
 		}
@@ -102,6 +121,9 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	addAmountFlag(command, &amount, "the debt")
 	command.Flags().StringVar(&request.Debtor, "debtor", "", "the debtor's `ID` (default: the token's participant)")
 	command.Flags().StringVar(&request.Creditor, "creditor", "", "the creditor's `ID`")
+	command.Flags().StringVar(&request.ValueDate, "value-date", "", "the first day of netting, as `YYYY-MM-DD` in UTC")
+	command.Flags().StringVar(&request.Reference, "reference", "", "free `text` for the creditor")
+	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "", "the creditor's own `ID` of the debt")
 	markFlagsRequired(command, "ledger", "creditor")
 	command.RunE = connection.withSession(func(s *session) (err error) {
 		request.Id = s.arguments[0]

@@ -55,6 +55,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newLedgerCommand(),
 		newObligationCommand(),
 		newParticipantCommand(),
+		newPositionCommand(),
 		newStatementCommand(),
 		newNetCommand(),
 		newNodeCommand(extension.NodeFaults),

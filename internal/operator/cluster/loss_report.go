@@ -18,6 +18,9 @@ var obligationKinds = map[pb.ObligationAction]string{
 	pb.ObligationAction_OBLIGATION_ACTION_POSTED:    "post",
 	pb.ObligationAction_OBLIGATION_ACTION_AMENDED:   "amend",
 	pb.ObligationAction_OBLIGATION_ACTION_CANCELLED: "cancel",
+	pb.ObligationAction_OBLIGATION_ACTION_PAID:      "pay",
+	pb.ObligationAction_OBLIGATION_ACTION_HELD:      "hold",
+	pb.ObligationAction_OBLIGATION_ACTION_RELEASED:  "release",
 }
 
 // WriteLossReport lists the result of MeasureLoss in directory: the claimed legs

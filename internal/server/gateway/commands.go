@@ -25,6 +25,10 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 		routed, err = routeAmendment(client, kind.Amend)
 	case *pb.Write_Cancel:
 		routed, err = routeCancellation(client, kind.Cancel)
+	case *pb.Write_Pay:
+		routed, err = routePayment(client, kind.Pay)
+	case *pb.Write_Hold:
+		routed, err = routeHold(client, kind.Hold)
 	case *pb.Write_Transfer:
 		routed, err = routeTransfer(client, kind.Transfer)
 	case *pb.Write_Deposit:
@@ -32,7 +36,7 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 	case *pb.Write_Withdraw:
 		routed, err = routeFunds(client, kind.Withdraw, false)
 	default:
-		err = pb.NewError(codeInvalidArgument, "expected one of post, amend, cancel, transfer, deposit and withdraw")
+		err = pb.NewError(codeInvalidArgument, "expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
 	}
 	if err != nil {
 		return routed, err
@@ -54,6 +58,11 @@ func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand
 	}
 	err := client.resolveOwner("debtor", &post.Debtor)
 	err = getFirstError(err, swap.ValidateNewID("id", post.ID), swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
+	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
+	if err == nil && request.ValueDate != "" {
+		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
+	}
+	err = getFirstError(err, post.Attributes.Validate())
 	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
 }
 

@@ -25,6 +25,7 @@ const (
 // method, a newly added one included, is for operators.
 var participantMethods = map[string]bool{
 	"PostObligation": true, "PostObligations": true, "AmendObligation": true, "CancelObligation": true,
+	"PayObligation": true, "HoldObligation": true, "ListPayments": true, "ListPositions": true,
 	"Transfer": true, "Withdraw": true, "WriteBatch": true, "WriteStream": true,
 	"GetCycle": true, "ListCycles": true, "WatchCycle": true,
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ExplainObligation": true,
@@ -61,7 +62,7 @@ func classifyMethod(method string) callClass {
 	switch method {
 	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream", "AddMembers":
 		return classBatch
-	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens":
+	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens", "ListPayments", "ListPositions":
 		return classSearch
 	case "LockLeg", "ClaimLeg":
 		return classUrgent

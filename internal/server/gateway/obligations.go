@@ -93,6 +93,9 @@ func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligati
 	if obligation.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		return response, nil
 	}
+	if response.Explanation = explainIneligibility(obligation); response.Explanation != nil {
+		return response, nil
+	}
 	explanation, err := g.askFinders(ctx, &pb.FinderExplainRequest{
 		Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id, Creditor: obligation.Creditor,
 		Remainder: obligation.Amount - obligation.Pending - obligation.Settled,

@@ -146,9 +146,14 @@ type PostObligationRequest struct {
 	Currency string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	// A rejected attempt stays rejected when it is repeated. To post the ID anew, with the same or other fields,
 	// set this to the rejection's next_attempt. It is not compared once the ID has been accepted.
-	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attempt uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// YYYY-MM-DD. The debt is not netted before that date starts in UTC, on its ledger's clock.
+	ValueDate string `protobuf:"bytes,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	// Free text, and the creditor's own ID of the debt.
+	Reference      string `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	CounterpartyId string `protobuf:"bytes,13,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PostObligationRequest) Reset() {
@@ -228,6 +233,27 @@ func (x *PostObligationRequest) GetAttempt() uint32 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *PostObligationRequest) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
+	}
+	return ""
+}
+
+func (x *PostObligationRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *PostObligationRequest) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
 }
 
 type PostObligationsRequest struct {
@@ -428,6 +454,185 @@ func (x *CancelObligationRequest) GetRequestId() string {
 	return ""
 }
 
+// PayObligationRequest has either amount or in_full. Only an operator may pay for a suspended debtor.
+type PayObligationRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Ledger    uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Amount    int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	RequestId string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency  string                 `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// Pays all that is neither pending nor settled.
+	InFull        bool `protobuf:"varint,7,opt,name=in_full,json=inFull,proto3" json:"in_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayObligationRequest) Reset() {
+	*x = PayObligationRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayObligationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayObligationRequest) ProtoMessage() {}
+
+func (x *PayObligationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayObligationRequest.ProtoReflect.Descriptor instead.
+func (*PayObligationRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PayObligationRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *PayObligationRequest) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *PayObligationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PayObligationRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *PayObligationRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *PayObligationRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *PayObligationRequest) GetInFull() bool {
+	if x != nil {
+		return x.InFull
+	}
+	return false
+}
+
+type HoldObligationRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Debtor string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id     string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The debtor or the creditor, whose own hold this is.
+	Party         string `protobuf:"bytes,4,opt,name=party,proto3" json:"party,omitempty"`
+	Release       bool   `protobuf:"varint,5,opt,name=release,proto3" json:"release,omitempty"`
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldObligationRequest) Reset() {
+	*x = HoldObligationRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldObligationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldObligationRequest) ProtoMessage() {}
+
+func (x *HoldObligationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldObligationRequest.ProtoReflect.Descriptor instead.
+func (*HoldObligationRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HoldObligationRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *HoldObligationRequest) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *HoldObligationRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HoldObligationRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *HoldObligationRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *HoldObligationRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type TransferRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -442,7 +647,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[4]
+	mi := &file_cervane_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +659,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[4]
+	mi := &file_cervane_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +672,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferRequest) GetLedger() uint32 {
@@ -527,7 +732,7 @@ type FundsRequest struct {
 
 func (x *FundsRequest) Reset() {
 	*x = FundsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[5]
+	mi := &file_cervane_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +744,7 @@ func (x *FundsRequest) String() string {
 func (*FundsRequest) ProtoMessage() {}
 
 func (x *FundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[5]
+	mi := &file_cervane_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +757,7 @@ func (x *FundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundsRequest.ProtoReflect.Descriptor instead.
 func (*FundsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FundsRequest) GetLedger() uint32 {
@@ -601,6 +806,8 @@ type Write struct {
 	//	*Write_Transfer
 	//	*Write_Deposit
 	//	*Write_Withdraw
+	//	*Write_Pay
+	//	*Write_Hold
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -608,7 +815,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_cervane_v1_api_proto_msgTypes[6]
+	mi := &file_cervane_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +827,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[6]
+	mi := &file_cervane_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +840,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetKind() isWrite_Kind {
@@ -697,6 +904,24 @@ func (x *Write) GetWithdraw() *FundsRequest {
 	return nil
 }
 
+func (x *Write) GetPay() *PayObligationRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Pay); ok {
+			return x.Pay
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetHold() *HoldObligationRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -725,6 +950,14 @@ type Write_Withdraw struct {
 	Withdraw *FundsRequest `protobuf:"bytes,6,opt,name=withdraw,proto3,oneof"`
 }
 
+type Write_Pay struct {
+	Pay *PayObligationRequest `protobuf:"bytes,7,opt,name=pay,proto3,oneof"`
+}
+
+type Write_Hold struct {
+	Hold *HoldObligationRequest `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
+}
+
 func (*Write_Post) isWrite_Kind() {}
 
 func (*Write_Amend) isWrite_Kind() {}
@@ -736,6 +969,10 @@ func (*Write_Transfer) isWrite_Kind() {}
 func (*Write_Deposit) isWrite_Kind() {}
 
 func (*Write_Withdraw) isWrite_Kind() {}
+
+func (*Write_Pay) isWrite_Kind() {}
+
+func (*Write_Hold) isWrite_Kind() {}
 
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +997,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_cervane_v1_api_proto_msgTypes[7]
+	mi := &file_cervane_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1009,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[7]
+	mi := &file_cervane_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1022,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResult) GetIndex() uint64 {
@@ -853,7 +1090,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[8]
+	mi := &file_cervane_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1102,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[8]
+	mi := &file_cervane_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1115,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteBatchRequest) GetWrites() []*Write {
@@ -897,7 +1134,7 @@ type WriteBatchResponse struct {
 
 func (x *WriteBatchResponse) Reset() {
 	*x = WriteBatchResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[9]
+	mi := &file_cervane_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1146,7 @@ func (x *WriteBatchResponse) String() string {
 func (*WriteBatchResponse) ProtoMessage() {}
 
 func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[9]
+	mi := &file_cervane_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1159,7 @@ func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchResponse.ProtoReflect.Descriptor instead.
 func (*WriteBatchResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteBatchResponse) GetResults() []*WriteResult {
@@ -941,7 +1178,7 @@ type SubmitCyclesRequest struct {
 
 func (x *SubmitCyclesRequest) Reset() {
 	*x = SubmitCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[10]
+	mi := &file_cervane_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1190,7 @@ func (x *SubmitCyclesRequest) String() string {
 func (*SubmitCyclesRequest) ProtoMessage() {}
 
 func (x *SubmitCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[10]
+	mi := &file_cervane_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1203,7 @@ func (x *SubmitCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitCyclesRequest.ProtoReflect.Descriptor instead.
 func (*SubmitCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitCyclesRequest) GetSubmissions() []*CycleSubmission {
@@ -990,7 +1227,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_cervane_v1_api_proto_msgTypes[11]
+	mi := &file_cervane_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1239,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[11]
+	mi := &file_cervane_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1252,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitResult) GetIndex() uint64 {
@@ -1048,7 +1285,7 @@ type SubmitCyclesResponse struct {
 
 func (x *SubmitCyclesResponse) Reset() {
 	*x = SubmitCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[12]
+	mi := &file_cervane_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1297,7 @@ func (x *SubmitCyclesResponse) String() string {
 func (*SubmitCyclesResponse) ProtoMessage() {}
 
 func (x *SubmitCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[12]
+	mi := &file_cervane_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1310,7 @@ func (x *SubmitCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitCyclesResponse.ProtoReflect.Descriptor instead.
 func (*SubmitCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitCyclesResponse) GetResults() []*SubmitResult {
@@ -1094,7 +1331,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[13]
+	mi := &file_cervane_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1343,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[13]
+	mi := &file_cervane_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1356,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCycleRequest) GetSubmissionId() string {
@@ -1153,7 +1390,7 @@ type ListCyclesRequest struct {
 
 func (x *ListCyclesRequest) Reset() {
 	*x = ListCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[14]
+	mi := &file_cervane_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1402,7 @@ func (x *ListCyclesRequest) String() string {
 func (*ListCyclesRequest) ProtoMessage() {}
 
 func (x *ListCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[14]
+	mi := &file_cervane_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1415,7 @@ func (x *ListCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCyclesRequest.ProtoReflect.Descriptor instead.
 func (*ListCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCyclesRequest) GetParticipant() string {
@@ -1235,7 +1472,7 @@ type ListCyclesResponse struct {
 
 func (x *ListCyclesResponse) Reset() {
 	*x = ListCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[15]
+	mi := &file_cervane_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1484,7 @@ func (x *ListCyclesResponse) String() string {
 func (*ListCyclesResponse) ProtoMessage() {}
 
 func (x *ListCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[15]
+	mi := &file_cervane_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1497,7 @@ func (x *ListCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCyclesResponse.ProtoReflect.Descriptor instead.
 func (*ListCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCyclesResponse) GetCycles() []*Cycle {
@@ -1295,7 +1532,7 @@ type GetObligationRequest struct {
 
 func (x *GetObligationRequest) Reset() {
 	*x = GetObligationRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[16]
+	mi := &file_cervane_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1544,7 @@ func (x *GetObligationRequest) String() string {
 func (*GetObligationRequest) ProtoMessage() {}
 
 func (x *GetObligationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[16]
+	mi := &file_cervane_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1557,7 @@ func (x *GetObligationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObligationRequest.ProtoReflect.Descriptor instead.
 func (*GetObligationRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetObligationRequest) GetLedger() uint32 {
@@ -1364,7 +1601,7 @@ type ListObligationsRequest struct {
 
 func (x *ListObligationsRequest) Reset() {
 	*x = ListObligationsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[17]
+	mi := &file_cervane_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1613,7 @@ func (x *ListObligationsRequest) String() string {
 func (*ListObligationsRequest) ProtoMessage() {}
 
 func (x *ListObligationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[17]
+	mi := &file_cervane_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1626,7 @@ func (x *ListObligationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObligationsRequest.ProtoReflect.Descriptor instead.
 func (*ListObligationsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListObligationsRequest) GetLedger() uint32 {
@@ -1459,7 +1696,7 @@ type ListObligationsResponse struct {
 
 func (x *ListObligationsResponse) Reset() {
 	*x = ListObligationsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[18]
+	mi := &file_cervane_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1708,7 @@ func (x *ListObligationsResponse) String() string {
 func (*ListObligationsResponse) ProtoMessage() {}
 
 func (x *ListObligationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[18]
+	mi := &file_cervane_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1721,7 @@ func (x *ListObligationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObligationsResponse.ProtoReflect.Descriptor instead.
 func (*ListObligationsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListObligationsResponse) GetObligations() []*Obligation {
@@ -1508,6 +1745,280 @@ func (x *ListObligationsResponse) GetUnreachableLedgers() []uint32 {
 	return nil
 }
 
+type ListPaymentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Debtor        string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string                 `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentsRequest) Reset() {
+	*x = ListPaymentsRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentsRequest) ProtoMessage() {}
+
+func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
+func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListPaymentsRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *ListPaymentsRequest) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *ListPaymentsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListPaymentsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListPaymentsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListPaymentsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payments      []*ObligationPayment   `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentsResponse) Reset() {
+	*x = ListPaymentsResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentsResponse) ProtoMessage() {}
+
+func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
+func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListPaymentsResponse) GetPayments() []*ObligationPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *ListPaymentsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ListPositionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 selects every ledger.
+	Ledger      uint32 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Participant string `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Lists each ledger's counterparties, by name, instead of its total.
+	ByCounterparty bool   `protobuf:"varint,3,opt,name=by_counterparty,json=byCounterparty,proto3" json:"by_counterparty,omitempty"`
+	Limit          uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken      string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	AllowPartial   bool   `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListPositionsRequest) Reset() {
+	*x = ListPositionsRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPositionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPositionsRequest) ProtoMessage() {}
+
+func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
+func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListPositionsRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *ListPositionsRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *ListPositionsRequest) GetByCounterparty() bool {
+	if x != nil {
+		return x.ByCounterparty
+	}
+	return false
+}
+
+func (x *ListPositionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListPositionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListPositionsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+type ListPositionsResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Positions          []*Position            `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	NextPageToken      string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	UnreachableLedgers []uint32               `protobuf:"varint,3,rep,packed,name=unreachable_ledgers,json=unreachableLedgers,proto3" json:"unreachable_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ListPositionsResponse) Reset() {
+	*x = ListPositionsResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPositionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPositionsResponse) ProtoMessage() {}
+
+func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
+func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListPositionsResponse) GetPositions() []*Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ListPositionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListPositionsResponse) GetUnreachableLedgers() []uint32 {
+	if x != nil {
+		return x.UnreachableLedgers
+	}
+	return nil
+}
+
 type ExplainObligationResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Obligation *Obligation            `protobuf:"bytes,1,opt,name=obligation,proto3" json:"obligation,omitempty"`
@@ -1519,7 +2030,7 @@ type ExplainObligationResponse struct {
 
 func (x *ExplainObligationResponse) Reset() {
 	*x = ExplainObligationResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[19]
+	mi := &file_cervane_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +2042,7 @@ func (x *ExplainObligationResponse) String() string {
 func (*ExplainObligationResponse) ProtoMessage() {}
 
 func (x *ExplainObligationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[19]
+	mi := &file_cervane_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +2055,7 @@ func (x *ExplainObligationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainObligationResponse.ProtoReflect.Descriptor instead.
 func (*ExplainObligationResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExplainObligationResponse) GetObligation() *Obligation {
@@ -1571,7 +2082,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[20]
+	mi := &file_cervane_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +2094,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[20]
+	mi := &file_cervane_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +2107,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetAccountRequest) GetLedger() uint32 {
@@ -1628,7 +2139,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[21]
+	mi := &file_cervane_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +2151,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[21]
+	mi := &file_cervane_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +2164,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountsRequest) GetLedger() uint32 {
@@ -1702,7 +2213,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[22]
+	mi := &file_cervane_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +2225,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[22]
+	mi := &file_cervane_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +2238,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1768,7 +2279,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[23]
+	mi := &file_cervane_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +2291,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[23]
+	mi := &file_cervane_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2304,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatementRequest) GetLedger() uint32 {
@@ -1850,7 +2361,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[24]
+	mi := &file_cervane_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2373,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[24]
+	mi := &file_cervane_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2386,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatementResponse) GetStatement() *Statement {
@@ -1916,7 +2427,7 @@ type ListOpenLegsRequest struct {
 
 func (x *ListOpenLegsRequest) Reset() {
 	*x = ListOpenLegsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[25]
+	mi := &file_cervane_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2439,7 @@ func (x *ListOpenLegsRequest) String() string {
 func (*ListOpenLegsRequest) ProtoMessage() {}
 
 func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[25]
+	mi := &file_cervane_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2452,7 @@ func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListOpenLegsRequest) GetLedger() uint32 {
@@ -1999,7 +2510,7 @@ type OpenLeg struct {
 
 func (x *OpenLeg) Reset() {
 	*x = OpenLeg{}
-	mi := &file_cervane_v1_api_proto_msgTypes[26]
+	mi := &file_cervane_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2522,7 @@ func (x *OpenLeg) String() string {
 func (*OpenLeg) ProtoMessage() {}
 
 func (x *OpenLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[26]
+	mi := &file_cervane_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2535,7 @@ func (x *OpenLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
 func (*OpenLeg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OpenLeg) GetTerms() *SwapTerms {
@@ -2076,7 +2587,7 @@ type ListOpenLegsResponse struct {
 
 func (x *ListOpenLegsResponse) Reset() {
 	*x = ListOpenLegsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[27]
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2599,7 @@ func (x *ListOpenLegsResponse) String() string {
 func (*ListOpenLegsResponse) ProtoMessage() {}
 
 func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[27]
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2612,7 @@ func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOpenLegsResponse) GetLegs() []*OpenLeg {
@@ -2146,7 +2657,7 @@ type LockLegRequest struct {
 
 func (x *LockLegRequest) Reset() {
 	*x = LockLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[28]
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2669,7 @@ func (x *LockLegRequest) String() string {
 func (*LockLegRequest) ProtoMessage() {}
 
 func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[28]
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2682,7 @@ func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLegRequest.ProtoReflect.Descriptor instead.
 func (*LockLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LockLegRequest) GetLedger() uint32 {
@@ -2223,7 +2734,7 @@ type ClaimLegRequest struct {
 
 func (x *ClaimLegRequest) Reset() {
 	*x = ClaimLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[29]
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2746,7 @@ func (x *ClaimLegRequest) String() string {
 func (*ClaimLegRequest) ProtoMessage() {}
 
 func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[29]
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2759,7 @@ func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimLegRequest.ProtoReflect.Descriptor instead.
 func (*ClaimLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClaimLegRequest) GetLedger() uint32 {
@@ -2288,7 +2799,7 @@ type LegResponse struct {
 
 func (x *LegResponse) Reset() {
 	*x = LegResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[30]
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2811,7 @@ func (x *LegResponse) String() string {
 func (*LegResponse) ProtoMessage() {}
 
 func (x *LegResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[30]
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2824,7 @@ func (x *LegResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegResponse.ProtoReflect.Descriptor instead.
 func (*LegResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LegResponse) GetLegs() []*LegStatus {
@@ -2339,7 +2850,7 @@ type StreamParticipantEventsRequest struct {
 
 func (x *StreamParticipantEventsRequest) Reset() {
 	*x = StreamParticipantEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2862,7 @@ func (x *StreamParticipantEventsRequest) String() string {
 func (*StreamParticipantEventsRequest) ProtoMessage() {}
 
 func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2875,7 @@ func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamParticipantEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamParticipantEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamParticipantEventsRequest) GetParticipant() string {
@@ -2408,7 +2919,7 @@ type StreamLedgerEventsRequest struct {
 
 func (x *StreamLedgerEventsRequest) Reset() {
 	*x = StreamLedgerEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2931,7 @@ func (x *StreamLedgerEventsRequest) String() string {
 func (*StreamLedgerEventsRequest) ProtoMessage() {}
 
 func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2944,7 @@ func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamLedgerEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamLedgerEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamLedgerEventsRequest) GetLedger() uint32 {
@@ -2469,7 +2980,7 @@ type StreamCyclesRequest struct {
 
 func (x *StreamCyclesRequest) Reset() {
 	*x = StreamCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2992,7 @@ func (x *StreamCyclesRequest) String() string {
 func (*StreamCyclesRequest) ProtoMessage() {}
 
 func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +3005,7 @@ func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamCyclesRequest) GetShard() uint32 {
@@ -2531,7 +3042,7 @@ type StreamCyclesResponse struct {
 
 func (x *StreamCyclesResponse) Reset() {
 	*x = StreamCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +3054,7 @@ func (x *StreamCyclesResponse) String() string {
 func (*StreamCyclesResponse) ProtoMessage() {}
 
 func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +3067,7 @@ func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesResponse.ProtoReflect.Descriptor instead.
 func (*StreamCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamCyclesResponse) GetCycles() []*Cycle {
@@ -2595,7 +3106,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +3118,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +3131,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type Identity struct {
@@ -2638,7 +3149,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +3161,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +3174,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Identity) GetRole() TokenRole {
@@ -2709,7 +3220,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +3232,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +3245,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 type LedgerDescription struct {
@@ -2750,7 +3261,7 @@ type LedgerDescription struct {
 
 func (x *LedgerDescription) Reset() {
 	*x = LedgerDescription{}
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +3273,7 @@ func (x *LedgerDescription) String() string {
 func (*LedgerDescription) ProtoMessage() {}
 
 func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +3286,7 @@ func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDescription.ProtoReflect.Descriptor instead.
 func (*LedgerDescription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LedgerDescription) GetLedger() uint32 {
@@ -2823,7 +3334,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3346,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3359,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Network) GetLedgers() []*LedgerDescription {
@@ -2908,7 +3419,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3431,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3444,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 // ReplicaInfo is one member of a group. Only name and address are set if it is not reachable.
@@ -2955,7 +3466,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3478,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3491,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplicaInfo) GetName() string {
@@ -3060,7 +3571,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3583,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3596,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LedgerInfo) GetDescription() *LedgerDescription {
@@ -3128,7 +3639,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3651,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3664,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardInfo) GetShard() uint32 {
@@ -3189,7 +3700,7 @@ type FinderInfo struct {
 
 func (x *FinderInfo) Reset() {
 	*x = FinderInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3712,7 @@ func (x *FinderInfo) String() string {
 func (*FinderInfo) ProtoMessage() {}
 
 func (x *FinderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3725,7 @@ func (x *FinderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderInfo.ProtoReflect.Descriptor instead.
 func (*FinderInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FinderInfo) GetName() string {
@@ -3251,7 +3762,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3774,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3787,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClusterStatus) GetTimeMs() int64 {
@@ -3316,7 +3827,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3839,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3852,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AddMemberRequest) GetParticipant() string {
@@ -3359,7 +3870,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3882,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3895,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type AddMembersRequest struct {
@@ -3396,7 +3907,7 @@ type AddMembersRequest struct {
 
 func (x *AddMembersRequest) Reset() {
 	*x = AddMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3919,7 @@ func (x *AddMembersRequest) String() string {
 func (*AddMembersRequest) ProtoMessage() {}
 
 func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3932,7 @@ func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
 func (*AddMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AddMembersRequest) GetParticipants() []string {
@@ -3441,7 +3952,7 @@ type MemberRejection struct {
 
 func (x *MemberRejection) Reset() {
 	*x = MemberRejection{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3964,7 @@ func (x *MemberRejection) String() string {
 func (*MemberRejection) ProtoMessage() {}
 
 func (x *MemberRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3977,7 @@ func (x *MemberRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
 func (*MemberRejection) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *MemberRejection) GetIndex() uint32 {
@@ -3493,7 +4004,7 @@ type AddMembersResponse struct {
 
 func (x *AddMembersResponse) Reset() {
 	*x = AddMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +4016,7 @@ func (x *AddMembersResponse) String() string {
 func (*AddMembersResponse) ProtoMessage() {}
 
 func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +4029,7 @@ func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
 func (*AddMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AddMembersResponse) GetRejections() []*MemberRejection {
@@ -3538,7 +4049,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +4061,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +4074,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -3589,7 +4100,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +4112,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +4125,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Member) GetParticipant() string {
@@ -3635,7 +4146,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +4158,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +4171,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -3704,7 +4215,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +4227,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +4240,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -3790,7 +4301,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +4313,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +4326,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -3841,7 +4352,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4364,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4377,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -3912,7 +4423,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4435,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4448,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 type IssueTokenRequest struct {
@@ -3956,7 +4467,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +4479,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4492,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -4022,7 +4533,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4545,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4558,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -4072,7 +4583,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4595,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4608,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 type ListTokensRequest struct {
@@ -4111,7 +4622,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4634,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4647,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -4171,7 +4682,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4694,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4707,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -4223,7 +4734,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4746,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4759,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -4278,7 +4789,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4801,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4814,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -4340,7 +4851,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4863,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4876,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -4404,7 +4915,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4927,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4940,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -4475,7 +4986,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4998,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +5011,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -4508,7 +5019,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xc1\x01\n" +
+	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -4517,7 +5028,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x1a\n" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x18\n" +
 	"\aattempt\x18\n" +
-	" \x01(\rR\aattempt\"]\n" +
+	" \x01(\rR\aattempt\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\v \x01(\tR\tvalueDate\x12\x1c\n" +
+	"\treference\x18\f \x01(\tR\treference\x12'\n" +
+	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\"]\n" +
 	"\x16PostObligationsRequest\x12C\n" +
 	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xab\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
@@ -4533,7 +5048,24 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"\xa8\x01\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\"\xc2\x01\n" +
+	"\x14PayObligationRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
+	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x17\n" +
+	"\ain_full\x18\a \x01(\bR\x06inFull\"\xa6\x01\n" +
+	"\x15HoldObligationRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
+	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
+	"\x05party\x18\x04 \x01(\tR\x05party\x12\x18\n" +
+	"\arelease\x18\x05 \x01(\bR\arelease\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"\xa8\x01\n" +
 	"\x0fTransferRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
@@ -4548,14 +5080,16 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xec\x02\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xdb\x03\n" +
 	"\x05Write\x127\n" +
 	"\x04post\x18\x01 \x01(\v2!.cervane.v1.PostObligationRequestH\x00R\x04post\x12:\n" +
 	"\x05amend\x18\x02 \x01(\v2\".cervane.v1.AmendObligationRequestH\x00R\x05amend\x12=\n" +
 	"\x06cancel\x18\x03 \x01(\v2#.cervane.v1.CancelObligationRequestH\x00R\x06cancel\x129\n" +
 	"\btransfer\x18\x04 \x01(\v2\x1b.cervane.v1.TransferRequestH\x00R\btransfer\x124\n" +
 	"\adeposit\x18\x05 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\adeposit\x126\n" +
-	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdrawB\x06\n" +
+	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdraw\x124\n" +
+	"\x03pay\x18\a \x01(\v2 .cervane.v1.PayObligationRequestH\x00R\x03pay\x127\n" +
+	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04holdB\x06\n" +
 	"\x04kind\"\xca\x02\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
@@ -4611,6 +5145,28 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\rallow_partial\x18\b \x01(\bR\fallowPartial\"\xac\x01\n" +
 	"\x17ListObligationsResponse\x128\n" +
 	"\vobligations\x18\x01 \x03(\v2\x16.cervane.v1.ObligationR\vobligations\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
+	"\x13unreachable_ledgers\x18\x03 \x03(\rR\x12unreachableLedgers\"\x8a\x01\n" +
+	"\x13ListPaymentsRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
+	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"y\n" +
+	"\x14ListPaymentsResponse\x129\n" +
+	"\bpayments\x18\x01 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd3\x01\n" +
+	"\x14ListPositionsRequest\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
+	"\x0fby_counterparty\x18\x03 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\"\xa4\x01\n" +
+	"\x15ListPositionsResponse\x122\n" +
+	"\tpositions\x18\x01 \x03(\v2\x14.cervane.v1.PositionR\tpositions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
 	"\x13unreachable_ledgers\x18\x03 \x03(\rR\x12unreachableLedgers\"\x98\x01\n" +
 	"\x19ExplainObligationResponse\x126\n" +
@@ -4847,12 +5403,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x81\x1b\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xd8\x1d\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\x0fAmendObligation\x12\".cervane.v1.AmendObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12U\n" +
-	"\x10CancelObligation\x12#.cervane.v1.CancelObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12E\n" +
+	"\x10CancelObligation\x12#.cervane.v1.CancelObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12O\n" +
+	"\rPayObligation\x12 .cervane.v1.PayObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Q\n" +
+	"\x0eHoldObligation\x12!.cervane.v1.HoldObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12E\n" +
 	"\bTransfer\x12\x1b.cervane.v1.TransferRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12A\n" +
 	"\aDeposit\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12B\n" +
 	"\bWithdraw\x12\x18.cervane.v1.FundsRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12P\n" +
@@ -4869,7 +5427,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"WatchCycle\x12\x1b.cervane.v1.GetCycleRequest\x1a\x11.cervane.v1.Cycle0\x01\x12N\n" +
 	"\rGetObligation\x12 .cervane.v1.GetObligationRequest\x1a\x16.cervane.v1.Obligation\"\x03\x90\x02\x01\x12_\n" +
 	"\x0fListObligations\x12\".cervane.v1.ListObligationsRequest\x1a#.cervane.v1.ListObligationsResponse\"\x03\x90\x02\x01\x12M\n" +
-	"\x0fWatchObligation\x12 .cervane.v1.GetObligationRequest\x1a\x16.cervane.v1.Obligation0\x01\x12a\n" +
+	"\x0fWatchObligation\x12 .cervane.v1.GetObligationRequest\x1a\x16.cervane.v1.Obligation0\x01\x12V\n" +
+	"\fListPayments\x12\x1f.cervane.v1.ListPaymentsRequest\x1a .cervane.v1.ListPaymentsResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\rListPositions\x12 .cervane.v1.ListPositionsRequest\x1a!.cervane.v1.ListPositionsResponse\"\x03\x90\x02\x01\x12a\n" +
 	"\x11ExplainObligation\x12 .cervane.v1.GetObligationRequest\x1a%.cervane.v1.ExplainObligationResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account\"\x03\x90\x02\x01\x12V\n" +
@@ -4917,7 +5477,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -4925,230 +5485,250 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*PostObligationsRequest)(nil),         // 3: cervane.v1.PostObligationsRequest
 	(*AmendObligationRequest)(nil),         // 4: cervane.v1.AmendObligationRequest
 	(*CancelObligationRequest)(nil),        // 5: cervane.v1.CancelObligationRequest
-	(*TransferRequest)(nil),                // 6: cervane.v1.TransferRequest
-	(*FundsRequest)(nil),                   // 7: cervane.v1.FundsRequest
-	(*Write)(nil),                          // 8: cervane.v1.Write
-	(*WriteResult)(nil),                    // 9: cervane.v1.WriteResult
-	(*WriteBatchRequest)(nil),              // 10: cervane.v1.WriteBatchRequest
-	(*WriteBatchResponse)(nil),             // 11: cervane.v1.WriteBatchResponse
-	(*SubmitCyclesRequest)(nil),            // 12: cervane.v1.SubmitCyclesRequest
-	(*SubmitResult)(nil),                   // 13: cervane.v1.SubmitResult
-	(*SubmitCyclesResponse)(nil),           // 14: cervane.v1.SubmitCyclesResponse
-	(*GetCycleRequest)(nil),                // 15: cervane.v1.GetCycleRequest
-	(*ListCyclesRequest)(nil),              // 16: cervane.v1.ListCyclesRequest
-	(*ListCyclesResponse)(nil),             // 17: cervane.v1.ListCyclesResponse
-	(*GetObligationRequest)(nil),           // 18: cervane.v1.GetObligationRequest
-	(*ListObligationsRequest)(nil),         // 19: cervane.v1.ListObligationsRequest
-	(*ListObligationsResponse)(nil),        // 20: cervane.v1.ListObligationsResponse
-	(*ExplainObligationResponse)(nil),      // 21: cervane.v1.ExplainObligationResponse
-	(*GetAccountRequest)(nil),              // 22: cervane.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),            // 23: cervane.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),           // 24: cervane.v1.ListAccountsResponse
-	(*GetStatementRequest)(nil),            // 25: cervane.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),           // 26: cervane.v1.GetStatementResponse
-	(*ListOpenLegsRequest)(nil),            // 27: cervane.v1.ListOpenLegsRequest
-	(*OpenLeg)(nil),                        // 28: cervane.v1.OpenLeg
-	(*ListOpenLegsResponse)(nil),           // 29: cervane.v1.ListOpenLegsResponse
-	(*LockLegRequest)(nil),                 // 30: cervane.v1.LockLegRequest
-	(*ClaimLegRequest)(nil),                // 31: cervane.v1.ClaimLegRequest
-	(*LegResponse)(nil),                    // 32: cervane.v1.LegResponse
-	(*StreamParticipantEventsRequest)(nil), // 33: cervane.v1.StreamParticipantEventsRequest
-	(*StreamLedgerEventsRequest)(nil),      // 34: cervane.v1.StreamLedgerEventsRequest
-	(*StreamCyclesRequest)(nil),            // 35: cervane.v1.StreamCyclesRequest
-	(*StreamCyclesResponse)(nil),           // 36: cervane.v1.StreamCyclesResponse
-	(*GetIdentityRequest)(nil),             // 37: cervane.v1.GetIdentityRequest
-	(*Identity)(nil),                       // 38: cervane.v1.Identity
-	(*GetNetworkRequest)(nil),              // 39: cervane.v1.GetNetworkRequest
-	(*LedgerDescription)(nil),              // 40: cervane.v1.LedgerDescription
-	(*Network)(nil),                        // 41: cervane.v1.Network
-	(*GetClusterStatusRequest)(nil),        // 42: cervane.v1.GetClusterStatusRequest
-	(*ReplicaInfo)(nil),                    // 43: cervane.v1.ReplicaInfo
-	(*LedgerInfo)(nil),                     // 44: cervane.v1.LedgerInfo
-	(*ShardInfo)(nil),                      // 45: cervane.v1.ShardInfo
-	(*FinderInfo)(nil),                     // 46: cervane.v1.FinderInfo
-	(*ClusterStatus)(nil),                  // 47: cervane.v1.ClusterStatus
-	(*AddMemberRequest)(nil),               // 48: cervane.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 49: cervane.v1.AddMemberResponse
-	(*AddMembersRequest)(nil),              // 50: cervane.v1.AddMembersRequest
-	(*MemberRejection)(nil),                // 51: cervane.v1.MemberRejection
-	(*AddMembersResponse)(nil),             // 52: cervane.v1.AddMembersResponse
-	(*ListMembersRequest)(nil),             // 53: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 54: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 55: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 56: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 57: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 58: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 59: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 60: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 61: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 62: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 63: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 64: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 65: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 66: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 67: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 68: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 69: cervane.v1.InjectFaultResponse
-	nil,                                    // 70: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 71: cervane.v1.Error
-	(*Obligation)(nil),                     // 72: cervane.v1.Obligation
-	(*Account)(nil),                        // 73: cervane.v1.Account
-	(ObligationState)(0),                   // 74: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 75: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 76: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 77: cervane.v1.CycleStatus
-	(*ObligationExplanation)(nil),          // 78: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 79: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 80: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 81: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 82: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 83: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 84: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 85: cervane.v1.FinderStatus
-	(*LedgerEventBatch)(nil),               // 86: cervane.v1.LedgerEventBatch
+	(*PayObligationRequest)(nil),           // 6: cervane.v1.PayObligationRequest
+	(*HoldObligationRequest)(nil),          // 7: cervane.v1.HoldObligationRequest
+	(*TransferRequest)(nil),                // 8: cervane.v1.TransferRequest
+	(*FundsRequest)(nil),                   // 9: cervane.v1.FundsRequest
+	(*Write)(nil),                          // 10: cervane.v1.Write
+	(*WriteResult)(nil),                    // 11: cervane.v1.WriteResult
+	(*WriteBatchRequest)(nil),              // 12: cervane.v1.WriteBatchRequest
+	(*WriteBatchResponse)(nil),             // 13: cervane.v1.WriteBatchResponse
+	(*SubmitCyclesRequest)(nil),            // 14: cervane.v1.SubmitCyclesRequest
+	(*SubmitResult)(nil),                   // 15: cervane.v1.SubmitResult
+	(*SubmitCyclesResponse)(nil),           // 16: cervane.v1.SubmitCyclesResponse
+	(*GetCycleRequest)(nil),                // 17: cervane.v1.GetCycleRequest
+	(*ListCyclesRequest)(nil),              // 18: cervane.v1.ListCyclesRequest
+	(*ListCyclesResponse)(nil),             // 19: cervane.v1.ListCyclesResponse
+	(*GetObligationRequest)(nil),           // 20: cervane.v1.GetObligationRequest
+	(*ListObligationsRequest)(nil),         // 21: cervane.v1.ListObligationsRequest
+	(*ListObligationsResponse)(nil),        // 22: cervane.v1.ListObligationsResponse
+	(*ListPaymentsRequest)(nil),            // 23: cervane.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),           // 24: cervane.v1.ListPaymentsResponse
+	(*ListPositionsRequest)(nil),           // 25: cervane.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),          // 26: cervane.v1.ListPositionsResponse
+	(*ExplainObligationResponse)(nil),      // 27: cervane.v1.ExplainObligationResponse
+	(*GetAccountRequest)(nil),              // 28: cervane.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),            // 29: cervane.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),           // 30: cervane.v1.ListAccountsResponse
+	(*GetStatementRequest)(nil),            // 31: cervane.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),           // 32: cervane.v1.GetStatementResponse
+	(*ListOpenLegsRequest)(nil),            // 33: cervane.v1.ListOpenLegsRequest
+	(*OpenLeg)(nil),                        // 34: cervane.v1.OpenLeg
+	(*ListOpenLegsResponse)(nil),           // 35: cervane.v1.ListOpenLegsResponse
+	(*LockLegRequest)(nil),                 // 36: cervane.v1.LockLegRequest
+	(*ClaimLegRequest)(nil),                // 37: cervane.v1.ClaimLegRequest
+	(*LegResponse)(nil),                    // 38: cervane.v1.LegResponse
+	(*StreamParticipantEventsRequest)(nil), // 39: cervane.v1.StreamParticipantEventsRequest
+	(*StreamLedgerEventsRequest)(nil),      // 40: cervane.v1.StreamLedgerEventsRequest
+	(*StreamCyclesRequest)(nil),            // 41: cervane.v1.StreamCyclesRequest
+	(*StreamCyclesResponse)(nil),           // 42: cervane.v1.StreamCyclesResponse
+	(*GetIdentityRequest)(nil),             // 43: cervane.v1.GetIdentityRequest
+	(*Identity)(nil),                       // 44: cervane.v1.Identity
+	(*GetNetworkRequest)(nil),              // 45: cervane.v1.GetNetworkRequest
+	(*LedgerDescription)(nil),              // 46: cervane.v1.LedgerDescription
+	(*Network)(nil),                        // 47: cervane.v1.Network
+	(*GetClusterStatusRequest)(nil),        // 48: cervane.v1.GetClusterStatusRequest
+	(*ReplicaInfo)(nil),                    // 49: cervane.v1.ReplicaInfo
+	(*LedgerInfo)(nil),                     // 50: cervane.v1.LedgerInfo
+	(*ShardInfo)(nil),                      // 51: cervane.v1.ShardInfo
+	(*FinderInfo)(nil),                     // 52: cervane.v1.FinderInfo
+	(*ClusterStatus)(nil),                  // 53: cervane.v1.ClusterStatus
+	(*AddMemberRequest)(nil),               // 54: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 55: cervane.v1.AddMemberResponse
+	(*AddMembersRequest)(nil),              // 56: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 57: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 58: cervane.v1.AddMembersResponse
+	(*ListMembersRequest)(nil),             // 59: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 60: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 61: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 62: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 63: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 64: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 65: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 66: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 67: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 68: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 69: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 70: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 71: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 72: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 73: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 74: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 75: cervane.v1.InjectFaultResponse
+	nil,                                    // 76: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 77: cervane.v1.Error
+	(*Obligation)(nil),                     // 78: cervane.v1.Obligation
+	(*Account)(nil),                        // 79: cervane.v1.Account
+	(ObligationState)(0),                   // 80: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 81: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 82: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 83: cervane.v1.CycleStatus
+	(*ObligationPayment)(nil),              // 84: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 85: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 86: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 87: cervane.v1.Statement
+	(*SwapTerms)(nil),                      // 88: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 89: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 90: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 91: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 92: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 93: cervane.v1.FinderStatus
+	(*LedgerEventBatch)(nil),               // 94: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
-	2,  // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
-	2,  // 1: cervane.v1.Write.post:type_name -> cervane.v1.PostObligationRequest
-	4,  // 2: cervane.v1.Write.amend:type_name -> cervane.v1.AmendObligationRequest
-	5,  // 3: cervane.v1.Write.cancel:type_name -> cervane.v1.CancelObligationRequest
-	6,  // 4: cervane.v1.Write.transfer:type_name -> cervane.v1.TransferRequest
-	7,  // 5: cervane.v1.Write.deposit:type_name -> cervane.v1.FundsRequest
-	7,  // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
-	71, // 7: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	72, // 8: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	73, // 9: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	74, // 10: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
-	8,  // 11: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
-	9,  // 12: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	75, // 13: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	71, // 14: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	76, // 15: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
-	13, // 16: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	77, // 17: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
-	0,  // 18: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	76, // 19: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	74, // 20: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	72, // 21: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	72, // 22: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	78, // 23: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	73, // 24: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	79, // 25: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	80, // 26: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	81, // 27: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	82, // 28: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	28, // 29: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	82, // 30: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	70, // 31: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	76, // 32: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,  // 33: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	40, // 34: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	40, // 35: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	43, // 36: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	83, // 37: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	43, // 38: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	84, // 39: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	85, // 40: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	44, // 41: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	45, // 42: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	46, // 43: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	71, // 44: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	51, // 45: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	54, // 46: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	73, // 47: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,  // 48: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	38, // 49: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	38, // 50: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	64, // 51: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,  // 52: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,  // 53: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,  // 54: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,  // 55: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,  // 56: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	7,  // 57: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	7,  // 58: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	10, // 59: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	10, // 60: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	75, // 61: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	12, // 62: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	12, // 63: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	15, // 64: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	16, // 65: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	15, // 66: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	18, // 67: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	19, // 68: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	18, // 69: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	18, // 70: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	22, // 71: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	23, // 72: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	22, // 73: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	25, // 74: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	27, // 75: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	30, // 76: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	31, // 77: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	33, // 78: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	34, // 79: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	35, // 80: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	37, // 81: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	39, // 82: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	42, // 83: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	48, // 84: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	50, // 85: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	53, // 86: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	56, // 87: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	58, // 88: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	60, // 89: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	62, // 90: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	63, // 91: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	66, // 92: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	68, // 93: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	9,  // 94: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	11, // 95: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	9,  // 96: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	9,  // 97: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	9,  // 98: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	9,  // 99: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	9,  // 100: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	11, // 101: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	11, // 102: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	76, // 103: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	14, // 104: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	14, // 105: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	76, // 106: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	17, // 107: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	76, // 108: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	72, // 109: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	20, // 110: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	72, // 111: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	21, // 112: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	73, // 113: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	24, // 114: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	73, // 115: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	26, // 116: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	29, // 117: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	32, // 118: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	32, // 119: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	86, // 120: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	86, // 121: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	36, // 122: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	38, // 123: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	41, // 124: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	47, // 125: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	49, // 126: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	52, // 127: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	55, // 128: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	57, // 129: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	59, // 130: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	61, // 131: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	61, // 132: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	65, // 133: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	67, // 134: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	69, // 135: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	94, // [94:136] is the sub-list for method output_type
-	52, // [52:94] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
+	2,   // 1: cervane.v1.Write.post:type_name -> cervane.v1.PostObligationRequest
+	4,   // 2: cervane.v1.Write.amend:type_name -> cervane.v1.AmendObligationRequest
+	5,   // 3: cervane.v1.Write.cancel:type_name -> cervane.v1.CancelObligationRequest
+	8,   // 4: cervane.v1.Write.transfer:type_name -> cervane.v1.TransferRequest
+	9,   // 5: cervane.v1.Write.deposit:type_name -> cervane.v1.FundsRequest
+	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
+	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
+	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
+	77,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	78,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	79,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	80,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
+	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
+	81,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	77,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	82,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
+	83,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
+	82,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	80,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	78,  // 23: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	84,  // 24: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	85,  // 25: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	78,  // 26: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	86,  // 27: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	79,  // 28: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	87,  // 29: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	88,  // 30: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	89,  // 31: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	90,  // 32: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	34,  // 33: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	90,  // 34: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	76,  // 35: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	82,  // 36: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 37: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	46,  // 38: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	46,  // 39: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	49,  // 40: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	91,  // 41: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	49,  // 42: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	92,  // 43: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	93,  // 44: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	50,  // 45: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	51,  // 46: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	52,  // 47: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	77,  // 48: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	57,  // 49: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	60,  // 50: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	79,  // 51: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 52: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	44,  // 53: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	44,  // 54: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	70,  // 55: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 56: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 57: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 58: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 59: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 60: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 61: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 62: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 63: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 64: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 65: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 66: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	81,  // 67: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 68: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 69: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 70: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 71: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 72: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 73: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 74: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 75: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 76: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 77: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	20,  // 78: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 79: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 80: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 81: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 82: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	33,  // 83: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	36,  // 84: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	37,  // 85: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	39,  // 86: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	40,  // 87: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	41,  // 88: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	43,  // 89: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	45,  // 90: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	48,  // 91: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	54,  // 92: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	56,  // 93: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	59,  // 94: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	62,  // 95: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	64,  // 96: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	66,  // 97: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	68,  // 98: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	69,  // 99: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	72,  // 100: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	74,  // 101: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 102: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 103: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 104: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 105: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 106: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 107: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 108: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 109: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 110: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 111: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 112: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	82,  // 113: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 114: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 115: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	82,  // 116: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 117: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	82,  // 118: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	78,  // 119: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 120: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	78,  // 121: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 122: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 123: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	27,  // 124: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	79,  // 125: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 126: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	79,  // 127: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 128: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	35,  // 129: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	38,  // 130: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	38,  // 131: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	94,  // 132: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	94,  // 133: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	42,  // 134: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	44,  // 135: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	47,  // 136: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	53,  // 137: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	55,  // 138: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	58,  // 139: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	61,  // 140: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	63,  // 141: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	65,  // 142: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	67,  // 143: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	67,  // 144: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	71,  // 145: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	73,  // 146: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	75,  // 147: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	102, // [102:148] is the sub-list for method output_type
+	56,  // [56:102] is the sub-list for method input_type
+	56,  // [56:56] is the sub-list for extension type_name
+	56,  // [56:56] is the sub-list for extension extendee
+	0,   // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -5161,24 +5741,26 @@ func file_cervane_v1_api_proto_init() {
 	file_cervane_v1_finder_proto_init()
 	file_cervane_v1_ledger_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_api_proto_msgTypes[6].OneofWrappers = []any{
+	file_cervane_v1_api_proto_msgTypes[8].OneofWrappers = []any{
 		(*Write_Post)(nil),
 		(*Write_Amend)(nil),
 		(*Write_Cancel)(nil),
 		(*Write_Transfer)(nil),
 		(*Write_Deposit)(nil),
 		(*Write_Withdraw)(nil),
+		(*Write_Pay)(nil),
+		(*Write_Hold)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[56].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[58].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,9 @@ const (
 	OpenCause_OPEN_CAUSE_ESCROW_CAP                 OpenCause = 8
 	OpenCause_OPEN_CAUSE_LEDGER_PAUSED              OpenCause = 9
 	OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE         OpenCause = 10
+	// The obligation itself is not eligible. A gateway gives these without asking a finder.
+	OpenCause_OPEN_CAUSE_ON_HOLD OpenCause = 11
+	OpenCause_OPEN_CAUSE_NOT_DUE OpenCause = 12
 )
 
 // Enum value maps for OpenCause.
@@ -59,6 +62,8 @@ var (
 		8:  "OPEN_CAUSE_ESCROW_CAP",
 		9:  "OPEN_CAUSE_LEDGER_PAUSED",
 		10: "OPEN_CAUSE_LEDGER_UNAVAILABLE",
+		11: "OPEN_CAUSE_ON_HOLD",
+		12: "OPEN_CAUSE_NOT_DUE",
 	}
 	OpenCause_value = map[string]int32{
 		"OPEN_CAUSE_UNSPECIFIED":                0,
@@ -72,6 +77,8 @@ var (
 		"OPEN_CAUSE_ESCROW_CAP":                 8,
 		"OPEN_CAUSE_LEDGER_PAUSED":              9,
 		"OPEN_CAUSE_LEDGER_UNAVAILABLE":         10,
+		"OPEN_CAUSE_ON_HOLD":                    11,
+		"OPEN_CAUSE_NOT_DUE":                    12,
 	}
 )
 
@@ -674,7 +681,7 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x1c\n" +
 	"\tremainder\x18\x04 \x01(\x03R\tremainder\x12'\n" +
-	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds*\xe2\x02\n" +
+	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds*\x92\x03\n" +
 	"\tOpenCause\x12\x1a\n" +
 	"\x16OPEN_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPEN_CAUSE_IN_FLIGHT\x10\x01\x12\x18\n" +
@@ -687,7 +694,9 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x15OPEN_CAUSE_ESCROW_CAP\x10\b\x12\x1c\n" +
 	"\x18OPEN_CAUSE_LEDGER_PAUSED\x10\t\x12!\n" +
 	"\x1dOPEN_CAUSE_LEDGER_UNAVAILABLE\x10\n" +
-	"2\xb4\x01\n" +
+	"\x12\x16\n" +
+	"\x12OPEN_CAUSE_ON_HOLD\x10\v\x12\x16\n" +
+	"\x12OPEN_CAUSE_NOT_DUE\x10\f2\xb4\x01\n" +
 	"\rFinderService\x12I\n" +
 	"\tGetStatus\x12\".cervane.v1.GetFinderStatusRequest\x1a\x18.cervane.v1.FinderStatus\x12X\n" +
 	"\x11ExplainObligation\x12 .cervane.v1.FinderExplainRequest\x1a!.cervane.v1.ObligationExplanationB\x9d\x01\n" +

@@ -48,6 +48,12 @@ const (
 	// ClearingServiceCancelObligationProcedure is the fully-qualified name of the ClearingService's
 	// CancelObligation RPC.
 	ClearingServiceCancelObligationProcedure = "/cervane.v1.ClearingService/CancelObligation"
+	// ClearingServicePayObligationProcedure is the fully-qualified name of the ClearingService's
+	// PayObligation RPC.
+	ClearingServicePayObligationProcedure = "/cervane.v1.ClearingService/PayObligation"
+	// ClearingServiceHoldObligationProcedure is the fully-qualified name of the ClearingService's
+	// HoldObligation RPC.
+	ClearingServiceHoldObligationProcedure = "/cervane.v1.ClearingService/HoldObligation"
 	// ClearingServiceTransferProcedure is the fully-qualified name of the ClearingService's Transfer
 	// RPC.
 	ClearingServiceTransferProcedure = "/cervane.v1.ClearingService/Transfer"
@@ -89,6 +95,12 @@ const (
 	// ClearingServiceWatchObligationProcedure is the fully-qualified name of the ClearingService's
 	// WatchObligation RPC.
 	ClearingServiceWatchObligationProcedure = "/cervane.v1.ClearingService/WatchObligation"
+	// ClearingServiceListPaymentsProcedure is the fully-qualified name of the ClearingService's
+	// ListPayments RPC.
+	ClearingServiceListPaymentsProcedure = "/cervane.v1.ClearingService/ListPayments"
+	// ClearingServiceListPositionsProcedure is the fully-qualified name of the ClearingService's
+	// ListPositions RPC.
+	ClearingServiceListPositionsProcedure = "/cervane.v1.ClearingService/ListPositions"
 	// ClearingServiceExplainObligationProcedure is the fully-qualified name of the ClearingService's
 	// ExplainObligation RPC.
 	ClearingServiceExplainObligationProcedure = "/cervane.v1.ClearingService/ExplainObligation"
@@ -172,6 +184,10 @@ type ClearingServiceClient interface {
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
 	// Cancels the part of an obligation that is neither pending nor settled.
 	CancelObligation(context.Context, *v1.CancelObligationRequest) (*v1.WriteResult, error)
+	// Pays an obligation from the debtor's free funds, and settles that much of it, in one step.
+	PayObligation(context.Context, *v1.PayObligationRequest) (*v1.WriteResult, error)
+	// Places or releases one party's hold. A held obligation joins no new cycle.
+	HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error)
 	// Pays another participant on the same ledger, outside any cycle.
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
@@ -201,6 +217,10 @@ type ClearingServiceClient interface {
 	ListObligations(context.Context, *v1.ListObligationsRequest) (*v1.ListObligationsResponse, error)
 	// Sends an obligation's present state and then its changes, and ends when it is settled or cancelled.
 	WatchObligation(context.Context, *v1.GetObligationRequest) (*connect.ServerStreamForClient[v1.Obligation], error)
+	// Lists an obligation's retained payments, by cycles and direct ones, newest first.
+	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// Sums a participant's open obligations for each ledger on which it has any.
+	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
 	// Says why an obligation is still open.
 	ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error)
 	// Returns an account.
@@ -287,6 +307,20 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceCancelObligationProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("CancelObligation")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		payObligation: connect.NewClient[v1.PayObligationRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServicePayObligationProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("PayObligation")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		holdObligation: connect.NewClient[v1.HoldObligationRequest, v1.WriteResult](
+			httpClient,
+			baseURL+ClearingServiceHoldObligationProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("HoldObligation")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -382,6 +416,20 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceWatchObligationProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("WatchObligation")),
+			connect.WithClientOptions(opts...),
+		),
+		listPayments: connect.NewClient[v1.ListPaymentsRequest, v1.ListPaymentsResponse](
+			httpClient,
+			baseURL+ClearingServiceListPaymentsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListPayments")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listPositions: connect.NewClient[v1.ListPositionsRequest, v1.ListPositionsResponse](
+			httpClient,
+			baseURL+ClearingServiceListPositionsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListPositions")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		explainObligation: connect.NewClient[v1.GetObligationRequest, v1.ExplainObligationResponse](
@@ -555,6 +603,8 @@ type clearingServiceClient struct {
 	postObligations         *connect.Client[v1.PostObligationsRequest, v1.WriteBatchResponse]
 	amendObligation         *connect.Client[v1.AmendObligationRequest, v1.WriteResult]
 	cancelObligation        *connect.Client[v1.CancelObligationRequest, v1.WriteResult]
+	payObligation           *connect.Client[v1.PayObligationRequest, v1.WriteResult]
+	holdObligation          *connect.Client[v1.HoldObligationRequest, v1.WriteResult]
 	transfer                *connect.Client[v1.TransferRequest, v1.WriteResult]
 	deposit                 *connect.Client[v1.FundsRequest, v1.WriteResult]
 	withdraw                *connect.Client[v1.FundsRequest, v1.WriteResult]
@@ -569,6 +619,8 @@ type clearingServiceClient struct {
 	getObligation           *connect.Client[v1.GetObligationRequest, v1.Obligation]
 	listObligations         *connect.Client[v1.ListObligationsRequest, v1.ListObligationsResponse]
 	watchObligation         *connect.Client[v1.GetObligationRequest, v1.Obligation]
+	listPayments            *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	listPositions           *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
 	explainObligation       *connect.Client[v1.GetObligationRequest, v1.ExplainObligationResponse]
 	getAccount              *connect.Client[v1.GetAccountRequest, v1.Account]
 	listAccounts            *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
@@ -625,6 +677,24 @@ func (c *clearingServiceClient) AmendObligation(ctx context.Context, req *v1.Ame
 // CancelObligation calls cervane.v1.ClearingService.CancelObligation.
 func (c *clearingServiceClient) CancelObligation(ctx context.Context, req *v1.CancelObligationRequest) (*v1.WriteResult, error) {
 	response, err := c.cancelObligation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PayObligation calls cervane.v1.ClearingService.PayObligation.
+func (c *clearingServiceClient) PayObligation(ctx context.Context, req *v1.PayObligationRequest) (*v1.WriteResult, error) {
+	response, err := c.payObligation.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// HoldObligation calls cervane.v1.ClearingService.HoldObligation.
+func (c *clearingServiceClient) HoldObligation(ctx context.Context, req *v1.HoldObligationRequest) (*v1.WriteResult, error) {
+	response, err := c.holdObligation.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -739,6 +809,24 @@ func (c *clearingServiceClient) ListObligations(ctx context.Context, req *v1.Lis
 // WatchObligation calls cervane.v1.ClearingService.WatchObligation.
 func (c *clearingServiceClient) WatchObligation(ctx context.Context, req *v1.GetObligationRequest) (*connect.ServerStreamForClient[v1.Obligation], error) {
 	return c.watchObligation.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ListPayments calls cervane.v1.ClearingService.ListPayments.
+func (c *clearingServiceClient) ListPayments(ctx context.Context, req *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
+	response, err := c.listPayments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPositions calls cervane.v1.ClearingService.ListPositions.
+func (c *clearingServiceClient) ListPositions(ctx context.Context, req *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	response, err := c.listPositions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ExplainObligation calls cervane.v1.ClearingService.ExplainObligation.
@@ -951,6 +1039,10 @@ type ClearingServiceHandler interface {
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
 	// Cancels the part of an obligation that is neither pending nor settled.
 	CancelObligation(context.Context, *v1.CancelObligationRequest) (*v1.WriteResult, error)
+	// Pays an obligation from the debtor's free funds, and settles that much of it, in one step.
+	PayObligation(context.Context, *v1.PayObligationRequest) (*v1.WriteResult, error)
+	// Places or releases one party's hold. A held obligation joins no new cycle.
+	HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error)
 	// Pays another participant on the same ledger, outside any cycle.
 	Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error)
 	// Credits an account from the issuer, and opens it if needed. Operators only.
@@ -980,6 +1072,10 @@ type ClearingServiceHandler interface {
 	ListObligations(context.Context, *v1.ListObligationsRequest) (*v1.ListObligationsResponse, error)
 	// Sends an obligation's present state and then its changes, and ends when it is settled or cancelled.
 	WatchObligation(context.Context, *v1.GetObligationRequest, *connect.ServerStream[v1.Obligation]) error
+	// Lists an obligation's retained payments, by cycles and direct ones, newest first.
+	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// Sums a participant's open obligations for each ledger on which it has any.
+	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
 	// Says why an obligation is still open.
 	ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error)
 	// Returns an account.
@@ -1062,6 +1158,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceCancelObligationProcedure,
 		svc.CancelObligation,
 		connect.WithSchema(clearingServiceMethods.ByName("CancelObligation")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServicePayObligationHandler := connect.NewUnaryHandlerSimple(
+		ClearingServicePayObligationProcedure,
+		svc.PayObligation,
+		connect.WithSchema(clearingServiceMethods.ByName("PayObligation")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceHoldObligationHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceHoldObligationProcedure,
+		svc.HoldObligation,
+		connect.WithSchema(clearingServiceMethods.ByName("HoldObligation")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1157,6 +1267,20 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceWatchObligationProcedure,
 		svc.WatchObligation,
 		connect.WithSchema(clearingServiceMethods.ByName("WatchObligation")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListPaymentsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListPaymentsProcedure,
+		svc.ListPayments,
+		connect.WithSchema(clearingServiceMethods.ByName("ListPayments")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListPositionsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListPositionsProcedure,
+		svc.ListPositions,
+		connect.WithSchema(clearingServiceMethods.ByName("ListPositions")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	clearingServiceExplainObligationHandler := connect.NewUnaryHandlerSimple(
@@ -1331,6 +1455,10 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceAmendObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceCancelObligationProcedure:
 			clearingServiceCancelObligationHandler.ServeHTTP(w, r)
+		case ClearingServicePayObligationProcedure:
+			clearingServicePayObligationHandler.ServeHTTP(w, r)
+		case ClearingServiceHoldObligationProcedure:
+			clearingServiceHoldObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceTransferProcedure:
 			clearingServiceTransferHandler.ServeHTTP(w, r)
 		case ClearingServiceDepositProcedure:
@@ -1359,6 +1487,10 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceListObligationsHandler.ServeHTTP(w, r)
 		case ClearingServiceWatchObligationProcedure:
 			clearingServiceWatchObligationHandler.ServeHTTP(w, r)
+		case ClearingServiceListPaymentsProcedure:
+			clearingServiceListPaymentsHandler.ServeHTTP(w, r)
+		case ClearingServiceListPositionsProcedure:
+			clearingServiceListPositionsHandler.ServeHTTP(w, r)
 		case ClearingServiceExplainObligationProcedure:
 			clearingServiceExplainObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceGetAccountProcedure:
@@ -1432,6 +1564,14 @@ func (UnimplementedClearingServiceHandler) CancelObligation(context.Context, *v1
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.CancelObligation is not implemented"))
 }
 
+func (UnimplementedClearingServiceHandler) PayObligation(context.Context, *v1.PayObligationRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.PayObligation is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) HoldObligation(context.Context, *v1.HoldObligationRequest) (*v1.WriteResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.HoldObligation is not implemented"))
+}
+
 func (UnimplementedClearingServiceHandler) Transfer(context.Context, *v1.TransferRequest) (*v1.WriteResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.Transfer is not implemented"))
 }
@@ -1486,6 +1626,14 @@ func (UnimplementedClearingServiceHandler) ListObligations(context.Context, *v1.
 
 func (UnimplementedClearingServiceHandler) WatchObligation(context.Context, *v1.GetObligationRequest, *connect.ServerStream[v1.Obligation]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.WatchObligation is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListPayments is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListPositions is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error) {

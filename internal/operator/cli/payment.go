@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func newObligationPayCommand(connection *connectionFlags) *cobra.Command {
+	var amountText string
+	var requestID *requestIDFlag
+	request := &pb.PayObligationRequest{}
+	command := newObligationIDCommand(connection, "pay ID {--amount DECIMAL | --in-full}", "Pay a debt from free funds",
+		func(s *session, key *pb.GetObligationRequest) (err error) {
+			request.Ledger, request.Debtor, request.Id, request.RequestId = key.Ledger, key.Debtor, key.Id, requestID.getValue()
+			if !request.InFull {
+				if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
+					return err
+				}
+			}
+			result, err := s.api.PayObligation(s.ctx, request)
+			if err != nil {
+				return requestID.explainError(err)
+			}
+			return printChangeResult(s, result)
+		})
+	command.Flags().StringVar(&amountText, "amount", "", "the part to pay, as a `decimal`")
+	command.Flags().StringVar(&request.Currency, "currency", "", "refuse the payment unless the ledger has this `code`")
+	command.Flags().BoolVar(&request.InFull, "in-full", false, "pay all that is neither pending nor settled")
+	command.MarkFlagsOneRequired("amount", "in-full")
+	command.MarkFlagsMutuallyExclusive("amount", "in-full")
+	requestID = addRequestIDFlag(command, "request-id")
+	return command
+}
+
+func newObligationHoldCommand(connection *connectionFlags, use, summary string, isRelease bool) *cobra.Command {
+	var party string
+	var requestID *requestIDFlag
+	command := newObligationIDCommand(connection, use, summary, func(s *session, key *pb.GetObligationRequest) error {
+		result, err := s.api.HoldObligation(s.ctx, &pb.HoldObligationRequest{
+			Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Party: party, Release: isRelease,
+			RequestId: requestID.getValue(),
+		})
+		if err != nil {
+			return requestID.explainError(err)
+		}
+		return printChangeResult(s, result)
+	})
+	command.Flags().StringVar(&party, "party", "", "the debtor's or creditor's `ID` (default: the token's participant)")
+	requestID = addRequestIDFlag(command, "request-id")
+	return command
+}
+
+func newObligationPaymentsCommand(connection *connectionFlags) *cobra.Command {
+	var limit uint32
+	command := newObligationIDCommand(connection, "payments ID", "List a debt's payments, newest first",
+		func(s *session, key *pb.GetObligationRequest) error {
+			table := messageTable[*pb.ObligationPayment]{
+				columns: []tableColumn{{"TIME", 0}, {"AMOUNT", 0}, {"REMAINING", 0}, {"CYCLE", 0}},
+				getCells: func(s *session, payment *pb.ObligationPayment) []any {
+					return []any{
+						formatTime(payment.TimeMs), s.formatAmount(key.Ledger, payment.Amount),
+						s.formatAmount(key.Ledger, payment.Unsettled), cmp.Or(payment.CycleId, "direct payment"),
+					}
+				},
+			}
+			request := &pb.ListPaymentsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Limit: getPageLimit(limit)}
+			return table.printList(s, s.api.IteratePayments(s.ctx, request), limit)
+		})
+	addLimitFlag(command, &limit)
+	return command
+}

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// PayObligation implements ClearingService.
+func (g *Gateway) PayObligation(ctx context.Context, request *pb.PayObligationRequest) (*pb.WriteResult, error) {
+	return g.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Pay{Pay: request}})
+}
+
+// HoldObligation implements ClearingService.
+func (g *Gateway) HoldObligation(ctx context.Context, request *pb.HoldObligationRequest) (*pb.WriteResult, error) {
+	return g.executeWrite(ctx, &pb.Write{Kind: &pb.Write_Hold{Hold: request}})
+}
+
+func routePayment(client *caller, request *pb.PayObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.PayObligationCommand{
+		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount,
+		Operator: getOperatorName(client),
+	}
+	// A forgotten amount must not pay the whole debt.
+	var amountError *pb.Error
+	if !request.InFull {
+		amountError = swap.ValidateAmount("amount", request.Amount)
+	} else if request.Amount != 0 {
+		amountError = pb.NewError(codeInvalidArgument, "amount=%d and in_full=true, expected only one", request.Amount)
+	}
+	err := getFirstError(client.resolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
+		amountError, swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_PayObligation{PayObligation: command}
+	return routedCommand{ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind}}, err
+}
+
+func routeHold(client *caller, request *pb.HoldObligationRequest) (routedCommand, *pb.Error) {
+	command := &pb.HoldObligationCommand{
+		RequestId: request.RequestId, Id: request.Id, Party: request.Party, Held: !request.Release,
+		Operator: getOperatorName(client),
+	}
+	err := client.resolveOwner("party", &command.Party)
+	command.Debtor = cmp.Or(request.Debtor, command.Party)
+	err = getFirstError(err, swap.ValidateID("debtor", command.Debtor), swap.ValidateID("id", command.Id),
+		swap.ValidateNewID("request_id", command.RequestId))
+	kind := &pb.LedgerCommand_HoldObligation{HoldObligation: command}
+	return routedCommand{ledger: request.Ledger, command: &pb.LedgerCommand{Kind: kind}}, err
+}
+
+// ListPayments implements ClearingService.
+func (g *Gateway) ListPayments(ctx context.Context, request *pb.ListPaymentsRequest) (*pb.ListPaymentsResponse, error) {
+	position, err := g.openPageToken(request)
+	if err != nil {
+		return nil, err
+	}
+	// This read also refuses a third party.
+	obligation, _, err := g.readObligation(ctx,
+		&pb.GetObligationRequest{Ledger: request.Ledger, Debtor: request.Debtor, Id: request.Id})
+	if err != nil {
+		return nil, err
+	}
+	pageSize := pb.GetPageSize(request.Limit)
+	sources := newLedgerSources(g.ledgers[request.Ledger-1:request.Ledger], func(token []byte) *pb.LedgerQuery {
+		query := &pb.PaymentsQuery{Debtor: obligation.Debtor, Id: obligation.Id, Limit: uint32(pageSize), PageToken: token}
+		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}}
+	}, (*pb.LedgerQueryResult).GetPayments)
+	listed, err := readPage(ctx, sources, position, pageSize, false)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListPaymentsResponse{Payments: listed.items, NextPageToken: g.sealPageToken(request, listed.next)}, nil
+}
+
+// explainIneligibility returns nil unless an open obligation is held or not due.
+func explainIneligibility(obligation *pb.Obligation) *pb.ObligationExplanation {
+	explanation := &pb.ObligationExplanation{
+		Creditor: obligation.Creditor, Remainder: obligation.Amount - obligation.Pending - obligation.Settled,
+	}
+	switch {
+	case obligation.HeldByDebtor || obligation.HeldByCreditor:
+		explanation.Cause, explanation.BlockingParticipant = pb.OpenCause_OPEN_CAUSE_ON_HOLD, obligation.Creditor
+		if obligation.HeldByDebtor {
+			explanation.BlockingParticipant = obligation.Debtor
+		}
+		explanation.Message = explanation.BlockingParticipant + " has put the debt on hold."
+	case obligation.DueAtMs > time.Now().UnixMilli():
+		explanation.Cause, explanation.Message = pb.OpenCause_OPEN_CAUSE_NOT_DUE, "The value date is "+obligation.ValueDate+"."
+	default:
+		return nil
+	}
+	return explanation
+}
