@@ -1,5 +1,7 @@
 # What a ledger keeps in memory, and how it finds the rest
 
+[ledger-slabs.md](ledger-slabs.md) has since replaced the containers and the handling of claimed swaps.
+
 ## Problem
 
 At 80,000 obligations/s a run of an hour closes 288 million obligations. Memory must stay flat, yet a reused ID must be

@@ -13,7 +13,7 @@ const prefetchBatchSize = 32
 // and change no state. Those lie at random addresses, so a command alone would
 // spend most of its time in a chain of cache misses. Each step here follows one
 // link of every chain at once. It takes the first element with a matching hash
-// without comparing keys, which is nearly always right. See journal/ledger-state.md.
+// without comparing keys, which is nearly always right. See journal/ledger-slabs.md.
 
 // prefetchState holds the lists of records to load.
 type prefetchState struct {
@@ -101,16 +101,19 @@ func (l *Ledger) prefetchSwapCommands(commands []wire.Command) {
 	for index := range commands {
 		command := &commands[index]
 		l.swaps.hashlockIndex.Prefetch(&s.prefetcher, hashHashlock(&command.Terms.Hashlock))
-		l.swaps.submissionIndex.Prefetch(&s.prefetcher, compact.HashString(command.Terms.SubmissionID))
 		if command.Kind == wire.CommandReserve {
+			l.swaps.submissionIndex.Prefetch(&s.prefetcher, compact.HashString(command.Terms.SubmissionID))
 			l.addParties(index, command.Payer, command.Payee)
 			l.tombstones.prefetchSlot(&s.prefetcher, command.Terms.FirstTimeoutMS, &command.Terms.Hashlock)
 		}
 	}
 	l.prefetchParties()
 	for index := range commands {
-		if commands[index].Kind != wire.CommandReserve {
-			s.swaps = append(s.swaps, l.swaps.hashlockIndex.FindFirst(hashHashlock(&commands[index].Terms.Hashlock)))
+		if command := &commands[index]; command.Kind != wire.CommandReserve {
+			found := l.swaps.hashlockIndex.FindFirst(hashHashlock(&command.Terms.Hashlock))
+			if s.swaps = append(s.swaps, found); found == compact.None {
+				l.tombstones.prefetchRecentSlots(&s.prefetcher, &command.Terms.Hashlock)
+			}
 		}
 	}
 	l.prefetchNewLegs(commands)
@@ -214,10 +217,12 @@ func (l *Ledger) prefetchTreeEdges(side int) {
 		s.prefetcher.Flush()
 		next := level[:0]
 		for _, index := range level {
-			if child := l.obligations.records.Get(index).children[side]; child != compact.None {
-				next = append(next, child)
+			children := &l.obligations.records.Get(index).children
+			if children[side] != compact.None {
+				next = append(next, children[side])
 			} else if side == childOlder {
-				s.obligations = append(s.obligations, index)
+				// Once the oldest is reserved, its newer child takes its place, and is often paid too.
+				s.obligations = append(s.obligations, index, children[childNewer])
 			}
 		}
 		level = next
@@ -243,7 +248,7 @@ func (l *Ledger) prefetchObligations() {
 	s.obligations = s.obligations[:0]
 }
 
-// prefetchSwaps loads the listed swaps, and what the end of the first leg of each will change.
+// prefetchSwaps loads the listed swaps, and what the end of their legs will change.
 func (l *Ledger) prefetchSwaps() {
 	s, t := &l.prefetching, &l.swaps
 	found := s.swaps[:0]
@@ -265,7 +270,18 @@ func (l *Ledger) prefetchSwaps() {
 	}
 	s.prefetcher.Flush()
 	for _, index := range found {
-		compact.PrefetchEnds(&s.prefetcher, t.texts.Get(t.submissions.Get(t.records.Get(index).submission).id))
+		owner := t.submissions.Get(t.records.Get(index).submission)
+		compact.PrefetchEnds(&s.prefetcher, t.texts.Get(owner.id))
+		t.submissionIndex.Prefetch(&s.prefetcher, uint64(owner.idHash))
+	}
+	for start, end := 0, len(s.legs); start < end; start, end = end, len(s.legs) {
+		for _, index := range s.legs[start:end] {
+			if next := t.legs.Get(index).next; next != compact.None {
+				s.legs = append(s.legs, next)
+				compact.PrefetchWhole(&s.prefetcher, t.legs.Get(next))
+			}
+		}
+		s.prefetcher.Flush()
 	}
 	l.prefetchGrantedLegs()
 }
@@ -306,6 +322,14 @@ func (l *Ledger) prefetchRemovals(batch []closedObligation) {
 		}
 	}
 	prefetcher.Flush()
+}
+
+// prefetchRecentSlots covers a claim that a relay has preceded by a few seconds.
+func (s *tombstoneSet) prefetchRecentSlots(prefetcher *compact.Prefetcher, hashlock *wire.Hash) {
+	const recentBucketCount = 3
+	for _, bucket := range s.buckets[max(len(s.buckets)-recentBucketCount, 0):] {
+		bucket.index.Prefetch(prefetcher, hashHashlock(hashlock))
+	}
 }
 
 func (s *tombstoneSet) prefetchSlot(prefetcher *compact.Prefetcher, firstTimeoutMS int64, hashlock *wire.Hash) {
