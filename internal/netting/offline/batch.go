@@ -39,7 +39,8 @@ func (p *planner) settleBatch(ctx context.Context, currency string) error {
 	if len(p.pairIndexes) >= graph.MinLargeEdgeCount {
 		maxUncutShare = maxLargeUncutShare
 	}
-	if sufficientValue := (1 - maxUncutShare) * (value + uncutValue); isCashAmple && value < sufficientValue {
+	if isCashAmple && uncutValue > maxUncutShare*(value+uncutValue) {
+		sufficientValue := (1 - maxSmallUncutShare) * (value + uncutValue)
 		problem, _ = p.book.buildProblem(currency)
 		solution := packing.Solve(ctx, problem, cycles, sufficientValue, p.book.config.WorkerCount)
 		if solution.HasBound {

@@ -18,8 +18,8 @@ func newNetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "net OBLIGATIONS_CSV --output OUTPUT_DIRECTORY",
 		Short: "Plan the netting of a file of obligations, without a cluster",
-		Long: "Run the finder on all the obligations of a file at once. Write the planned cycles to legs.csv, and the value\n" +
-			"cleared, its upper bound, the cash used and each participant's residual position to report.json.\n" +
+		Long: "Plan all the obligations of a file at once. Write the planned cycles to legs.csv, and the value\n" +
+			"cleared, its upper bounds, the cash used and each participant's residual position to report.json.\n" +
 			"The file needs the columns debtor, creditor and amount; id and ledger are optional.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
