@@ -129,6 +129,11 @@ func (f *Finder) queueSearch(added search, amount int64) {
 		f.schedule.standby.Push(standbySearch{queuedSearch{added, amount}, f.nowMS})
 		return
 	}
+	if added.Creditor == compact.None && f.batch.hasPlan() {
+		// The plan's later rounds rely on the receipts of its earlier ones.
+		f.deferSearch(queuedSearch{added, amount})
+		return
+	}
 	if !f.addMark(added, markQueued) {
 		return
 	}

@@ -246,14 +246,6 @@ func (g *Graph) removeArc(direction Direction, owner int32, position int) {
 	arcs.resizeArcs(owner, last+1)
 }
 
-// GetMarks returns the marks of pair.
-func (g *Graph) GetMarks(pair Pair) Marks {
-	if record := g.pairs.Find(pair.getKey()); record != nil {
-		return record.marks
-	}
-	return 0
-}
-
 // AddMark sets mark on a pair that has a ledger. It reports false if the pair has none, or already has mark.
 func (g *Graph) AddMark(pair Pair, mark Marks) bool {
 	record := g.pairs.Find(pair.getKey())
