@@ -61,7 +61,7 @@ func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Post the debts in a CSV file",
 		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
-A currency column must match the ledger, and a value_date column must not be in the future.
+A currency column must match the ledger. The columns value_date, reference and counterparty_id are stored with the debt.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
 Posting is idempotent, so an import that was interrupted can simply be repeated.`,
@@ -104,7 +104,7 @@ func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.OnRowError = j.summary.addError
+	options.OnRowError, options.HasAttributes = j.summary.addError, true
 	// Look-alikes that format 1 stored remain members. A participant can neither
 	// look them up nor create one, so the gateway decides for each of its rows.
 	options.IsMember = func(name string) bool {
@@ -182,7 +182,11 @@ func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, o
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
 	for _, row := range rows {
-		post := &pb.PostObligationRequest{Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount}
+		attributes := row.GetAttributes()
+		post := &pb.PostObligationRequest{
+			Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
+			ValueDate: attributes.ValueDate, Reference: attributes.Reference, CounterpartyId: attributes.CounterpartyID,
+		}
 		post = cmp.Or(attempts[row.Row], post)
 		err = writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: post}}, func(result *pb.WriteResult) {
 			switch next := client.NewPostAttempt(post, result.Error); {

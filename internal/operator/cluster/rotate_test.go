@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -25,12 +26,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // setCertificateExpiry signs the certificate in each file that matches pattern
 // again, with the cluster's authority and another end of validity.

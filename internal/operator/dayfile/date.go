@@ -66,11 +66,11 @@ func parseDate(text string) (readings []dateReading) {
 	return readings
 }
 
-// checkValueDate refuses a value date after today, because a posted debt is netted at once.
-func (r *row) checkValueDate() {
+// getValueDate returns YYYY-MM-DD, or "" for a debt that is due whichever way its cell is read.
+func (r *row) getValueDate() string {
 	cell := r.getCell("value_date")
 	if cell == "" {
-		return
+		return ""
 	}
 	readings := parseDate(cell)
 	if len(readings) == 2 {
@@ -84,12 +84,15 @@ func (r *row) checkValueDate() {
 	switch {
 	case len(readings) == 0:
 		r.rejectColumn("value_date", errors.New("expected a date such as 2027-01-31"))
-	case len(readings) == 2 && isFuture(readings[0]) != isFuture(readings[1]):
+	case len(readings) == 2 && slices.ContainsFunc(readings, isFuture):
 		r.rejectColumn("value_date", fmt.Errorf("the date is ambiguous; write %s or %s",
 			readings[0].date.Format(time.DateOnly), readings[1].date.Format(time.DateOnly)))
-	case isFuture(readings[0]):
+	case isFuture(readings[0]) && !r.source.options.HasAttributes:
 		r.rejectColumn("value_date", fmt.Errorf(
-			"the date is after today (%s), but a posted debt is netted at once; post the row on its value date",
+			"the date is after today (%s), but this command nets every debt at once",
 			today.Format(time.DateOnly)))
+	case len(readings) == 1:
+		return readings[0].date.Format(time.DateOnly)
 	}
+	return ""
 }

@@ -56,6 +56,21 @@ type Obligation struct {
 	AtMS     int64
 	// Row is the line of the file on which the obligation starts, from 1.
 	Row int
+	// Attributes is nil if the row has none.
+	Attributes *Attributes
+}
+
+// Attributes holds the optional columns that a ledger stores with an obligation.
+type Attributes struct {
+	ValueDate, Reference, CounterpartyID string
+}
+
+// GetAttributes returns the zero value if the row has none.
+func (o *Obligation) GetAttributes() Attributes {
+	if o.Attributes == nil {
+		return Attributes{}
+	}
+	return *o.Attributes
 }
 
 // ToEvent returns the posting of the obligation.

@@ -2,6 +2,7 @@ package dayfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
 // getObligationSchema returns the columns of an obligations file under the reader's options.
@@ -18,6 +20,9 @@ func (r *Reader) getObligationSchema() schema {
 		requiredColumns: []string{"id", "debtor", "creditor", "ledger", "amount"},
 		headerNames:     r.options.HeaderNames,
 		numberColumn:    "amount",
+	}
+	if r.options.HasAttributes {
+		layout.columns = append(layout.columns, "reference", "counterparty_id")
 	}
 	layout.requiredColumns = slices.DeleteFunc(layout.requiredColumns, func(column string) bool {
 		return (r.options.IsOffline && column == "id") ||
@@ -39,8 +44,28 @@ func parseObligation(r *row) Obligation {
 	obligation.Ledger = r.getLedger()
 	obligation.Amount = r.getMoney(obligation.Ledger, 1, swap.MaxAmount)
 	obligation.AtMS = r.getAtMS()
-	r.checkValueDate()
+	if valueDate := r.getValueDate(); r.source.options.HasAttributes {
+		obligation.Attributes = parseAttributes(r, valueDate)
+	}
 	return obligation
+}
+
+// parseAttributes applies the checks of a ledger, so that an invalid row stops the import before it begins.
+func parseAttributes(r *row, valueDate string) *Attributes {
+	attributes := Attributes{valueDate, strings.Clone(r.getCell("reference")), strings.Clone(r.getCell("counterparty_id"))}
+	if attributes == (Attributes{}) {
+		return nil
+	}
+	if valueDate != "" {
+		if _, err := swap.ParseDate("value_date", valueDate); err != nil {
+			r.rejectColumn("value_date", errors.New(err.Message))
+		}
+	}
+	stored := wire.Attributes{Reference: attributes.Reference, CounterpartyID: attributes.CounterpartyID}
+	if err := stored.Validate(); err != nil {
+		r.rejectColumn("", errors.New(err.Message))
+	}
+	return &attributes
 }
 
 // Book is a whole obligations file.
@@ -89,11 +114,12 @@ func (r *Reader) indexObligations(path string, obligations []Obligation) (*Book,
 			continue
 		}
 		first := book.Obligations[*slot-1]
-		if first.Creditor == obligation.Creditor && first.Amount == obligation.Amount {
+		if first.Creditor == obligation.Creditor && first.Amount == obligation.Amount &&
+			first.GetAttributes() == obligation.GetAttributes() {
 			book.RepeatedRowCount++
 			continue
 		}
-		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d with another creditor or amount",
+		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d with another creditor or amount, or other details",
 			first.Debtor, first.Ledger, first.Row)
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
 		if err := r.reportRowError(conflict); err != nil {

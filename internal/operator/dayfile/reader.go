@@ -25,6 +25,8 @@ type ReadOptions struct {
 	// IsOffline makes the columns id and ledger optional. An ID is then "row-N",
 	// and a row's ledger is the first one with its currency.
 	IsOffline bool
+	// HasAttributes fills Obligation.Attributes, and so accepts a value date in the future.
+	HasAttributes bool
 	// Now decides which value dates are in the future. The default is the present, in the local time zone.
 	Now time.Time
 	// IsMember, if not nil, permits names that look alike if it is true for both.

@@ -31,7 +31,7 @@ type Machine struct {
 	changes, takenChanges []Record
 	isFollowed            bool
 	inspect               func(cycle *pb.Cycle)
-	application
+	applyContext
 }
 
 // state is everything that a snapshot holds or that is derived from it.
@@ -50,8 +50,8 @@ type state struct {
 	index                                  outcomeIndex
 }
 
-// application is the context of one Apply call, and the memory that calls reuse.
-type application struct {
+// applyContext holds the inputs of one Apply call, and the memory that calls reuse.
+type applyContext struct {
 	entry   *machine.Entry
 	history machine.History
 	// events and notices are the entry's records under construction.

@@ -77,7 +77,7 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 
 // checkLeg finds the pair of a resolved leg, and returns why the leg cannot be granted
 // now, if it cannot. earmarkedCash belongs to legs that are ahead in the payer's
-// queue. The reason is CONTENTION only if the leg would fit after other cycles let go.
+// queue. The reason is CONTENTION only if the leg would fit after other cycles release their reservations.
 func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
 	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
 	switch {

@@ -63,9 +63,9 @@ func (c *Core) postponeElection() {
 	c.election.campaignAt = c.now.Monotonic + timeout + c.drawDuration(timeout/3)
 }
 
-// hastenElection is for a member that has reason to believe that no leader
+// scheduleEarlyElection is for a member that has reason to believe that no leader
 // exists. If one does, the pre-vote fails and disturbs nobody.
-func (c *Core) hastenElection() {
+func (c *Core) scheduleEarlyElection() {
 	c.election.leaseExpiresAt = 0
 	rank := 1 + (c.config.MemberID+c.config.CampaignOffset)%uint64(c.config.MemberCount)
 	c.election.campaignAt = min(c.election.campaignAt, c.now.Monotonic+time.Duration(rank)*campaignStagger)
@@ -79,7 +79,7 @@ func (c *Core) ReportDisconnect(now Instant, peerID uint64) {
 		other.isDisconnected = true
 	}
 	if peerID == c.state.Lead {
-		c.hastenElection()
+		c.scheduleEarlyElection()
 	}
 }
 

@@ -219,7 +219,7 @@ func (c *Core) completeSurvey() {
 	c.fence.requiredTerm = highestTerm + 1
 	c.fence.nextQuestionAt = c.now.Monotonic
 	c.raiseTerm(highestTerm)
-	c.hastenElection()
+	c.scheduleEarlyElection()
 	if c.fence.requiredLog.term == 0 && !c.fenceAllowsCampaign() {
 		c.config.Logger.Error("every member of the group has lost its data; the group stays fenced until a backup is restored")
 	}
