@@ -38,8 +38,10 @@ A key costs about 4 us. The used-ID store already has the cursor of a closed obl
 - Closed obligations are listed in closing order. An order by ID needs a key for each.
 
 Prefetching the buckets at the end of a batch changed nothing (1,767 and 1,770 ns for a reservation), and was removed. So
-was the hope of speeding up used IDs by inserting 64 at a time: 697 and 679 ns for a put. That one stays, because it also
-takes the lock once for all of them. The journal is 18% of `BenchmarkApply`.
+were varints without branches: encoding took the same time, and decoding 84-93 ns a record instead of 53-73. Inserting
+used IDs 64 at a time gave 679 ns for a put instead of 697, which is noise; it stays because it takes the lock once.
+The journal is 18% of `BenchmarkApply`. In the running cluster, rendering took about 0.6 us an event, a third of a core.
+Decoding a block of claims once for consecutive look-ups took 1,000 of them from 17 to 8 ms.
 
 A client's reservation looked for its submission's used ID, at 0.6 us for each copy of a leg. Within the lease a tombstone
 covers a claimed swap and a key every other end, so it no longer does.
@@ -85,6 +87,23 @@ secret are 64. At 0.96 legs for an obligation, as the earlier finder had, the to
 S2 gives 0.70 on the busiest ledger in `tiered`, where the legs of a cycle often share a ledger. What remains is the
 repetition between a lock and its claim, half a second apart: the hashlock follows from the secret, and the terms are
 stored twice. Removing it takes a second pass over sealed segments, for about 30% of the records' size.
+
+## Writeback
+
+A five-minute run had stalls of 1 to 2 s. Segments stayed dirty until the next snapshot, which synced hundreds of
+megabytes on each replica. Beside a process that syncs 64 KiB every 5 ms, in two runs each:
+
+| Another process | Longest sync of the first, in ms |
+|---|---|
+| None | 14, 60 |
+| Syncs 1 GB at once | 246, 270 |
+| Writes 1 GB with a writeback after each megabyte, and then syncs it | 23, 61 |
+| Removes that file, on a file system mounted with `discard`; the removal itself takes 220 ms | 44, 64 |
+
+Segments are now written back every 2 MiB, and leave the page cache 16 MiB later: on this virtual machine a page that the
+guest has not used costs 3 s a gigabyte. The Raft log removed every compacted segment beyond eight while it held its write
+lock, and then filled new ones with zeros. It now keeps as many as it has freed, and removes the rest outside the lock.
+The gain of each of these changes alone was not measured on the cluster.
 
 ## Format 1
 
