@@ -22,7 +22,10 @@ func TestApplyAllocatesNothingForEachItem(t *testing.T) {
 				reserve = withLock(buildLastLeg(fmt.Sprint("client-", index), fmt.Sprint(index), 1))
 				reserve.Leg.Payee = "carol"
 			}
-			posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: reserve.Leg.Payee, Amount: 1})
+			posts = append(
+				posts,
+				&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: reserve.Leg.Payee, Amount: 1},
+			)
 			reserves, claims = append(reserves, reserve), append(claims, buildClaim(reserve.Terms.SubmissionId))
 		}
 		deposit := &pb.TransferCommand{RequestId: fmt.Sprint(round), Payer: swap.Issuer, Payee: "alice", Amount: cycleCount}
@@ -40,9 +43,16 @@ func TestApplyAllocatesNothingForEachItem(t *testing.T) {
 		applyNext()
 	}
 	if count := testing.AllocsPerRun(runCount, applyNext); count > allocationLimit {
-		t.Errorf("%d posts, reservations and claims made %v allocations, expected at most %d", cycleCount, count, allocationLimit)
+		t.Errorf(
+			"%d posts, reservations and claims made %v allocations, expected at most %d",
+			cycleCount,
+			count,
+			allocationLimit,
+		)
 	}
-	if actual, expected := target.GetStatus().DischargedObligationCount, (warmUpCount+runCount+1)*cycleCount; actual != uint64(expected) {
+	if actual, expected := target.GetStatus().DischargedObligationCount, (warmUpCount+runCount+1)*cycleCount; actual != uint64(
+		expected,
+	) {
 		t.Errorf("discharged_obligation_count=%d, expected %d", actual, expected)
 	}
 }

@@ -73,7 +73,10 @@ func TestCapturesAreReadWhileEntriesApply(t *testing.T) {
 	for round := range roundCount {
 		var posts, reserves, claims []any
 		for index := round * debtsPerRound; index < (round+1)*debtsPerRound; index++ {
-			posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%700), Amount: 2})
+			posts = append(
+				posts,
+				&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%700), Amount: 2},
+			)
 			reserve := buildPairLeg(fmt.Sprint(swap.FinderPrefix, "a/", index), int64(1+index%2))
 			reserve.Leg.Payee = fmt.Sprint("firm-", index%700)
 			reserves, claims = append(reserves, reserve), append(claims, buildClaim(reserve.Terms.SubmissionId))

@@ -8,7 +8,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxDuePerEntry keeps a date on which millions of debts fall due from stopping the ledger. The rest wait for the next entry.
+// maxDuePerEntry keeps a date on which millions of debts fall due from stopping the ledger.
+// The rest wait for the next entry.
 const maxDuePerEntry = 20_000
 
 // holdObligation sets or clears the hold of one party. New legs skip a held

@@ -123,7 +123,13 @@ func TestManyObligationsFallDueOverSeveralEntries(t *testing.T) {
 	const count = 30_000
 	f, posts := newFixture(t), make([]any, count)
 	for index := range posts {
-		posts[index] = &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint(index), Amount: 1, ValueDate: 1}
+		posts[index] = &pb.PostCommand{
+			Debtor:    "alice",
+			Id:        fmt.Sprint(index),
+			Creditor:  fmt.Sprint(index),
+			Amount:    1,
+			ValueDate: 1,
+		}
 	}
 	f.applyEntry(buildRequest(posts))
 	f.advanceTo(swap.DayMS)

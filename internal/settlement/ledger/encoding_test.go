@@ -134,5 +134,7 @@ func (f *fixture) decodeResult(request machine.Request, encoded []byte) *pb.Ledg
 func encodeReveal(submissionID string, timeMS int64) []byte {
 	secret := wire.Hash(getSecret(submissionID))
 	hashlock := sha256.Sum256(secret[:])
-	return wire.EncodeReveals(wire.Reveal{Secret: secret, TimeMS: timeMS, HashlockPrefix: wire.GetHashlockPrefix(&hashlock)})
+	return wire.EncodeReveals(
+		wire.Reveal{Secret: secret, TimeMS: timeMS, HashlockPrefix: wire.GetHashlockPrefix(&hashlock)},
+	)
 }

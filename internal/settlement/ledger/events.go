@@ -86,7 +86,8 @@ func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition
 	record.Terms = state.buildTerms(l.swaps.getSubmissionID(state))
 	record.State, record.PreviousState, record.Cause = source.getState(), transition.previousState, transition.cause
 	record.Reason, record.LegIndex, record.SetOff = pb.RefusalReason(source.reason), source.legIndex, source.isSetOff
-	record.AwaitsPayer, record.AwaitedLedgers, record.LockedAtMS = source.awaitsPayer, source.awaitedLedgers, source.lockedAtMS
+	record.AwaitsPayer, record.AwaitedLedgers = source.awaitsPayer, source.awaitedLedgers
+	record.LockedAtMS = source.lockedAtMS
 	record.PayerBalance, record.PayerReserved = payer.balance, payer.reserved
 	record.PayeeBalance, record.IsCredited = l.accounts.records.Get(source.payee).balance, transition.credited > 0
 	record.NettableChange, record.Allocations = transition.nettableChange, record.Allocations[:0]

@@ -58,7 +58,10 @@ func newFundedFixture(t testingT) *fixture {
 
 func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
-	return f.history.Apply(f.ledger, &machine.Entry{Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true})
+	return f.history.Apply(
+		f.ledger,
+		&machine.Entry{Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true},
+	)
 }
 
 func (f *fixture) advanceTo(timeMS int64) {
@@ -106,12 +109,18 @@ func (f *fixture) newRequestID() string {
 
 func (f *fixture) depositFunds(participant string, amount int64) {
 	f.t.Helper()
-	f.requireAccepted(&pb.TransferCommand{RequestId: f.newRequestID(), Payer: swap.Issuer, Payee: participant, Amount: amount})
+	f.requireAccepted(
+		&pb.TransferCommand{RequestId: f.newRequestID(), Payer: swap.Issuer, Payee: participant, Amount: amount},
+	)
 }
 
 func (f *fixture) executeQuery(query *pb.LedgerQuery) *pb.LedgerQueryResult {
 	f.t.Helper()
-	encoded, err := f.ledger.Query(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)})(f.history.GetReader())
+	encoded, err := f.ledger.Query(
+		machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)},
+	)(
+		f.history.GetReader(),
+	)
 	if err != nil {
 		f.t.Fatalf("Query(%v): %v", query, err)
 	}

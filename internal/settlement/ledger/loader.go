@@ -135,7 +135,10 @@ func (d *Loader) FinishLoading() error {
 		return source.queueSequence
 	}
 	for _, queue := range l.queues {
-		slices.SortFunc(queue.legs, func(left, right queuedLeg) int { return cmp.Compare(getSequence(left), getSequence(right)) })
+		slices.SortFunc(
+			queue.legs,
+			func(left, right queuedLeg) int { return cmp.Compare(getSequence(left), getSequence(right)) },
+		)
 	}
 	*d.target = *l
 	return nil

@@ -145,7 +145,8 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 		sequence:     l.obligations.lastSequence,
 	}
 	attributes := post.Attributes
-	if attributes.DueAtMS = cmp.Or(attributes.DueAtMS, int64(attributes.ValueDate)*swap.DayMS); attributes.DueAtMS > l.timeMS {
+	attributes.DueAtMS = cmp.Or(attributes.DueAtMS, int64(attributes.ValueDate)*swap.DayMS)
+	if attributes.DueAtMS > l.timeMS {
 		added.flags = flagNotDue
 	}
 	l.value = attributes.AppendFields(l.value[:0])

@@ -168,7 +168,9 @@ func (l *Ledger) storeObligation(
 	index = t.records.Add(*added)
 	idHash := compact.HashString(id)
 	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
-	t.order.Append(orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)})
+	t.order.Append(
+		orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)},
+	)
 	if t.openCount++; added.hasFlag(flagNotDue) {
 		t.scheduleDueTime(index)
 	}

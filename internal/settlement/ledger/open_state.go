@@ -111,7 +111,11 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
 	for index := range pairs.GetLength() {
 		if source := pairs.Get(index); source.nettableCount > 0 {
-			encoder.AddPair(uint32(source.accounts[sideDebtor]), uint32(source.accounts[sideCreditor]), source.getNettableAmount())
+			encoder.AddPair(
+				uint32(source.accounts[sideDebtor]),
+				uint32(source.accounts[sideCreditor]),
+				source.getNettableAmount(),
+			)
 		}
 	}
 }

@@ -29,7 +29,12 @@ func formatAllocations(allocations []*pb.Allocation) string {
 }
 
 // expectReserve checks the result of command, with its allocations as formatAllocations gives them.
-func (f *fixture) expectReserve(command *pb.ReserveCommand, state pb.LegState, reason pb.RefusalReason, allocations string) {
+func (f *fixture) expectReserve(
+	command *pb.ReserveCommand,
+	state pb.LegState,
+	reason pb.RefusalReason,
+	allocations string,
+) {
 	f.t.Helper()
 	status, actual := f.requireAccepted(command).Legs[0], formatAllocations(f.reportedAllocations)
 	if status.State != state || status.Reason != reason || actual != allocations {
@@ -108,7 +113,8 @@ func TestEndedSwapNeverLocksAgain(t *testing.T) {
 			f.expectReserve(cancelled, pb.LegRefunded, 0, "")
 			f.expectReserve(unseen, pb.LegRefused, contention, "")
 			result := f.requireAccepted(buildClaim(prefix + "1"))
-			if !result.Duplicate || len(result.Legs) != 1 || result.Legs[0].LegIndex != 1 || result.Legs[0].State != pb.LegClaimed {
+			if !result.Duplicate || len(result.Legs) != 1 || result.Legs[0].LegIndex != 1 ||
+				result.Legs[0].State != pb.LegClaimed {
 				t.Fatalf("repeated claim has result={%v}, expected a duplicate with leg 1 CLAIMED", result)
 			}
 			f.expectFunds("alice", 90, 0, 0)
@@ -139,7 +145,9 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 		draw := func(label string, low, high int) int { return rapid.IntRange(low, high).Draw(t, label) }
 		postDebts := func(count int) {
 			for range count {
-				f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(postCount), Creditor: "bob", Amount: int64(1 + postCount*7%5)})
+				f.requireAccepted(
+					&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(postCount), Creditor: "bob", Amount: int64(1 + postCount*7%5)},
+				)
 				postCount++
 			}
 		}

@@ -25,7 +25,14 @@ type partyReader struct {
 // obligations, and otherwise in the returned step, on a capture of the present state.
 func (l *Ledger) readParty(number int32, read func(*partyReader)) historyStep {
 	firstPairs := l.accounts.records.Get(number).firstPairs
-	present := &partyReader{l.config.ID, firstPairs, &l.pairs.records, &l.obligations.records, &l.obligations.texts, &l.accounts}
+	present := &partyReader{
+		l.config.ID,
+		firstPairs,
+		&l.pairs.records,
+		&l.obligations.records,
+		&l.obligations.texts,
+		&l.accounts,
+	}
 	if !present.hasMoreThan(maxInlineObligations) {
 		read(present)
 		return func(machine.HistoryReader) error { return nil }
@@ -37,7 +44,9 @@ func (l *Ledger) readParty(number int32, read func(*partyReader)) historyStep {
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		read(&partyReader{state.ledger, firstPairs, pairs, state.obligations.records, state.obligations.texts, state.accounts})
+		read(
+			&partyReader{state.ledger, firstPairs, pairs, state.obligations.records, state.obligations.texts, state.accounts},
+		)
 		return nil
 	}
 }

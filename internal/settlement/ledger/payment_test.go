@@ -33,7 +33,9 @@ func TestPaymentSettlesItsObligationOnce(t *testing.T) {
 	}
 
 	f.requireAccepted(buildClaim("s"))
-	if rest := f.requireAccepted(buildPayment("rest", "x", 0)); rest.ObligationState != pb.ObligationState_OBLIGATION_STATE_SETTLED {
+	if rest := f.requireAccepted(
+		buildPayment("rest", "x", 0),
+	); rest.ObligationState != pb.ObligationState_OBLIGATION_STATE_SETTLED {
 		t.Errorf("payment of the rest has result={%v}, expected SETTLED", rest)
 	}
 	f.expectCode(buildPayment("closed", "x", 1), pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)

@@ -37,10 +37,17 @@ func TestPositionSeparatesDueHeldAndPendingAmounts(t *testing.T) {
 			Payable: &pb.DebtTotals{NotDue: 7, ObligationCount: 1},
 		}},
 	}
-	if actual := f.executeQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: "alice", ByCounterparty: true})); !proto.Equal(actual, expected) {
+	if actual := f.executeQuery(
+		buildPositionsQuery(&pb.PositionsQuery{Participant: "alice", ByCounterparty: true}),
+	); !proto.Equal(
+		actual,
+		expected,
+	) {
 		t.Errorf("result={%v}, expected {%v}", actual, expected)
 	}
-	if unknown := f.executeQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: "dave"})).Position; unknown.Payable.ObligationCount != 0 {
+	if unknown := f.executeQuery(
+		buildPositionsQuery(&pb.PositionsQuery{Participant: "dave"}),
+	).Position; unknown.Payable.ObligationCount != 0 {
 		t.Errorf("a participant without an account has position={%v}, expected none", unknown)
 	}
 }
@@ -62,7 +69,12 @@ func TestPositionPagesAgreeWithTheOpenState(t *testing.T) {
 		f := newFixture(t)
 		var commands []any
 		for index := range debtCount {
-			post := &pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint(index * index % 211), Amount: int64(index + 1)}
+			post := &pb.PostCommand{
+				Debtor:   "alice",
+				Id:       fmt.Sprint(index),
+				Creditor: fmt.Sprint(index * index % 211),
+				Amount:   int64(index + 1),
+			}
 			if index%3 == 0 {
 				post.Debtor, post.Creditor = post.Creditor, post.Debtor
 			}

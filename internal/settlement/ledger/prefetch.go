@@ -171,7 +171,10 @@ func (l *Ledger) prefetchNewLegs(commands []wire.Command) {
 	t.legs.PrefetchFree(&s.prefetcher, count)
 	t.texts.PrefetchFree(&s.prefetcher, len(commands[s.parties[0].commandIndex].Terms.SubmissionID), count)
 	for _, parties := range s.parties {
-		s.pairs = append(s.pairs, l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor])))
+		s.pairs = append(
+			s.pairs,
+			l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor])),
+		)
 		for id := range commands[parties.commandIndex].Allocations.Iterate() {
 			hash := hashObligation(parties.numbers[sideDebtor], id)
 			s.obligationHashes = append(s.obligationHashes, hash)

@@ -32,7 +32,13 @@ func (s *commandSource) drawSwap(timeMS int64) (commands []any) {
 	terms.RefundGuard = rapid.Bool().Draw(s.T, "guard")
 	for index, ledger := range ledgers {
 		if ledger == 1 {
-			reserve := buildReserve(terms, uint32(index), participants[index], participants[(index+1)%3], fmt.Sprint(s.drawNumber("id", 0, 2)))
+			reserve := buildReserve(
+				terms,
+				uint32(index),
+				participants[index],
+				participants[(index+1)%3],
+				fmt.Sprint(s.drawNumber("id", 0, 2)),
+			)
 			reserve.Lock, reserve.WaitUntilMs = s.drawNumber("lock", 0, 3) > 0, timeMS+s.drawNumber("wait", 0, 1500)
 			reserve.Leg.SetOff = ledgers[(index+2)%3] == 1 && (index > 0 || ledgers[1] == 1)
 			if s.drawNumber("is_pair_leg", 0, 1) == 1 {
@@ -94,7 +100,14 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		execute := func(command any) {
 			restarting.restartLedger()
 			restarting.timeMS = steady.timeMS
-			if expected, actual := steady.executeCommand(command), restarting.executeCommand(command); !proto.Equal(expected, actual) {
+			if expected, actual := steady.executeCommand(
+				command,
+			), restarting.executeCommand(
+				command,
+			); !proto.Equal(
+				expected,
+				actual,
+			) {
 				t.Fatalf("restarted replica has result={%v}, expected {%v}", actual, expected)
 			}
 			if !bytes.Equal(steady.takeSnapshot(), restarting.takeSnapshot()) {

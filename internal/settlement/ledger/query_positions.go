@@ -86,7 +86,11 @@ type counterpartyDebt struct {
 }
 
 // addCounterparties adds one page of positions, in order of name.
-func (r *partyReader) addCounterparties(debts []counterpartyDebt, query *pb.PositionsQuery, result *pb.LedgerQueryResult) {
+func (r *partyReader) addCounterparties(
+	debts []counterpartyDebt,
+	query *pb.PositionsQuery,
+	result *pb.LedgerQueryResult,
+) {
 	pageSize := pb.GetPageSize(query.Limit)
 	// firstNames holds the lowest names so far, in order.
 	var firstNames []string
