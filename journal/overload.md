@@ -24,3 +24,26 @@ The ledgers fell from 12 cores to 6-8 while the coordinator rose, so the shard w
 `PipelineOptions.ReportOverload` returns the error to the caller at once, and the open-loop runner uses it. The two
 changes were not timed apart: without the second, a client cannot observe the first.
 [docs/performance.md](../docs/performance.md) has the figures after both.
+
+## A backlog after an outage
+
+With `first_timeout=6s` the black-box check missed the outcome bound. After each outage the finder started its whole backlog,
+up to 187,500 cycles. They missed their deadlines, and a cycle that fails costs a ledger more than one that settles. Half a
+second after each refusal the finder started them again. In one run it submitted 1.5 million cycles, of which 124,000 settled
+while 400,000 were open. A fixed limit cannot suit both 110,000 cycles/s and a slow machine with a short timeout.
+
+| Option | Verdict |
+|---|---|
+| Refuse more at the shard | Alone it is no cure: a refusal is logged too, and the finder repeats it. Kept as a backstop for clients, while a reachable ledger answers late. |
+| Grow a window with each timely cycle, and halve it on a late one | Not built. The signal comes a quarter of the timeout late, by when the window has doubled, and payers that lock for themselves are late without congestion. |
+| Allow what settled in the last quarter of `first_timeout`, plus a minimum | Chosen for the finder. By Little's law, what is in flight then drains in that time, and an outage empties the window by itself. |
+
+The minimum is what 3,000 cycles/s finish in the rest of the time until the decision's deadline: 52,500 by default, so a finder
+that takes over at the key rate needs no ramp. The driver also keeps only 2,048 polls unanswered on a ledger, and sends no
+Reserve for a cycle that it is aborting. The changes were measured only together, in one run each: `bench tiered` at 30,000
+postings/s on 4 ledgers and 8 cores, `first_timeout=6s`, and the shard stopped for 5 s and then for 7.5 s.
+
+| | Refused cycles | Back to normal latency |
+|---|---|---|
+| Before | 360,000 when the run was stopped | Not within 12 s |
+| After | 11,803 | After 6 s |

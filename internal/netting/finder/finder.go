@@ -41,6 +41,9 @@ type Config struct {
 	NettingWindow time.Duration
 	// MaxInFlight bounds the cycles that are submitted and not finished.
 	MaxInFlight int
+	// Unless DrainTime is 0, so does MinInFlight plus the number of cycles that settled within the last DrainTime.
+	MinInFlight int
+	DrainTime   time.Duration
 	// CycleTimeout is the time after which a submitted cycle can no longer
 	// reserve anything, so that the finder may forget it without an outcome.
 	CycleTimeout time.Duration
@@ -61,7 +64,8 @@ type ledgerState struct {
 
 // Finder is the cycle finder.
 type Finder struct {
-	config Config
+	congestion congestionState
+	config     Config
 	// idPrefix and names are safe for concurrent use.
 	idPrefix string
 	names    nameTable

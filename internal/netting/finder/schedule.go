@@ -22,7 +22,7 @@ const (
 	quietPeriodMS      = 250
 )
 
-// capacityShare is the part of Config.MaxInFlight, in eighths, up to which one kind of cycle starts.
+// capacityShare is the part of the in-flight limit, in eighths, up to which one kind of cycle starts.
 // When the cluster slows down, the cycles that discharge less for each leg yield to the others.
 type capacityShare int
 
@@ -42,7 +42,7 @@ func (f *Finder) getCapacity(share capacityShare) int {
 	if !f.isActive {
 		return 0
 	}
-	return (f.config.MaxInFlight*int(share)+7)/8 - f.cycles.inFlightCount
+	return (f.getInFlightLimit()*int(share)+7)/8 - f.cycles.inFlightCount
 }
 
 func (f *Finder) hasCapacity(share capacityShare) bool {
@@ -75,6 +75,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.SetTime(nowMS)
 	f.expireRefusals()
 	f.expireCycles()
+	f.updateInFlightLimit()
 	f.advanceBackOffs()
 	f.maintainStandbyQueue()
 	if schedule.stepCount++; schedule.stepCount%oldestFirstInterval == 0 {

@@ -52,6 +52,7 @@ func GetSearchWorkerCount() int {
 
 // BuildFinderConfig returns the parameters of a finder.
 func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
+	shardConfig := s.BuildCoordinatorConfig()
 	result := finder.Config{
 		Incarnation:   incarnation,
 		WorkerCount:   GetSearchWorkerCount(),
@@ -59,6 +60,8 @@ func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 		NettingWindow: s.NettingWindow,
 		// The rest of the coordinators' limit stays free for cycles that operators submit.
 		MaxInFlight: max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
+		MinInFlight: shardConfig.GetMinInFlight(),
+		DrainTime:   shardConfig.GetDrainTime(),
 		// No lease outlasts the first timeout, on a clock that may be skewed against the coordinator's.
 		CycleTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
 	}

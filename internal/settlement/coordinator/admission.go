@@ -145,10 +145,16 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMS:
 		return pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG
-	case m.load.pendingCount >= int(m.policy.MaxInFlight), timing.lagMS > toleratedLagMS && m.exceedsLagLimit(ledgers):
+	case m.load.pendingCount >= int(m.policy.MaxInFlight), m.exceedsCongestionLimit(),
+		timing.lagMS > toleratedLagMS && m.exceedsLagLimit(ledgers):
 		return pb.RefusalReason_REFUSAL_REASON_OVERLOAD
 	}
 	return reasonNone
+}
+
+func (m *Machine) exceedsCongestionLimit() bool {
+	limit := int(m.admission.GetCongestionLimit())
+	return limit > 0 && m.load.pendingCount+m.load.cancellingCount >= limit
 }
 
 // getMaxClockSpreadMS bounds the distance between the clocks of a cycle's

@@ -75,3 +75,16 @@ func (c *Config) buildPolicy() *pb.CoordinatorPolicy {
 func (c *Config) getRevealMarginMS() int64 {
 	return min(c.RevealMargin, c.FirstTimeout/2).Milliseconds()
 }
+
+// minCycleRate is a throughput, in cycles per second, that even a small and busy machine reaches.
+const minCycleRate = 3_000
+
+// GetDrainTime returns the time within which the cycles in flight should be able to finish.
+func (c *Config) GetDrainTime() time.Duration { return c.FirstTimeout / 4 }
+
+// GetMinInFlight returns a number of cycles that may be in flight whatever the measured throughput: those that
+// minCycleRate finishes between the drain time and the decision's deadline.
+func (c *Config) GetMinInFlight() int {
+	slackMS := (c.FirstTimeout - c.GetDrainTime()).Milliseconds() - c.getRevealMarginMS()
+	return max(int(slackMS*minCycleRate/1000), 1)
+}

@@ -181,6 +181,9 @@ func (d *Driver) measureAdmission() *pb.AdmissionConditions {
 			}
 		}
 		admission.Ledgers[index] = condition
+		if target.isCongested(d.nowMS, d.config.GetDrainTime().Milliseconds()) {
+			admission.CongestionLimit = uint64(d.config.GetMinInFlight())
+		}
 	}
 	return admission
 }

@@ -14,6 +14,8 @@ const (
 	maxCallBytes = 256 << 10
 	// maxQueryTasks keeps the time for which a query holds a ledger's state lock short.
 	maxQueryTasks = 512
+	// maxUnansweredQueries keeps polls, which cost a ledger more than commands, from delaying its status.
+	maxUnansweredQueries = 4 * maxQueryTasks
 	// maxUnansweredTasks bounds each queue's tasks on their way to one ledger, so
 	// that a takeover or a ledger's return causes no burst. At a commit delay of
 	// 250 ms it allows 260,000 commands/s.
@@ -78,7 +80,11 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 		if target.health.isUnavailable || !queue.pause.hasPassed(d.nowMS, 0) {
 			continue
 		}
-		for len(queue.tasks) > 0 && queue.unansweredCount < maxUnansweredTasks {
+		limit := maxUnansweredTasks
+		if kind == CallQuery {
+			limit = maxUnansweredQueries
+		}
+		for len(queue.tasks) > 0 && queue.unansweredCount < limit {
 			call := d.takeCall(queue, kind)
 			if call == nil {
 				break
@@ -146,6 +152,18 @@ func (l *link) retryCall(call *Call, nowMS int64) {
 	queue := &l.queues[call.Kind]
 	queue.tasks = append(queue.tasks, call.tasks...)
 	queue.pause = deadline{timeMS: nowMS + retryDelayMS, isStarted: true}
+}
+
+// isCongested reports whether a reachable ledger has left a command unanswered for drainTimeMS
+// beyond its commit delay, or for most of the time after which the command is sent again.
+func (l *link) isCongested(nowMS, drainTimeMS int64) bool {
+	for _, call := range l.calls {
+		if !call.isFinished && call.Kind != CallQuery {
+			lateMS := nowMS - (call.deadlineMS - CallTimeoutMS)
+			return !l.health.isUnavailable && lateMS >= min(drainTimeMS, CallTimeoutMS*3/4)
+		}
+	}
+	return false
 }
 
 func (l *link) expireCalls(nowMS int64) {

@@ -82,7 +82,7 @@ func (t task) finish() {
 
 func (t task) isNeeded() bool {
 	if t.kind == taskReserve || t.kind == taskLock {
-		return t.isCurrent() && t.cycle.record.phase == phaseUndecided
+		return t.isCurrent() && t.cycle.record.phase == phaseUndecided && t.cycle.proposal.kind == proposalNone
 	}
 	return t.isCurrent()
 }

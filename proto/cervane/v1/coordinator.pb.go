@@ -1050,9 +1050,11 @@ func (x *CoordinatorPolicy) GetBusinessDate() uint32 {
 type AdmissionConditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexed by ledger - 1.
-	Ledgers       []*LedgerCondition `protobuf:"bytes,1,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ledgers []*LedgerCondition `protobuf:"bytes,1,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// Set while a ledger answers slowly: the limit of pending and cancelling cycles together.
+	CongestionLimit uint64 `protobuf:"varint,2,opt,name=congestion_limit,json=congestionLimit,proto3" json:"congestion_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdmissionConditions) Reset() {
@@ -1090,6 +1092,13 @@ func (x *AdmissionConditions) GetLedgers() []*LedgerCondition {
 		return x.Ledgers
 	}
 	return nil
+}
+
+func (x *AdmissionConditions) GetCongestionLimit() uint64 {
+	if x != nil {
+		return x.CongestionLimit
+	}
+	return 0
 }
 
 type LedgerCondition struct {
@@ -2429,9 +2438,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\vshard_count\x18\v \x01(\rR\n" +
 	"shardCount\x12*\n" +
 	"\x11added_shard_count\x18\x14 \x01(\rR\x0faddedShardCount\x12#\n" +
-	"\rbusiness_date\x18\f \x01(\rR\fbusinessDate\"L\n" +
+	"\rbusiness_date\x18\f \x01(\rR\fbusinessDate\"w\n" +
 	"\x13AdmissionConditions\x125\n" +
-	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerConditionR\aledgers\"\x81\x01\n" +
+	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerConditionR\aledgers\x12)\n" +
+	"\x10congestion_limit\x18\x02 \x01(\x04R\x0fcongestionLimit\"\x81\x01\n" +
 	"\x0fLedgerCondition\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12&\n" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12$\n" +

@@ -929,6 +929,11 @@ func (m *AdmissionConditions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CongestionLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CongestionLimit))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Ledgers) > 0 {
 		for iNdEx := len(m.Ledgers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ledgers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2419,6 +2424,9 @@ func (m *AdmissionConditions) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CongestionLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CongestionLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5255,6 +5263,25 @@ func (m *AdmissionConditions) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CongestionLimit", wireType)
+			}
+			m.CongestionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CongestionLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

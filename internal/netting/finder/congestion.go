@@ -1,0 +1,37 @@
+package finder
+
+import "github.com/cervane/cervane/internal/base/compact"
+
+// settledSampleIntervalMS is the resolution of the period over which settled cycles are counted.
+const settledSampleIntervalMS = 100
+
+type settledSample struct {
+	timeMS       int64
+	settledCount uint64
+}
+
+// updateInFlightLimit allows MinInFlight cycles, and as many more as settled within the last
+// DrainTime. What is in flight therefore finishes in about that time. After an outage the backlog
+// would otherwise start at once, miss its deadlines and start again. See journal/overload.md.
+func (f *Finder) updateInFlightLimit() {
+	if f.config.DrainTime == 0 {
+		return
+	}
+	samples, settledCount := &f.congestion.samples, f.cycles.settledCount
+	if length := samples.GetLength(); length == 0 || f.nowMS >= samples.Get(length-1).timeMS+settledSampleIntervalMS {
+		samples.Push(settledSample{f.nowMS, settledCount})
+	}
+	for samples.GetLength() > 1 && samples.Peek().timeMS < f.nowMS-f.config.DrainTime.Milliseconds() {
+		samples.Pop()
+	}
+	limit := f.config.MinInFlight + int(settledCount-samples.Peek().settledCount)
+	f.congestion.withheldCount = max(f.config.MaxInFlight-limit, 0)
+}
+
+type congestionState struct {
+	samples compact.Queue[settledSample]
+	// withheldCount is the part of Config.MaxInFlight that is not available now.
+	withheldCount int
+}
+
+func (f *Finder) getInFlightLimit() int { return f.config.MaxInFlight - f.congestion.withheldCount }
