@@ -47,6 +47,15 @@ three or four cache misses, eight times for each cycle of `sparse`, on the gorou
 estimate that alone would fill a core at 110,000 cycles/s. Rows are now 24 bytes, and one 8-byte slot holds part of a
 hash and the time.
 
+A `tiered` file of the reference program, 60 s at 120,000 postings/s, replayed at 81,742 discharges a second; the
+generator's own day gave 81,317.
+
+**Locating a stall.** Postings are counted when their events are audited, so a dip can come from the runner, a stream or
+a ledger. Each second therefore also records the send lateness, the event lag and the slowest sampled posting. In 75 s of
+`sparse` on 32 otherwise idle cores, the first was mostly under 30 ms and the second under 0.9 s, while results from
+ledger 1 took up to 4.1 s: once with the disk saturated, and once without. A leader that lags by 250 ms refuses new
+postings, and the SDK's doubling backoff then lengthens their wait.
+
 ## Wrong guess
 
 *"A run of 20 s shows whether a shape is sustained."* `sparse` has a p99 of 1.1 s for its first 15 s, while the graph is
