@@ -148,7 +148,7 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 		extra |= selectFlag(o.PostedAmount != o.Amount || o.Cancelled != 0, flagAmended) |
 			selectFlag(o.CancelRequested, flagCancelRequested) |
 			selectFlag(o.IsHeldByDebtor, flagHeldByDebtor) | selectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
-			selectFlag(!o.Attributes.IsEmpty(), flagAttributes)
+			selectFlag(!o.IsEmpty(), flagAttributes)
 	}
 	amounts := [...]int64{o.Pending, o.Settled, o.Amount - o.Pending - o.Settled}
 	buffer = append(appendString(buffer, o.ID),
