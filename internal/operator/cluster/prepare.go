@@ -123,14 +123,17 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 			return err
 		}
 	}
-	for index := range cluster.Nodes {
-		node := &cluster.Nodes[index]
-		for _, address := range listAddressFields(node) {
-			if address == fixedAddress {
-				continue
-			}
-			if *address, err = l.ports.reserveAddress(*address, address == &node.APIAddress); err != nil {
-				return err
+	// API addresses come first: one may share a port, so it would also accept a port that a node has just got.
+	for _, isPublic := range []bool{true, false} {
+		for index := range cluster.Nodes {
+			node := &cluster.Nodes[index]
+			for _, address := range listAddressFields(node) {
+				if address == fixedAddress || (address == &node.APIAddress) != isPublic {
+					continue
+				}
+				if *address, err = l.ports.reserveAddress(*address, isPublic); err != nil {
+					return err
+				}
 			}
 		}
 	}
