@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -73,6 +74,10 @@ func (c supervisorClient) StartFault(ctx context.Context, fault Fault) (Injectio
 		ValueMs:    fault.ValueMS,
 		Percent:    fault.Percent,
 	})
+	if status.Code(err) == codes.DeadlineExceeded {
+		// Callers recognize a target without a leader by this error, which gRPC does not preserve.
+		err = fmt.Errorf("%w: %w", context.DeadlineExceeded, err)
+	}
 	if err != nil {
 		return Injection{}, err
 	}

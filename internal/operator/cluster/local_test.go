@@ -265,3 +265,29 @@ func TestPartitionOutlastsRestart(t *testing.T) {
 	heal()
 	started.RequireReady()
 }
+
+func TestGatewayThatStartsInAPartitionServesAfterIt(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	injection, heal := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: "gateway"})
+	started.StopProcess(injection.Nodes[0], false)()
+	gateway := started.Config.ListNodes(config.RoleGateway, 0)[0]
+	clustertest.WaitUntil(t, func() error {
+		response, err := http.Get("http://" + gateway.MetricsAddress + "/healthz")
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+	heal()
+	started.RequireReady()
+}
+
+func TestFaultWithoutALeaderReportsATimeout(t *testing.T) {
+	started := clustertest.Start(t, minimalProfile...)
+	started.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/1"})
+	pause := fault.Fault{Action: fault.ActionPause, Target: "ledger/1/leader"}
+	_, err := fault.NewInjector(started.Access).StartFault(t.Context(), pause)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("StartFault(%s) = %v, expected %v", pause, err, context.DeadlineExceeded)
+	}
+}

@@ -92,6 +92,11 @@ func (e *Environment) startNode() error {
 		return err
 	}
 	e.serveMonitoring(metricsListener)
+	if !e.ID.Role.IsReplicated() {
+		if err := e.serveFaultsDuring(e.followSettings); err != nil {
+			return err
+		}
+	}
 	listener, err := e.openListener(e.node.Address)
 	if err != nil {
 		return err
@@ -105,11 +110,6 @@ func (e *Environment) startNode() error {
 	startRole, found := roles[e.ID.Role]
 	if !found {
 		return fmt.Errorf("role %s cannot run as a node", e.ID.Role)
-	}
-	if !e.ID.Role.IsReplicated() {
-		if err := e.followSettings(); err != nil {
-			return err
-		}
 	}
 	if err := startRole(e); err != nil {
 		return fmt.Errorf("start %s: %w", e.ID, err)
