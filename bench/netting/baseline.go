@@ -29,7 +29,8 @@ func netShortestCycles(problem *graph.Problem) *measurement {
 	searcher := graph.NewSearcher(network)
 	for _, edge := range problem.Edges {
 		query := graph.Query{
-			Payer: edge.GetPayerAccount(), Edge: network.AddEdge(edge), Ledgers: graph.AllLedgers, MinAmount: 1, ScanLimit: math.MaxInt,
+			Payer: edge.GetPayerAccount(), Edge: network.AddEdge(edge), Ledgers: graph.AllLedgers, MinAmount: 1,
+			ScanLimit: math.MaxInt,
 		}
 		for network.GetEdge(query.Edge).Capacity > 0 {
 			found := searcher.FindCycle(query)

@@ -29,7 +29,8 @@ func (d *day) addPosting(event dayfile.Event) {
 	debtor, _ := d.names.AddString(event.Participant)
 	creditor, _ := d.names.AddString(event.Counterparty)
 	d.postings = append(d.postings, posting{
-		amount: event.Amount, debtor: debtor, creditor: creditor, atMS: int32(event.AtMS), ledger: graph.Ledger(event.Ledger - 1),
+		amount: event.Amount, debtor: debtor, creditor: creditor, atMS: int32(event.AtMS),
+		ledger: graph.Ledger(event.Ledger - 1),
 	})
 }
 

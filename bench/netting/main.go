@@ -36,7 +36,8 @@ func main() {
 func parseFlags(shape workload.Shape) *options {
 	parsed := &options{settings: config.NewStandardSettings(), parameters: workload.NewShapeParameters(shape)}
 	flags, p, s := flag.NewFlagSet("netting", flag.ExitOnError), &parsed.parameters, &parsed.settings
-	flags.StringVar(&parsed.file, "file", "", "obligations CSV `file`, instead of a generated day; without at_ms it lasts -duration")
+	flags.StringVar(&parsed.file, "file", "",
+		"obligations CSV `file`, instead of a generated day; without at_ms it lasts -duration")
 	flags.StringVar((*string)(&p.Shape), "shape", string(p.Shape), "chains, tiered or sparse")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "seed of the generated day")
 	flags.IntVar(&p.ParticipantCount, "participants", p.ParticipantCount, "participant count")
@@ -118,7 +119,8 @@ func (m *measurement) String() string {
 
 func (m *measurement) printDetails() {
 	if m.trafficMS > steadyStateMS {
-		fmt.Printf("  discharged/s=%d after the first minute\n", 1000*int64(m.steadyDischargedCount)/(m.trafficMS-steadyStateMS))
+		fmt.Printf("  discharged/s=%d after the first minute\n",
+			1000*int64(m.steadyDischargedCount)/(m.trafficMS-steadyStateMS))
 	}
 	if slices.Sort(m.delaysMS); len(m.delaysMS) > 0 {
 		getQuantile := func(share float64) int32 { return m.delaysMS[int(share*float64(len(m.delaysMS)))] }

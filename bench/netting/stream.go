@@ -85,12 +85,14 @@ func measureCPU(total *time.Duration, run func()) {
 
 func measureFinder(config finder.Config, loaded *day) (*measurement, error) {
 	s := &stream{
-		config: config, finder: finder.New(config), ledgers: make([]modelLedger, len(config.Ledgers)), due: map[int64]*tickEvents{},
+		config: config, finder: finder.New(config), ledgers: make([]modelLedger, len(config.Ledgers)),
+		due: map[int64]*tickEvents{},
 	}
 	for index := range s.ledgers {
 		s.decoders = append(s.decoders, s.finder.NewDecoder(uint32(index+1)))
 		state := s.ledgers[index].loadOpenState(loaded, graph.Ledger(index), len(s.ledgers))
-		if _, err := s.decoders[index].DecodeOpenState(pb.Encode(&pb.LedgerQueryResult{DebtGraph: state}), s.finder.Apply); err != nil {
+		if _, err := s.decoders[index].DecodeOpenState(pb.Encode(&pb.LedgerQueryResult{DebtGraph: state}),
+			s.finder.Apply); err != nil {
 			return nil, err
 		}
 	}

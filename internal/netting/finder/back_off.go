@@ -94,7 +94,8 @@ func (f *Finder) applyLockReport(report participantReport) {
 		if report.missAgeMS == 0 {
 			record.misses = record.misses.AddMiss(f.nowMS)
 		}
-		record.misses = record.misses.MergeWith(swap.MissHistory{Count: report.missCount, LastAtMS: f.nowMS - report.missAgeMS})
+		record.misses = record.misses.MergeWith(swap.MissHistory{Count: report.missCount,
+			LastAtMS: f.nowMS - report.missAgeMS})
 	}
 	if report.isUnresponsive && !record.isUnresponsive {
 		record.isUnresponsive, record.unresponsiveSinceMS = true, f.nowMS

@@ -82,7 +82,8 @@ func (t *cycleTable) findCycle(number uint64) *cycleRecord {
 // amount. amount is positive and within the route's limits, of which debtLimit is the first.
 func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 	record := cycleRecord{
-		Route: *route, startedAtMS: uint32(f.nowMS), openHops: getHop(int(route.HopCount)) - 1, cashHops: f.getCashHops(route),
+		Route: *route, startedAtMS: uint32(f.nowMS), openHops: getHop(int(route.HopCount)) - 1,
+		cashHops: f.getCashHops(route),
 	}
 	record.exposedHops, record.isProbe = f.assessRisk(route)
 	record.exposedHops &= record.cashHops

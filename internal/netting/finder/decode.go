@@ -211,7 +211,8 @@ func (d *Decoder) decodeLeg(decoded *event) bool {
 	return leg.State != leg.PreviousState && leg.State != pb.LegState_LEG_STATE_QUEUED
 }
 
-// translateAccounts replaces the events' account numbers by participants. In a loop of its own, the cache misses overlap.
+// translateAccounts replaces the events' account numbers by participants. In a loop of its own,
+// the cache misses overlap.
 func (d *Decoder) translateAccounts() {
 	for index := range d.input.events {
 		pair := &d.input.events[index].Pair

@@ -28,7 +28,8 @@ func (f *Finder) AppendSubmissions(batch []byte, cycles []Cycle) []byte {
 			id = strconv.AppendUint(id[:len(f.idPrefix)], cycle.Number, 10)
 			submission.ID, submission.Amount, submission.HopCount = unsafe.String(&id[0], len(id)), cycle.Amount, cycle.HopCount
 			for hopIndex, payer := range cycle.GetPayers() {
-				submission.Legs[hopIndex] = wire.Leg{Payer: names.GetView(payer), Ledger: uint8(getLedgerID(cycle.Ledgers[hopIndex]))}
+				submission.Legs[hopIndex] =
+					wire.Leg{Payer: names.GetView(payer), Ledger: uint8(getLedgerID(cycle.Ledgers[hopIndex]))}
 			}
 			batch = wire.AppendSubmission(batch, &submission)
 		}

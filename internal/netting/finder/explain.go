@@ -41,7 +41,8 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 			f.config.Ledgers[owed.ledger].Currency, request.Creditor, request.Debtor)
 	case len(payers) > swap.MaxHops:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS
-		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", len(payers), swap.MaxHops)
+		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", len(payers),
+			swap.MaxHops)
 	default:
 		route := f.chooseExplainedRoute(view, owed, payers)
 		f.explainRoute(result, &route)
@@ -65,7 +66,8 @@ func (f *Finder) isInFlight(owed debt) bool {
 func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32) Route {
 	var path pairgraph.Path
 	searcher, ledgers := f.workers[0].searcher, f.getCycleLedgers(owed.ledger)
-	query := pairgraph.Query{First: owed.Pair, FirstLedgers: owed.ledger.AsSet(), Ledgers: ledgers, ScanLimit: explainScanLimit}
+	query := pairgraph.Query{First: owed.Pair, FirstLedgers: owed.ledger.AsSet(), Ledgers: ledgers,
+		ScanLimit: explainScanLimit}
 	if searcher.FindCycle(query) == graph.OutcomeFound {
 		path = searcher.Path
 	} else {
@@ -106,7 +108,8 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 			found = f.findCashBlocker(hop.getPayer())
 		}
 		if found != nil {
-			result.Cause, result.BlockingParticipant, result.BlockingLedger = found.cause, found.participant, getLedgerID(hop.ledger)
+			result.Cause, result.BlockingParticipant, result.BlockingLedger =
+				found.cause, found.participant, getLedgerID(hop.ledger)
 			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 		}
 	}

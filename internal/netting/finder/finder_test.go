@@ -300,7 +300,8 @@ func TestExplainNamesCause(t *testing.T) {
 			actual := f.explainObligation(1, id)
 			if actual.Cause != testCase.expectedCause || actual.BlockingParticipant != testCase.expectedParticipant ||
 				actual.BlockingLedger != testCase.expectedLedger {
-				t.Errorf("Explain = %v, expected participant=%q ledger=%d", actual, testCase.expectedParticipant, testCase.expectedLedger)
+				t.Errorf("Explain = %v, expected participant=%q ledger=%d", actual, testCase.expectedParticipant,
+					testCase.expectedLedger)
 			}
 		})
 	}

@@ -114,8 +114,10 @@ func (f *fixture) getOpenState(ledgerID uint32) *pb.LedgerQueryResult {
 func (f *fixture) executeCommand(ledgerID uint32, caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
 	target := f.ledgers[ledgerID-1]
 	target.index++
-	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
-	entry := &machine.Entry{Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS, Requests: []machine.Request{request}, NeedsResponses: true}
+	request := machine.Request{Caller: caller,
+		Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
+	entry := &machine.Entry{Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS,
+		Requests: []machine.Request{request}, NeedsResponses: true}
 	var response pb.LedgerResponse
 	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)
 	return response.Results[0]
@@ -155,7 +157,8 @@ func (f *fixture) postFunded(ledgerID uint32, debtor, creditor string, amount in
 
 func (f *fixture) configureAccount(ledgerID uint32, command *pb.ConfigureAccountCommand) {
 	command.RequestId = f.newID()
-	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}})
+	f.executeCommand(ledgerID, machine.RoleGateway,
+		&pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}})
 }
 
 func (f *fixture) setPaused(ledgerID uint32, paused bool) {
@@ -270,8 +273,9 @@ func (f *fixture) cancelLegs(cancelled *attempt, isSuperseded bool) {
 
 func (f *fixture) cancelWithReason(cancelled *attempt, reason pb.RefusalReason, isSuperseded bool) {
 	for _, ledgerID := range cancelled.terms.Ledgers {
-		f.executeCommand(ledgerID, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
-			Terms: cancelled.terms, Reason: reason, Superseded: isSuperseded}}})
+		f.executeCommand(ledgerID, machine.RoleCoordinator,
+			&pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
+				Terms: cancelled.terms, Reason: reason, Superseded: isSuperseded}}})
 	}
 }
 

@@ -21,9 +21,11 @@ func (f *Finder) newFullView(ledgers graph.LedgerSet) *fullView {
 	view := &fullView{graph: f.graph, ledgers: ledgers, waiting: [2]map[int32][]debt{{}, {}}}
 	for index := range f.window.postings.GetSlotCount() {
 		if waiting := f.window.postings.Get(index); waiting.Debtor != waiting.Creditor && f.getDebtAmount(waiting.debt) > 0 {
-			view.waiting[pairgraph.Forward][waiting.Debtor] = append(view.waiting[pairgraph.Forward][waiting.Debtor], waiting.debt)
+			view.waiting[pairgraph.Forward][waiting.Debtor] =
+				append(view.waiting[pairgraph.Forward][waiting.Debtor], waiting.debt)
 			reversed := debt{waiting.Reverse(), waiting.ledger}
-			view.waiting[pairgraph.Backward][waiting.Creditor] = append(view.waiting[pairgraph.Backward][waiting.Creditor], reversed)
+			view.waiting[pairgraph.Backward][waiting.Creditor] =
+				append(view.waiting[pairgraph.Backward][waiting.Creditor], reversed)
 		}
 	}
 	return view

@@ -88,7 +88,8 @@ func (r *randomRun) takeDisruptiveStep() {
 		r.transferFunds(r.drawLedger(), r.drawParticipant(), r.drawParticipant(), r.drawAmount())
 	case choice < 11:
 		r.configureAccount(r.drawLedger(), &pb.ConfigureAccountCommand{
-			Participant: r.drawParticipant(), Suspended: proto.Bool(r.random.IntN(4) == 0), EscrowCap: proto.Int64(r.random.Int64N(6)),
+			Participant: r.drawParticipant(), Suspended: proto.Bool(r.random.IntN(4) == 0),
+			EscrowCap: proto.Int64(r.random.Int64N(6)),
 		})
 	case choice < 13:
 		r.setPaused(r.drawLedger(), r.random.IntN(5) == 0)
@@ -132,7 +133,8 @@ func (r *randomRun) finishRun() {
 	}
 	for _, obligation := range open {
 		explanation := r.explainObligation(obligation.Ledger, obligation.Id)
-		if explanation.GetRemainder() != obligation.Amount-obligation.Settled || explanation.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
+		if explanation.GetRemainder() != obligation.Amount-obligation.Settled ||
+			explanation.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
 			r.t.Fatalf("obligation %v is explained as %v", obligation, explanation)
 		}
 	}
@@ -156,7 +158,8 @@ func (r *randomRun) rejectFundableCycle(path, usable []*pb.Obligation, getAccoun
 	if canFollow(path[0]) {
 		r.t.Fatalf("the idle finder left the fundable cycle %v", path)
 	}
-	if len(path) == swap.MaxHops || slices.ContainsFunc(path, func(hop *pb.Obligation) bool { return hop.Debtor == last.Creditor }) {
+	if len(path) == swap.MaxHops ||
+		slices.ContainsFunc(path, func(hop *pb.Obligation) bool { return hop.Debtor == last.Creditor }) {
 		return
 	}
 	for _, next := range usable {

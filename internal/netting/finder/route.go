@@ -74,7 +74,8 @@ func (f *Finder) listChoices(path *pairgraph.Path, ledgers graph.LedgerSet) (cho
 	return choices, true
 }
 
-// chooseFirstLedgers gives each hop its first ledger. That keeps neighboring hops on one ledger, where they need no cash.
+// chooseFirstLedgers gives each hop its first ledger. That keeps neighboring hops on one ledger,
+// where they need no cash.
 func chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices) Route {
 	route := Route{Path: *path}
 	for hopIndex := range path.HopCount {

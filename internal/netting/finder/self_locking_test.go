@@ -17,7 +17,8 @@ const (
 
 func (f *fixture) setSelfLocking(participant string, isSelfLocking bool) {
 	for index := range f.ledgers {
-		f.configureAccount(uint32(index+1), &pb.ConfigureAccountCommand{Participant: participant, SelfLocking: &isSelfLocking})
+		f.configureAccount(uint32(index+1),
+			&pb.ConfigureAccountCommand{Participant: participant, SelfLocking: &isSelfLocking})
 	}
 }
 
@@ -67,7 +68,8 @@ func TestVanishedParticipantIsProbedBrieflyAndNettedWhenItReturns(t *testing.T) 
 			// The probes follow after about 5, 10, 20, 40 and 80 s.
 			expected := slices.Concat(slices.Repeat([]int64{10}, 10), slices.Repeat([]int64{1}, 5))
 			if actual := f.listAbandonedAmounts(); !slices.Equal(actual, expected) || !f.finder.GetStatus().Idle {
-				t.Fatalf("abandoned amounts=%v and status={%v}, expected %v and an idle finder", actual, f.finder.GetStatus(), expected)
+				t.Fatalf("abandoned amounts=%v and status={%v}, expected %v and an idle finder", actual, f.finder.GetStatus(),
+					expected)
 			}
 			f.restartFinder()
 			f.runFor(5 * time.Minute)
@@ -238,7 +240,8 @@ func TestPayerThatRetractsPlannedDebtsIsExcluded(t *testing.T) {
 				f.runFor(950 * time.Millisecond)
 			}
 			if f.refusedCount < testCase.minRefusals || f.refusedCount > testCase.maxRefusals {
-				t.Errorf("%d cycles were refused in 30 minutes, expected %d to %d", f.refusedCount, testCase.minRefusals, testCase.maxRefusals)
+				t.Errorf("%d cycles were refused in 30 minutes, expected %d to %d", f.refusedCount, testCase.minRefusals,
+					testCase.maxRefusals)
 			}
 		})
 	}

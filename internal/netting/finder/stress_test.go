@@ -64,7 +64,8 @@ func TestImportDoesNotDelayOtherParticipants(t *testing.T) {
 	f.postObligation(1, "b", "c", 4)
 	f.postObligation(1, "c", "a", 5)
 	f.runFor(500 * time.Millisecond)
-	isSettled := slices.ContainsFunc(f.settled, func(submission *pb.CycleSubmission) bool { return submission.Amount == 3 })
+	isSettled := slices.ContainsFunc(f.settled,
+		func(submission *pb.CycleSubmission) bool { return submission.Amount == 3 })
 	if pendingCount := f.finder.GetStatus().PendingSearchCount; !isSettled || pendingCount < 1000 {
 		t.Errorf("settled=%t with pending_search_count=%d, expected true with at least 1000", isSettled, pendingCount)
 	}

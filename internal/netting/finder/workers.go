@@ -112,7 +112,8 @@ func (w *worker) takeTasks(batch *taskBatch) {
 	w.prefetcher.Flush()
 }
 
-// findRoute sets the path of the shortest cycle of a task, in one currency after another. It reports false if none is left.
+// findRoute sets the path of the shortest cycle of a task, in one currency after another.
+// It reports false if none is left.
 func (w *worker) findRoute(current *runningTask) bool {
 	f, firstLedgers := w.finder, current.ledger.AsSet()
 	if current.Creditor != compact.None {
@@ -187,7 +188,8 @@ func (w *worker) commitRoutes() {
 			current.outcome = graph.OutcomeFound
 		}
 	}
-	w.running = slices.DeleteFunc(w.running, func(current runningTask) bool { return current.outcome == graph.OutcomeFound })
+	w.running = slices.DeleteFunc(w.running,
+		func(current runningTask) bool { return current.outcome == graph.OutcomeFound })
 }
 
 // startWidestCycle starts a cycle on route or, if cash limits that, on the best of choices. It reports whether it has.

@@ -75,5 +75,6 @@ func (e enumeration) mayClosePath(participant int32, ledgers graph.LedgerSet, ho
 	if hopCount > other.depth && len(other.getFrontier()) > 0 {
 		return e.graph.getTraits(e.direction, participant)&traitHasArcs != 0
 	}
-	return hopCount > 0 && e.members[wordIndex]>>shift>>(1-e.direction)&1 != 0 && ledgers&^other.getDenied(participant) != 0
+	return hopCount > 0 && e.members[wordIndex]>>shift>>(1-e.direction)&1 != 0 &&
+		ledgers&^other.getDenied(participant) != 0
 }

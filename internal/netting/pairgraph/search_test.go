@@ -41,7 +41,8 @@ func (m *model) setLedger(pair pairgraph.Pair, ledger graph.Ledger, isPresent bo
 
 func (m *model) drawPair(random *rand.Rand) pairgraph.Pair {
 	debtor := random.IntN(len(m.ledgers))
-	return pairgraph.Pair{Debtor: int32(debtor), Creditor: int32((debtor + 1 + random.IntN(len(m.ledgers)-1)) % len(m.ledgers))}
+	return pairgraph.Pair{Debtor: int32(debtor),
+		Creditor: int32((debtor + 1 + random.IntN(len(m.ledgers)-1)) % len(m.ledgers))}
 }
 
 // isFundable tries every ledger for the hops of the cycle payers that follow chosen.
@@ -90,9 +91,8 @@ func TestSearchAgreesWithBruteForce(t *testing.T) {
 		}
 		for participant := 0; isConstrained && participant < len(m.constraints); participant++ {
 			drawLedgers := func() graph.LedgerSet { return graph.LedgerSet(random.IntN(1 << ledgerCount)) }
-			m.constraints[participant] = pairgraph.Constraints{
-				Unfunded: drawLedgers() * graph.LedgerSet(random.IntN(2)), Blocked: drawLedgers() & drawLedgers() & drawLedgers() & 3,
-			}
+			m.constraints[participant].Unfunded = drawLedgers() * graph.LedgerSet(random.IntN(2))
+			m.constraints[participant].Blocked = drawLedgers() * graph.LedgerSet(random.IntN(8)/7)
 			m.graph.SetConstraints(int32(participant), m.constraints[participant])
 		}
 		searcher := pairgraph.NewSearcher(m.graph)
@@ -110,7 +110,8 @@ func TestSearchAgreesWithBruteForce(t *testing.T) {
 			}
 			if outcome == graph.OutcomeFound && (!m.isFundable(query, payers, nil) || !isConstrained && len(payers) != fewest ||
 				len(slices.Compact(slices.Sorted(slices.Values(payers)))) != len(payers)) {
-				t.Fatalf("seed=%d: found %v for %+v, expected a fundable cycle; the shortest has %d hops", seed, payers, query, fewest)
+				t.Fatalf("seed=%d: found %v for %+v, expected a fundable cycle; the shortest has %d hops", seed, payers,
+					query, fewest)
 			}
 		}
 	}
@@ -135,7 +136,8 @@ func TestArcsFollowChanges(t *testing.T) {
 				}
 			}
 			for other, expected := range m.ledgers[participant] {
-				if actual[pairgraph.Forward][other] != expected || actual[pairgraph.Backward][other] != m.ledgers[other][participant] {
+				if actual[pairgraph.Forward][other] != expected ||
+					actual[pairgraph.Backward][other] != m.ledgers[other][participant] {
 					t.Fatalf("round=%d: the arcs of participant=%d are %v, which is wrong for %d", round, participant, actual, other)
 				}
 			}

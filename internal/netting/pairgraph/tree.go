@@ -37,6 +37,8 @@ type tree struct {
 	limits []visitLimit
 	// denied holds, for each participant with a limit, the ledgers on which none of its visits continues.
 	denied []graph.LedgerSet
+
+	prefetcher compact.Prefetcher
 }
 
 func (t *tree) getFrontier() []visit {
@@ -63,6 +65,7 @@ func (t *tree) measureFrontier(lines []neighborLine) {
 func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 	visits := t.visits[len(t.arcEnds):]
 	visits = visits[:min(len(visits), gatherCount)]
+	t.prefetchLongLists(source, visits)
 	count, arcEnds := len(t.arcs), t.arcEnds
 	arcs := slices.Grow(t.arcs, gatherCount*inlineArcCount)
 	for _, next := range visits {
@@ -84,6 +87,27 @@ func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 	}
 	t.arcs, t.arcEnds = arcs[:count], arcEnds
 	return cost
+}
+
+// prefetchLongLists loads the neighbors of those of visits that do not fit in their lines.
+func (t *tree) prefetchLongLists(source *adjacency, visits []visit) {
+	var owners [gatherCount + 1]int32
+	count := 0
+	for _, next := range visits {
+		owners[count] = next.participant
+		count += int(uint32(inlineArcCount-source.lines[next.participant].length) >> 31)
+	}
+	if count < 2 {
+		return
+	}
+	for _, owner := range owners[:count] {
+		compact.Prefetch(&t.prefetcher, &source.lists[owner])
+	}
+	t.prefetcher.Flush()
+	for _, owner := range owners[:count] {
+		compact.PrefetchEnds(&t.prefetcher, source.getNeighbors(owner))
+	}
+	t.prefetcher.Flush()
 }
 
 // getArcStart returns the number of the first arc of the visit at index, which may be one past the expanded ones.
@@ -110,7 +134,8 @@ func (t *tree) getParent(index int) int {
 
 // findLimit returns the position in limits of the first visit from index on.
 func (t *tree) findLimit(index int) (position int, isLimited bool) {
-	return slices.BinarySearchFunc(t.limits, index, func(limit visitLimit, index int) int { return limit.visitIndex - index })
+	return slices.BinarySearchFunc(t.limits, index,
+		func(limit visitLimit, index int) int { return limit.visitIndex - index })
 }
 
 // getLimit returns those of ledgers on which the visit at index continues.
@@ -141,5 +166,6 @@ func (t *tree) clearVisits(members []uint64) {
 			members[wordIndex] = 0
 		}
 	}
-	*t = tree{visits: t.visits[:0], arcs: t.arcs[:0], arcEnds: t.arcEnds[:0], limits: t.limits[:0], denied: t.denied}
+	t.visits, t.arcs, t.arcEnds, t.limits = t.visits[:0], t.arcs[:0], t.arcEnds[:0], t.limits[:0]
+	t.frontierStart, t.depth, t.frontierCost = 0, 0, 0
 }

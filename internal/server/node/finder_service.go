@@ -33,7 +33,9 @@ func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest
 }
 
 // ExplainObligation implements pb.FinderServiceServer.
-func (r *finderRole) ExplainObligation(ctx context.Context, request *pb.FinderExplainRequest) (*pb.ObligationExplanation, error) {
+func (r *finderRole) ExplainObligation(
+	ctx context.Context, request *pb.FinderExplainRequest,
+) (*pb.ObligationExplanation, error) {
 	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
 		return nil, err
 	}
@@ -71,7 +73,8 @@ func (r *finderRole) registerMetrics() {
 		return func() float64 { return float64(read(r.view.Load().status.Load())) }
 	}
 	addGauge := func(name, help string, read reader) {
-		r.environment.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cervane_finder_" + name, Help: help}, bind(read)))
+		r.environment.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cervane_finder_" + name,
+			Help: help}, bind(read)))
 	}
 	addCounter := func(name, help string, read reader) {
 		r.environment.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "cervane_finder_" + name, Help: help}, bind(read)))
@@ -85,9 +88,12 @@ func (r *finderRole) registerMetrics() {
 	addGauge("open_obligations", "Open obligations in the view.", (*pb.FinderStatus).GetOpenObligationCount)
 	addGauge("in_flight_cycles", "Cycles submitted and not finished.", (*pb.FinderStatus).GetInFlightCycleCount)
 	addGauge("pending_searches", "Edges and accounts that wait for a search.", (*pb.FinderStatus).GetPendingSearchCount)
-	addGauge("backed_off_participants", "Participants left out for not locking their legs.", (*pb.FinderStatus).GetBackedOffParticipantCount)
+	addGauge("backed_off_participants", "Participants left out for not locking their legs.",
+		(*pb.FinderStatus).GetBackedOffParticipantCount)
 	addCounter("submitted_cycles_total", "Cycles submitted.", (*pb.FinderStatus).GetSubmittedCycleCount)
-	addCounter("settled_cycles_total", "Submitted cycles whose every leg was claimed.", (*pb.FinderStatus).GetSettledCycleCount)
+	addCounter("settled_cycles_total", "Submitted cycles whose every leg was claimed.",
+		(*pb.FinderStatus).GetSettledCycleCount)
 	addCounter("refused_cycles_total", "Submitted cycles that did not settle.", (*pb.FinderStatus).GetRefusedCycleCount)
-	addCounter("stale_cycles_total", "Cycles refused for a stale balance or obligation.", (*pb.FinderStatus).GetStaleCycleCount)
+	addCounter("stale_cycles_total", "Cycles refused for a stale balance or obligation.",
+		(*pb.FinderStatus).GetStaleCycleCount)
 }

@@ -36,22 +36,23 @@ func (v *finderView) sendSubmissions() error {
 
 func (v *finderView) sendBatch(shard *replica.Client, cycles []finder.Cycle) {
 	batch := v.core.AppendSubmissions(make([]byte, 0, typicalSubmissionBytes*len(cycles)), cycles)
-	shard.Submit(pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch}), replica.PriorityNormal, func(encoded []byte, err error) {
-		response, err := decodeShardResponse(encoded, err)
-		var refusals []finder.Refusal
-		for index := 0; err != nil && index < len(cycles); index++ {
-			refusals = append(refusals, finder.Refusal{Number: cycles[index].Number})
-		}
-		for _, result := range response.GetResults() {
-			number := cycles[result.Index].Number
-			if result.Error != nil {
-				v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number, "cause", result.Error)
+	shard.Submit(pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch}), replica.PriorityNormal,
+		func(encoded []byte, err error) {
+			response, err := decodeShardResponse(encoded, err)
+			var refusals []finder.Refusal
+			for index := 0; err != nil && index < len(cycles); index++ {
+				refusals = append(refusals, finder.Refusal{Number: cycles[index].Number})
 			}
-			refusals = finder.AppendResultRefusal(refusals, number, result)
-		}
-		if len(refusals) > 0 {
-			// The callback must not block. The in-flight limit bounds these goroutines.
-			go v.postInput(func() { v.core.ApplyRefusals(refusals) })
-		}
-	})
+			for _, result := range response.GetResults() {
+				number := cycles[result.Index].Number
+				if result.Error != nil {
+					v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number, "cause", result.Error)
+				}
+				refusals = finder.AppendResultRefusal(refusals, number, result)
+			}
+			if len(refusals) > 0 {
+				// The callback must not block. The in-flight limit bounds these goroutines.
+				go v.postInput(func() { v.core.ApplyRefusals(refusals) })
+			}
+		})
 }

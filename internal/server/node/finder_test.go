@@ -34,7 +34,8 @@ func waitForIdleFinder(t *testing.T, api *client.Client, expectedOpenCount uint6
 			}
 		}
 		if len(active) != 1 || !active[0].Status.Idle || active[0].Status.OpenObligationCount != expectedOpenCount {
-			return fmt.Errorf("active finders = %v, expected one that is idle with open_obligation_count=%d", active, expectedOpenCount)
+			return fmt.Errorf("active finders = %v, expected one that is idle with open_obligation_count=%d", active,
+				expectedOpenCount)
 		}
 		name = active[0].Name
 		return nil

@@ -174,17 +174,18 @@ func (v *finderView) executeInput(ctx context.Context, input func()) error {
 }
 
 func (v *finderView) followShard(ctx context.Context, source *finderSource) error {
-	return source.client.Subscribe(ctx, machine.StreamNotices, replica.CursorTip, func(cursor uint64, _ int64, record []byte) error {
-		refusals, err := v.core.DecodeRefusals(record)
-		if err != nil {
-			return fmt.Errorf("decode a shard's notices at cursor=%d: %w", cursor, err)
-		}
-		v.queueInput(func() {
-			v.core.ApplyRefusals(refusals)
-			source.heardAt = v.now
+	return source.client.Subscribe(ctx, machine.StreamNotices, replica.CursorTip,
+		func(cursor uint64, _ int64, record []byte) error {
+			refusals, err := v.core.DecodeRefusals(record)
+			if err != nil {
+				return fmt.Errorf("decode a shard's notices at cursor=%d: %w", cursor, err)
+			}
+			v.queueInput(func() {
+				v.core.ApplyRefusals(refusals)
+				source.heardAt = v.now
+			})
+			return nil
 		})
-		return nil
-	})
 }
 
 // planCycles alternates between all waiting inputs and one bounded step of planning.
