@@ -14,7 +14,7 @@ const (
 	// sweepWorkRatio starts a sweep once the deferred searches since the last job have
 	// cost this many times the number of debts, which is more than a sweep costs.
 	sweepWorkRatio = 1_000
-	// maxPlanWaitMS bounds the time for which a plan has the graph to itself.
+	// maxPlanWaitMS is the time for which a small plan has the graph to itself.
 	// Searching pair by pair spoils the plan a little, but new debts must not wait for it.
 	maxPlanWaitMS = 500
 	// maxReceiptWaitMS bounds the wait of a plan's round for the round before it.
@@ -37,9 +37,10 @@ type batchState struct {
 	needsSweep, wasIncomplete bool
 	deferredScanCount         int
 
-	job         *Job
-	isTaken     bool
-	startedAtMS int64
+	job     *Job
+	isTaken bool
+	// exclusiveUntilMS ends the time for which a plan has the graph to itself.
+	exclusiveUntilMS int64
 	// unchecked holds the searches that wait for the deferred queue: those of a running sweep, or a job's result.
 	unchecked []queuedSearch
 	// cycles is the rest of the plan.
@@ -133,7 +134,10 @@ func (f *Finder) startJobIfDue() {
 	default:
 		return
 	}
-	batch.job, batch.startedAtMS, batch.backlogCount, batch.needsSweep = job, f.nowMS, 0, false
+	if batch.exclusiveUntilMS = f.nowMS; batch.backlogCount < minSlowBurstCount {
+		batch.exclusiveUntilMS += maxPlanWaitMS
+	}
+	batch.job, batch.backlogCount, batch.needsSweep = job, 0, false
 }
 
 // takeDeferred moves the deferred searches to batchState.unchecked.

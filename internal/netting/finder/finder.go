@@ -54,10 +54,10 @@ type Config struct {
 
 type ledgerState struct {
 	// sameCurrency holds the ledgers that may share a cycle with this one.
-	sameCurrency                  graph.LedgerSet
-	cursor, openObligationCount   uint64
-	isLoaded, isPaused, isUnheard bool
-	heardAtMS                     int64
+	sameCurrency                      graph.LedgerSet
+	cursor, openObligationCount       uint64
+	isLoaded, isPaused, isUnreachable bool
+	heardAtMS                         int64
 	// refusedUntilMS is nonzero while the ledger is avoided because a coordinator could not reach it.
 	refusedUntilMS int64
 }
@@ -129,7 +129,7 @@ func (f *Finder) SetActive(isActive bool) {
 
 // SetLedgerReachable excludes a ledger from new cycles while its event stream is not heard.
 func (f *Finder) SetLedgerReachable(ledgerID uint32, isReachable bool) {
-	f.ledgers[ledgerID-1].isUnheard = !isReachable
+	f.ledgers[ledgerID-1].isUnreachable = !isReachable
 	f.updateUsable(getLedger(ledgerID))
 }
 
@@ -151,7 +151,7 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 		status.OpenObligationCount += ledger.openObligationCount
 		status.Ledgers = append(status.Ledgers, &pb.FinderLedgerStatus{
 			Ledger: uint32(index + 1), Cursor: ledger.cursor, Loaded: ledger.isLoaded,
-			Reachable: !ledger.isUnheard && ledger.refusedUntilMS == 0, Paused: ledger.isPaused,
+			Reachable: !ledger.isUnreachable && ledger.refusedUntilMS == 0, Paused: ledger.isPaused,
 		})
 	}
 	f.describeBackOffs(status)
@@ -161,7 +161,7 @@ func (f *Finder) GetStatus() *pb.FinderStatus {
 // updateUsable recomputes whether ledger accepts new cycles.
 func (f *Finder) updateUsable(ledger graph.Ledger) {
 	state := &f.ledgers[ledger]
-	isUsable := state.isLoaded && !state.isPaused && !state.isUnheard && state.refusedUntilMS == 0
+	isUsable := state.isLoaded && !state.isPaused && !state.isUnreachable && state.refusedUntilMS == 0
 	if isUsable == f.usableLedgers.Contains(ledger) {
 		return
 	}

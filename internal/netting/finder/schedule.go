@@ -99,7 +99,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 
 // canSearchLimited lets a plan have the graph to itself for a short time.
 func (f *Finder) canSearchLimited() bool {
-	return f.schedule.getLimitedCount() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.startedAtMS+maxPlanWaitMS)
+	return f.schedule.getLimitedCount() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.exclusiveUntilMS)
 }
 
 // isQuiet reports whether no search with a scan limit has been due for a while.

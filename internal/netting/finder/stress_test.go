@@ -88,3 +88,22 @@ func TestStandbyFindsOldAndRecentCyclesAfterTakeover(t *testing.T) {
 		t.Errorf("the first cycle has amount=%d, expected the recent one of 1", f.settled[0].Amount)
 	}
 }
+
+func TestUnrelatedDebtsDoNotWaitForALargeBurst(t *testing.T) {
+	f := newWindowFixture(t)
+	f.postObligation(1, "a", "b", 3)
+	f.postObligation(1, "b", "a", 4)
+	for debtor := range 230 {
+		for creditor := range 230 {
+			f.postObligation(1, fmt.Sprint(debtor), fmt.Sprint(creditor), int64(1000+230*debtor+creditor))
+		}
+	}
+	// The plan's job is never run.
+	for endMS := f.nowMS + 600; f.nowMS < endMS; f.nowMS += stepMS {
+		f.deliverEvents(1)
+		if cycles := f.finder.Plan(f.nowMS); len(cycles) == 1 && cycles[0].Amount == 3 {
+			return
+		}
+	}
+	t.Errorf("the unrelated cycle was not planned within 600 ms; status={%v}", f.finder.GetStatus())
+}

@@ -26,6 +26,10 @@ const (
 	maxBurstWaitMS = 1_000
 	// burstGapMS without a posting ends a burst.
 	burstGapMS = 100
+	// A burst of minSlowBurstCount postings takes seconds to plan and settle. Postings whose parties owe
+	// at most maxUnrelatedCount of them are no part of it, and do not wait for it.
+	minSlowBurstCount = 50_000
+	maxUnrelatedCount = 4
 )
 
 // posting is an increase of a debt that waits for the netting window.
@@ -52,6 +56,8 @@ type windowState struct {
 	// candidates holds the postings that may complete a cycle of equal amounts.
 	candidates                fairQueue[int32]
 	lastArrivalMS, stallEndMS int64
+	// separatedAtMS is the time of the last linkUnrelatedPostings.
+	separatedAtMS int64
 
 	// Scratch memory.
 	dueIndexes []int32
@@ -86,7 +92,9 @@ func (f *Finder) closeWindow() {
 	isDue := oldestMS <= f.nowMS-windowMS
 	if isDue && isBurst {
 		isDue = f.nowMS >= min(window.lastArrivalMS+burstGapMS, oldestMS+windowMS+min(2*windowMS, maxBurstWaitMS))
-		cutoffMS = f.nowMS
+		if cutoffMS = f.nowMS; waitingCount >= minSlowBurstCount && (isDue || f.nowMS >= window.separatedAtMS+burstGapMS) {
+			f.linkUnrelatedPostings()
+		}
 	}
 	if extendedCount := len(window.dueIndexes); isDue {
 		for ledger := range window.queues {
@@ -101,6 +109,24 @@ func (f *Finder) closeWindow() {
 	for batch := range slices.Chunk(window.dueIndexes, prefetchCount) {
 		f.linkPostings(batch, isBacklog)
 	}
+}
+
+// linkUnrelatedPostings adds the debts that are no part of a burst to the graph. Their postings stay queued.
+func (f *Finder) linkUnrelatedPostings() {
+	postings, counts := &f.window.postings, make([]int32, f.graph.GetParticipantCount())
+	for index := range postings.GetSlotCount() {
+		if waiting := postings.Get(index); waiting.amount > 0 {
+			counts[waiting.Debtor]++
+		}
+	}
+	for index := range postings.GetSlotCount() {
+		waiting := postings.Get(index)
+		if waiting.amount > 0 && counts[waiting.Debtor] <= maxUnrelatedCount && counts[waiting.Creditor] <= maxUnrelatedCount &&
+			f.getDebtAmount(waiting.debt) > 0 {
+			f.linkDebt(waiting.debt, waiting.amount)
+		}
+	}
+	f.window.separatedAtMS = f.nowMS
 }
 
 func (f *Finder) getExtensionMS() int64 {
