@@ -24,9 +24,7 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 	h.insertPendingIDs()
 	checkpoint := &Checkpoint{position: h.entry}
 	for streamID := range machine.StreamCount {
-		if h.getFailure() == nil {
-			_ = h.recordFailure(h.writeRecordBlock(&h.writers[streamID], &h.streams[streamID]))
-		}
+		_ = h.writeRecordBlock(&h.writers[streamID], &h.streams[streamID]) // finish reports the failure.
 		source := &h.streams[streamID]
 		checkpoint.streams[streamID] = stream{deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments)}
 	}
@@ -47,6 +45,9 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 // its own references to the files of checkpoint.
 func (h *History) Restore(checkpoint *Checkpoint) {
 	h.isMergeAborted.Store(true)
+	for streamID := range h.streams {
+		h.finishRecordBlock(&h.writers[streamID], &h.streams[streamID])
+	}
 	h.workers.Wait()
 	h.isMergeAborted.Store(false)
 	disk.RetainAll(checkpoint.ListFiles())

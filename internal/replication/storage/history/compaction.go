@@ -20,9 +20,18 @@ const (
 
 var errMergeAborted = errors.New("merge was aborted")
 
-// flush is the background write of one memtable.
+// flush is the background write of one memtable or block of records.
 type flush struct {
 	done chan struct{}
+}
+
+func (f *flush) isDone() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
 }
 
 func (f *flush) waitUntilDone() {

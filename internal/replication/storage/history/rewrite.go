@@ -5,6 +5,7 @@ import "github.com/cervane/cervane/internal/replication/machine"
 // RewriteRecords implements machine.Rewriter. It writes new segments, so earlier
 // checkpoints keep the old records, and readers get them until it returns.
 func (h *History) RewriteRecords(streamID machine.Stream, convert func(uint64, []byte) ([]byte, error)) error {
+	h.finishRecordBlock(&h.writers[streamID], &h.streams[streamID])
 	var writer streamWriter
 	replacement := stream{deletedCursor: h.streams[streamID].deletedCursor}
 	replacement.tailBaseCursor = replacement.deletedCursor
@@ -40,7 +41,7 @@ func (h *History) copyRecords(
 			writer.unpublished = &next
 			if writer.publishRecord(target); len(writer.items) >= recordBlockBytes {
 				if err := h.writeRecordBlock(writer, target); err != nil {
-					return h.recordFailure(err)
+					return err
 				}
 			}
 		}

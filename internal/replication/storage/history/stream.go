@@ -12,6 +12,8 @@ import (
 const (
 	// recordBlockBytes is the unit of compression and of the cursor index.
 	recordBlockBytes = 64 << 10
+	// maxRecordBlockBytes can collect during the write of the preceding block, before an entry waits for it.
+	maxRecordBlockBytes = 4 << 20
 	// The tail holds the records of tailDurationMS, within these sizes, so
 	// subscribers that keep up never read a file.
 	minTailBytes   = 2 << 20
@@ -67,8 +69,11 @@ func (s *stream) findSegment(cursor uint64) segment {
 type streamWriter struct {
 	unpublished *record
 	tailBytes   int
-	// items holds the records after writtenCursor, the last of which is lastRecord.
-	items, frame  []byte
+	// pending, if not nil, and then items hold the records after writtenCursor, the last of which is lastRecord.
+	pending *blockWrite
+	items   []byte
+	// spare has the buffers of the last finished write.
+	spare         blockBuffers
 	writtenCursor uint64
 	lastRecord    record
 	// activeFile is the file of the last segment if that takes more blocks.
@@ -94,16 +99,26 @@ func (w *streamWriter) publishRecord(target *stream) {
 	}
 }
 
-// maintainStream writes a full block and deletes an expired segment. Only the
-// applying goroutine changes a stream, so it reads one without the lock.
+// maintainStream deletes an expired segment, and starts the write of a full block.
+// Only the applying goroutine changes a stream, so it reads one without the lock.
 func (h *History) maintainStream(streamID machine.Stream) {
 	writer, target := &h.writers[streamID], &h.streams[streamID]
-	if len(writer.items) >= recordBlockBytes {
-		_ = h.recordFailure(h.writeRecordBlock(writer, target))
-	}
-	if len(target.segments) == 0 || target.segments[0].newestTimeMS >= h.entry.horizonMS {
+	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxRecordBlockBytes {
 		return
 	}
+	h.finishRecordBlock(writer, target)
+	if len(target.segments) > 0 && target.segments[0].newestTimeMS < h.entry.horizonMS {
+		h.deleteOldestSegment(writer, target)
+	}
+	if len(writer.items) >= recordBlockBytes {
+		h.startRecordBlock(writer)
+	}
+	if h.options.Synchronous {
+		h.finishRecordBlock(writer, target)
+	}
+}
+
+func (h *History) deleteOldestSegment(writer *streamWriter, target *stream) {
 	expired := target.segments[0]
 	if expired.file == writer.activeFile {
 		writer.activeFile = nil
@@ -114,61 +129,6 @@ func (h *History) maintainStream(streamID machine.Stream) {
 	h.mutex.Unlock()
 	// Removing a large file takes tens of milliseconds.
 	h.runWorker(expired.file.Release)
-}
-
-// writeRecordBlock writes the records of target that are in no segment yet.
-func (h *History) writeRecordBlock(writer *streamWriter, target *stream) (err error) {
-	if len(writer.items) == 0 {
-		return nil
-	}
-	// A segment is deleted whole, so it ends once its first block has expired.
-	file := writer.activeFile
-	isNewSegment := file == nil || file.GetSize() >= h.options.SegmentBytes || writer.activeStartTimeMS < h.entry.horizonMS
-	if isNewSegment {
-		if file, err = h.files.Create(segmentFormat); err != nil {
-			return err
-		}
-		writer.activeFile, writer.activeStartTimeMS = file, writer.lastRecord.timeMS
-	}
-	offset := file.GetSize()
-	writer.frame = disk.EncodeBlock(writer.frame, writer.items)
-	if err := file.Append(writer.frame); err != nil {
-		if isNewSegment {
-			file.Release()
-		}
-		return err
-	}
-	if file.IsWritebackDue(offset) {
-		h.startWriteback(file, offset)
-	}
-	writer.items, writer.writtenCursor = writer.items[:0], writer.lastRecord.cursor
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if isNewSegment {
-		target.segments = append(target.segments, segment{file: file})
-	}
-	active := &target.segments[len(target.segments)-1]
-	active.size, active.newestTimeMS = file.GetSize(), writer.lastRecord.timeMS
-	active.lastCursors, active.offsets = append(active.lastCursors, writer.writtenCursor), append(active.offsets, offset)
-	return nil
-}
-
-// startWriteback keeps a segment's dirty pages few, after an append at offset. A snapshot
-// would otherwise sync hundreds of megabytes at once, and every log on the device would wait.
-func (h *History) startWriteback(file *disk.File, offset int64) {
-	size := file.GetSize()
-	evictedEnd := size - cachedSegmentBytes
-	if size >= h.options.SegmentBytes {
-		evictedEnd = size
-	}
-	file.Retain()
-	h.runWorker(func() {
-		defer file.Release()
-		// The kernel reports a failed writeback once, so a later sync would succeed.
-		_ = h.recordFailure(file.WriteBack())
-		// Consecutive ranges overlap, because a page at the edge of one may be large.
-		file.EvictRange(offset-cachedSegmentBytes-cachedSegmentBytes/4, evictedEnd)
-	})
 }
 
 // readRecordsAfter returns the records after cursor in the first block that has any.
