@@ -34,7 +34,8 @@ func encodeFoundCycles(batchIndex uint64) []byte {
 	var batch []byte
 	for index := range benchmarkBatchSize {
 		submission := wire.Submission{
-			ID: fmt.Sprintf("finder/0123456789/%d%03d", batchIndex, index), Amount: 100_000, HopCount: benchmarkHopCount,
+			ID: fmt.Sprintf("finder/0123456789/%d%03d", batchIndex, index), Amount: 100_000,
+			HopCount: benchmarkHopCount,
 		}
 		for leg := range benchmarkHopCount {
 			ledger := 1 + (leg+1)%benchmarkHopCount

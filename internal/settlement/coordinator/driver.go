@@ -91,7 +91,8 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 	for index, ledger := range config.Ledgers {
 		target := &d.links[index+1]
 		target.commitDelayMS = ledger.CommitDelay.Milliseconds()
-		target.health = newHealth(len(config.Ledgers), getCondition(initial.Admission, target.ledger), initial.TimeMS, nowMS)
+		target.health = newHealth(len(config.Ledgers), getCondition(initial.Admission, target.ledger), initial.TimeMS,
+			nowMS)
 		d.configuredLinks = append(d.configuredLinks, target)
 	}
 	d.HandleChanges(initial, nowMS)
@@ -250,7 +251,8 @@ func (d *Driver) Inspect(description *pb.Cycle) {
 	}
 	for index := range int(tracked.record.terms.HopCount) {
 		description.LegStatuses = append(description.LegStatuses, &pb.LegStatus{
-			LegIndex: uint32(index), State: tracked.getLegState(index), Reason: pb.RefusalReason(tracked.reasons[index]),
+			LegIndex: uint32(index), State: tracked.getLegState(index),
+			Reason:      pb.RefusalReason(tracked.reasons[index]),
 			AwaitsPayer: tracked.awaitsPayer&selectLeg(index) != 0,
 		})
 	}

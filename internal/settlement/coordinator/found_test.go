@@ -33,7 +33,8 @@ func postFoundCycle(cluster *sim.Cluster) *pb.CycleSubmission {
 }
 
 func TestPairLegsKeepTheirAllocationsAcrossATakeover(t *testing.T) {
-	expected := &pb.Leg{Allocations: []*pb.Allocation{{ObligationId: "older", Amount: 30}, {ObligationId: "newer", Amount: 70}}}
+	expected := &pb.Leg{Allocations: []*pb.Allocation{{ObligationId: "older", Amount: 30},
+		{ObligationId: "newer", Amount: 70}}}
 	for stepCount := 0; stepCount < 90; stepCount += 3 {
 		runWithEachStrategy(t, nil, func(t *testing.T, cluster *sim.Cluster) {
 			submitAsFinder(cluster, postFoundCycle(cluster))
@@ -116,7 +117,8 @@ func TestIndexListsAParticipantInBothDirections(t *testing.T) {
 			return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Recent{Recent: query}}
 		})
 		slices.Reverse(newestFirst)
-		if expected := expectedIDs[participant]; !slices.Equal(oldestFirst, expected) || !slices.Equal(newestFirst, expected) {
+		if expected := expectedIDs[participant]; !slices.Equal(oldestFirst, expected) ||
+			!slices.Equal(newestFirst, expected) {
 			t.Errorf("participant=%q has %d cycles oldest first and %d newest first, expected the same %d in order",
 				participant, len(oldestFirst), len(newestFirst), len(expected))
 		}

@@ -47,7 +47,8 @@ func (e *clockEstimate) observeTime(timeMS, nowMS int64) {
 		// The group has not yet applied an entry with a time.
 		return
 	case !e.isMeasured:
-		*e = clockEstimate{offsetMS: sampleMS, windowOffsetMS: sampleMS, windowEndMS: nowMS + clockWindowMS, isMeasured: true}
+		*e = clockEstimate{offsetMS: sampleMS, windowOffsetMS: sampleMS, windowEndMS: nowMS + clockWindowMS,
+			isMeasured: true}
 	case nowMS >= e.windowEndMS:
 		e.offsetMS, e.windowOffsetMS, e.windowEndMS = e.windowOffsetMS, sampleMS, nowMS+clockWindowMS
 	}
@@ -176,7 +177,8 @@ func (d *Driver) measureAdmission() *pb.AdmissionConditions {
 		for sourceIndex, lagMS := range target.health.lagsMS {
 			// No new cycle uses an unavailable source, so its ever growing lag is not logged.
 			loggedMS := &condition.WatcherLagMs[sourceIndex]
-			if !d.configuredLinks[sourceIndex].health.isUnavailable && (lagMS > *loggedMS || lagMS < *loggedMS-lagStepMS-lagHysteresisMS) {
+			if !d.configuredLinks[sourceIndex].health.isUnavailable &&
+				(lagMS > *loggedMS || lagMS < *loggedMS-lagStepMS-lagHysteresisMS) {
 				*loggedMS = (lagMS + lagStepMS - 1) / lagStepMS * lagStepMS
 			}
 		}

@@ -109,7 +109,8 @@ func (p *cyclePage) selectRecords(records recordView, isSelected func(*Record) b
 
 func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep {
 	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
-		selected := p.selectRecords(records, func(record *Record) bool { return record.sequence > p.position.LastSequence })
+		selected := p.selectRecords(records,
+			func(record *Record) bool { return record.sequence > p.position.LastSequence })
 		slices.SortFunc(selected, compareSequences)
 		for _, record := range selected {
 			if !p.hasRoom() {
@@ -128,14 +129,15 @@ func (m *Machine) prepareRecentQuery(query *pb.RecentCyclesQuery) queryStep {
 		if position.StartCursor == 0 || position.StartCursor > p.result.Cursor {
 			position.StartCursor, position.SkippedCount = p.result.Cursor, 0
 		}
-		return p.search.visitNewestFirst(p.history, position.StartCursor, func(cursor uint64, record []byte) (bool, error) {
-			if cursor != position.StartCursor {
-				position.StartCursor, position.SkippedCount = cursor, 0
-			}
-			reader, offsets, err := p.findMatches(cursor, record, isAnyOutcome)
-			slices.Reverse(offsets)
-			return err == nil && p.addMatches(&reader, offsets, len(record)), err
-		})
+		return p.search.visitNewestFirst(p.history, position.StartCursor,
+			func(cursor uint64, record []byte) (bool, error) {
+				if cursor != position.StartCursor {
+					position.StartCursor, position.SkippedCount = cursor, 0
+				}
+				reader, offsets, err := p.findMatches(cursor, record, isAnyOutcome)
+				slices.Reverse(offsets)
+				return err == nil && p.addMatches(&reader, offsets, len(record)), err
+			})
 	})
 }
 
@@ -184,13 +186,14 @@ func (p *cyclePage) addOutcomes(lastCursor uint64, isSelected func(*wire.Outcome
 	if position.AfterCursor >= lastCursor {
 		return nil
 	}
-	err := p.search.visitOldestFirst(p.history, position.AfterCursor, lastCursor, func(cursor uint64, record []byte) (bool, error) {
-		if cursor-1 != position.AfterCursor {
-			position.AfterCursor, position.SkippedCount = cursor-1, 0
-		}
-		reader, offsets, err := p.findMatches(cursor, record, isSelected)
-		return err == nil && p.addMatches(&reader, offsets, len(record)), err
-	})
+	err := p.search.visitOldestFirst(p.history, position.AfterCursor, lastCursor,
+		func(cursor uint64, record []byte) (bool, error) {
+			if cursor-1 != position.AfterCursor {
+				position.AfterCursor, position.SkippedCount = cursor-1, 0
+			}
+			reader, offsets, err := p.findMatches(cursor, record, isSelected)
+			return err == nil && p.addMatches(&reader, offsets, len(record)), err
+		})
 	if p.result.NextPageToken == nil {
 		position.AfterCursor, position.SkippedCount = lastCursor, 0
 	}

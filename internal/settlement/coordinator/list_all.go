@@ -37,7 +37,8 @@ func (m *Machine) prepareAllQuery(query *pb.AllCyclesQuery) queryStep {
 	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
 		position, result := p.position, p.result
 		if len(query.PageToken) == 0 {
-			position.StartCursor, position.StartTimeMs, position.AfterCursor = result.Cursor, result.TimeMs, result.Cursor
+			position.StartCursor, position.StartTimeMs, position.AfterCursor = result.Cursor, result.TimeMs,
+				result.Cursor
 		}
 		if !position.HasListedInFlight {
 			err := p.addOutcomes(result.Cursor, func(outcome *wire.Outcome) bool {
@@ -55,8 +56,10 @@ func (m *Machine) prepareAllQuery(query *pb.AllCyclesQuery) queryStep {
 
 // addUnlistedRecords reports whether the page had room for all of them.
 func (p *cyclePage) addUnlistedRecords(records recordView) bool {
-	selected := p.selectRecords(records, func(record *Record) bool { return isUnlisted(p.position, getRecordOrder(record)) })
-	slices.SortFunc(selected, func(left, right *Record) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) })
+	selected := p.selectRecords(records,
+		func(record *Record) bool { return isUnlisted(p.position, getRecordOrder(record)) })
+	slices.SortFunc(selected,
+		func(left, right *Record) int { return getRecordOrder(left).compareTo(getRecordOrder(right)) })
 	for _, record := range selected {
 		if !p.hasRoom() {
 			return false

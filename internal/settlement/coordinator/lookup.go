@@ -105,7 +105,9 @@ func (l *cycleLookup) findByUsedID(submissionID string) (*pb.Cycle, error) {
 	return l.renderer.BuildCycle(&l.outcome), nil
 }
 
-func (l *cycleLookup) findIndexed(search indexSearch, isRequested func(*wire.Outcome) bool) (found *pb.Cycle, err error) {
+func (l *cycleLookup) findIndexed(
+	search indexSearch, isRequested func(*wire.Outcome) bool,
+) (found *pb.Cycle, err error) {
 	err = search.visitNewestFirst(l.history, l.lastCursor, func(_ uint64, record []byte) (bool, error) {
 		reader := wire.NewOutcomeReader(record)
 		for found == nil && reader.ReadOutcome(&l.outcome) {

@@ -79,7 +79,9 @@ func (r *Record) decodeSubmission(submission *wire.Submission) {
 }
 
 // describeCycle overwrites description with the public fields. It omits the secret (S2).
-func (r *Record) describeCycle(description *wire.Outcome, status pb.CycleStatus, reason pb.RefusalReason, timeMS int64) {
+func (r *Record) describeCycle(
+	description *wire.Outcome, status pb.CycleStatus, reason pb.RefusalReason, timeMS int64,
+) {
 	r.decodeSubmission(&description.Submission)
 	description.Hashlock, description.SupersededHashlocks = r.terms.Hashlock, r.supersededHashlocks
 	description.FirstTimeoutMS, description.StaggerMS = r.terms.FirstTimeoutMS, r.terms.StaggerMS
@@ -157,7 +159,8 @@ func convertRecord(message *pb.CycleRecord) (Record, error) {
 	record.terms.BusinessDate = message.BusinessDate
 	var submission wire.Submission
 	submission.SetMessage(&pb.CycleSubmission{
-		SubmissionId: message.Terms.SubmissionId, Amount: message.Terms.Amount, Legs: message.Legs, NoWait: message.NoWait,
+		SubmissionId: message.Terms.SubmissionId, Amount: message.Terms.Amount, Legs: message.Legs,
+		NoWait: message.NoWait,
 	}, nil)
 	record.setSubmission(&submission, nil)
 	return record, nil

@@ -75,8 +75,10 @@ func (w *usedIDWriter) addOutcome(history machine.History, outcome *wire.Outcome
 	if outcome.NoWait {
 		verdict |= verdictNoWait
 	}
-	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset, Verdict: verdict}
-	if w.keys, w.records = append(w.keys, getIDKey(outcome.ID)), append(w.records, record); len(w.keys) == prefetchCount {
+	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
+		Verdict: verdict}
+	if w.keys, w.records = append(w.keys, getIDKey(outcome.ID)),
+		append(w.records, record); len(w.keys) == prefetchCount {
 		w.flushIDs(history)
 	}
 }
@@ -158,7 +160,9 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 	}
 	message := submission.BuildMessage()
 	return &pb.SubmissionResult{Duplicate: true, Cycle: &pb.Cycle{
-		SubmissionId: message.SubmissionId, Amount: message.Amount, Legs: message.Legs, HopCount: uint32(len(message.Legs)),
-		Status: pb.CycleStatus(used.Verdict &^ verdictNoWait >> reasonBits), Reason: pb.RefusalReason(uint8(used.Verdict)),
+		SubmissionId: message.SubmissionId, Amount: message.Amount, Legs: message.Legs,
+		HopCount: uint32(len(message.Legs)),
+		Status:   pb.CycleStatus(used.Verdict &^ verdictNoWait >> reasonBits),
+		Reason:   pb.RefusalReason(uint8(used.Verdict)),
 	}}
 }

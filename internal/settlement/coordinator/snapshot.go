@@ -72,7 +72,8 @@ func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
 	}
 	m.EndChanges()
 	m.state = state{
-		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor, finderLease: snapshot.FinderLease,
+		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor,
+		finderLease:    snapshot.FinderLease,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)

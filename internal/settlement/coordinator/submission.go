@@ -65,7 +65,8 @@ func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.S
 // it outlives the ledgers' markers. A cycle in flight finds those markers itself.
 func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) (isWrongShard bool) {
 	message := refusal.Submission
-	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops && refusal.Reason != reasonNone {
+	if caller == machine.RoleGateway && message != nil && len(message.Legs) <= swap.MaxHops &&
+		refusal.Reason != reasonNone {
 		m.submission.SetMessage(message, nil)
 		return m.applySubmission(&m.submission, new(getIDKey(message.SubmissionId)), refusal.Reason).GetWrongShard()
 	}

@@ -76,7 +76,8 @@ func (b *Batch) AddSubmission(message *pb.CycleSubmission, index uint64) {
 	var submission wire.Submission
 	b.scratch = submission.SetMessage(message, b.scratch[:0])
 	encoded, added := submission.AppendFields(b.encoded), &b.block[0]
-	*added = waiter{submission: slices.Clip(encoded), id: wire.GetSubmissionID(encoded), index: index, receiver: b.Receiver}
+	*added = waiter{submission: slices.Clip(encoded), id: wire.GetSubmissionID(encoded), index: index,
+		receiver: b.Receiver}
 	added.idHash = compact.HashString(added.id)
 	b.waiters, b.block, b.encoded = append(b.waiters, added), b.block[1:], encoded[len(encoded):]
 }

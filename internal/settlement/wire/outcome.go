@@ -73,7 +73,8 @@ func ConvertCycle(cycle *pb.Cycle) Outcome {
 		FinishedAtMS: cycle.FinishedAtMs, Status: cycle.Status, Reason: cycle.Reason,
 		BlockingLeg: ConvertLegIndex(cycle.BlockingLegIndex), SetOffLegs: ListSetOffLegs(cycle.Legs),
 	}
-	outcome.SetMessage(&pb.CycleSubmission{SubmissionId: cycle.SubmissionId, Amount: cycle.Amount, Legs: cycle.Legs}, nil)
+	outcome.SetMessage(&pb.CycleSubmission{SubmissionId: cycle.SubmissionId, Amount: cycle.Amount, Legs: cycle.Legs},
+		nil)
 	hashlock, _ := swap.ParseCycleID(cycle.CycleId)
 	copy(outcome.Hashlock[:], hashlock)
 	for _, cycleID := range cycle.SupersededCycleIds {

@@ -52,11 +52,14 @@ var testAllocations = AppendAllocation(AppendAllocation(nil, "invoice-1", 300), 
 func TestCommandsRoundTrip(t *testing.T) {
 	terms := Terms{
 		Hashlock: Hash{1, 31: 2}, SubmissionID: "cycle", Amount: 1e18, FirstTimeoutMS: 1.8e12, StaggerMS: 30_000,
-		LeaseUntilMS: 1.7e12, BusinessDate: 20_000, Ledgers: [8]uint8{3, 64, 1}, HopCount: 3, Attempt: 255, RefundGuard: true,
+		LeaseUntilMS: 1.7e12, BusinessDate: 20_000, Ledgers: [8]uint8{3, 64, 1}, HopCount: 3, Attempt: 255,
+		RefundGuard: true,
 	}
 	checkRoundTrip(t, []Command{
-		{Kind: CommandReserve, Terms: terms, LegIndex: 2, Payer: "a", Payee: "b", Allocations: testAllocations, Lock: true},
-		{Kind: CommandReserve, Terms: terms, Payer: string(make([]byte, 128)), Payee: "b", WaitUntilMS: 5, SetOff: true},
+		{Kind: CommandReserve, Terms: terms, LegIndex: 2, Payer: "a", Payee: "b", Allocations: testAllocations,
+			Lock: true},
+		{Kind: CommandReserve, Terms: terms, Payer: string(make([]byte, 128)), Payee: "b", WaitUntilMS: 5,
+			SetOff: true},
 		{Kind: CommandLock, Terms: Terms{Hashlock: Hash{7}, SubmissionID: "cycle"}, LegIndex: 7},
 		{Kind: CommandClaim, Terms: Terms{SubmissionID: "cycle"}, Secret: Hash{9}, NotAfterMS: 8, FollowUp: true},
 		{Kind: CommandCancel, Terms: terms, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Superseded: true},
@@ -125,15 +128,17 @@ func TestSubmissionsRoundTrip(t *testing.T) {
 	}
 	checkRoundTrip(t, submissions, AppendSubmission, decode)
 	message := submissions[0].BuildMessage()
-	if decoded, err := decode(EncodeSubmissions(message)); err != nil || !proto.Equal(decoded[0].BuildMessage(), message) {
+	if decoded, err := decode(EncodeSubmissions(message)); err != nil ||
+		!proto.Equal(decoded[0].BuildMessage(), message) {
 		t.Errorf("decoded %v with error=%v, expected %v", decoded, err, message)
 	}
 }
 
 func TestOutcomesRoundTripAndRender(t *testing.T) {
 	cycle := &pb.Cycle{
-		SubmissionId: "cycle", CycleId: strings.Repeat("ab", 32), SupersededCycleIds: []string{strings.Repeat("01", 32)},
-		Status: pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Amount: 7,
+		SubmissionId: "cycle", CycleId: strings.Repeat("ab", 32),
+		SupersededCycleIds: []string{strings.Repeat("01", 32)},
+		Status:             pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Amount: 7,
 		FirstTimeoutMs: 5, StaggerMs: 6, SubmittedAtMs: 1.8e12, FinishedAtMs: 1.9e12, BlockingLegIndex: new(uint32(0)),
 		HopCount: 2, Legs: []*pb.Leg{
 			{Ledger: 3, Payer: "a", Payee: "b", Allocations: testAllocations.BuildMessages()},
@@ -141,7 +146,8 @@ func TestOutcomesRoundTripAndRender(t *testing.T) {
 		},
 	}
 	plain := &pb.Cycle{SubmissionId: "plain", CycleId: cycle.CycleId, HopCount: 2, Legs: cycle.Legs}
-	expected, outcomes := &pb.CycleBatch{Cycles: []*pb.Cycle{cycle, plain}}, []Outcome{ConvertCycle(cycle), ConvertCycle(plain)}
+	expected, outcomes := &pb.CycleBatch{Cycles: []*pb.Cycle{cycle, plain}},
+		[]Outcome{ConvertCycle(cycle), ConvertCycle(plain)}
 	checkRoundTrip(t, outcomes, AppendOutcome, func(record []byte) ([]Outcome, error) {
 		reader := NewOutcomeReader(record)
 		return collectItems(reader.ReadOutcome, reader.GetError)
