@@ -99,6 +99,15 @@ func TestConsoleInBrowser(t *testing.T) {
 		t.Run("search", test.checkSearch) &&
 		t.Run("waiting cycle", test.checkWaitingCycle) &&
 		t.Run("participant's token", test.checkParticipantScope) &&
+		t.Run("member's home page", test.checkMemberHomePage) &&
+		t.Run("member's actions", test.checkMemberActions) &&
+		t.Run("statement", test.checkStatement) &&
+		t.Run("owner of a shortfall", test.checkShortfallOwner) &&
+		t.Run("paging", test.checkSearchPaging) &&
+		t.Run("suspended payee", test.checkSuspendedPayee) &&
+		t.Run("old cycles", test.checkOldCycles) &&
+		t.Run("auditor's token", test.checkAuditor) &&
+		t.Run("fault controls", test.checkFaultControls) &&
 		t.Run("parts of the cluster down", test.checkOutages)
 }
 
@@ -113,10 +122,7 @@ func (c *consoleTest) signInAsOperator(t *testing.T) {
 
 func (c *consoleTest) checkSignIn(t *testing.T) {
 	c.runSteps(t, chromedp.Navigate(c.baseURL), chromedp.SendKeys(chromedp.CSS("[name=token]"), "not-a-token\r"))
-	clustertest.WaitUntil(t, func() error {
-		_, err := chromedp.Run(c.ctx, chromedp.Evaluate[string](`document.querySelector('.sign-in .notice').textContent`))
-		return err
-	})
+	c.waitForText(t, `This is not a token of this network`)
 	c.saveScreenshot(t, "sign-in")
 	c.signInAsOperator(t)
 	if address := evaluateScript[string](t, c.browser, "location.href"); address != c.baseURL {
@@ -125,14 +131,15 @@ func (c *consoleTest) checkSignIn(t *testing.T) {
 }
 
 func (c *consoleTest) checkOverview(t *testing.T) {
-	c.waitForText(t, `(?s)(healthy.*leader.*46,116,860,184,273,879\.04 conserved.*){3}`, `SETTLED\s+1\s`, `Open obligations\s+2\s`, `active, idle`)
+	c.waitForText(t, `(?s)(healthy.*leader.*conserved.*){3}`, `SETTLED\s+1\s`, `Open obligations\s+2\s`, `active, idle`)
 	c.saveScreenshot(t, "overview")
 }
 
 func (c *consoleTest) checkCycle(t *testing.T) {
 	c.searchID(t, c.settled.CycleId)
 	c.runSteps(t, chromedp.Click(chromedp.CSS(`td a[href^="#/cycle?"]`)))
-	c.waitForText(t, `Every leg is claimed`, `1,234\.56 \w+`, `set-off\s+CLAIMED`, `release bound`, c.settled.CycleId)
+	c.waitForText(t, `Every leg is claimed`, `1,234\.56 \w+`, `set-off\s+CLAIMED`, `release bound`, c.settled.CycleId,
+		`ring-0 1,234\.56`, `set-off, no escrow`, `finished \+\d`)
 	if count := evaluateScript[int](t, c.browser, `document.querySelectorAll('.ring .node').length`); count != 4 {
 		t.Errorf("the ring has %d nodes, expected 4", count)
 	}
@@ -164,13 +171,13 @@ func (c *consoleTest) checkWaitingCycle(t *testing.T) {
 	}
 	postRing(t, c.api, "waiting", true, []string{"grace", "silent", "heidi"}, 1, 2, 3)
 	c.openRoute(t, "/cycle?id="+waitForCycle(t, c.api, "silent", pb.CycleStatus_CYCLE_STATUS_PENDING).SubmissionId)
-	c.waitForText(t, `Waits for the payer's own agent to lock leg \d \(silent on ledger 2\)`)
+	c.waitForText(t, `Waits for the payer's own agent to lock leg \d \(silent to heidi on ledger 2\)`)
 	c.saveScreenshot(t, "waiting-cycle")
 }
 
 func (c *consoleTest) checkParticipantScope(t *testing.T) {
-	c.openRoute(t, "token="+c.cluster.IssueParticipantToken("alice"))
-	c.waitForText(t, `alice · participant`, `Participant alice`, `SETTLED`)
+	c.signInAsParticipant(t, "alice")
+	c.waitForText(t, `Participant alice`, `SETTLED`)
 	c.openRoute(t, "/cycle?id="+c.settled.SubmissionId)
 	c.waitForText(t, `Every leg is claimed`, `ring-0`)
 	if text := evaluateScript[string](t, c.browser, "document.body.textContent"); strings.Contains(text, "carol") {
@@ -180,12 +187,33 @@ func (c *consoleTest) checkParticipantScope(t *testing.T) {
 	c.signInAsOperator(t)
 }
 
+func (c *consoleTest) checkFaultControls(t *testing.T) {
+	c.waitForText(t, `conserved`)
+	evaluateScript[bool](t, c.browser, `const send = fetch; window.faultCount = 0;
+		window.fetch = (url, options) => { window.faultCount += url.endsWith('InjectFault'); return send(url, options); }; true`)
+	c.runSteps(t,
+		chromedp.SetValue(chromedp.CSS("[name=target]"), "ledger/3/follower"),
+		chromedp.SetValue(chromedp.CSS("[name=duration]"), "300000"),
+		chromedp.Click(chromedp.CSS("button[name=kill]")))
+	evaluateScript[bool](t, c.browser, `window.link = document.querySelector('.tiles a'); link.focus(); true`)
+	c.waitForText(t, `Kill a follower of ledger 3: ends in \d+ s`, `No answer from ledger-3-\d\.`)
+	if !evaluateScript[bool](t, c.browser, `document.activeElement === link && link.isConnected`) {
+		t.Error("a new notice moved the keyboard focus")
+	}
+	// DoubleClick sends only the second click.
+	c.runSteps(t, chromedp.DoubleClick(chromedp.CSS("button[name=kill]")))
+	if count := evaluateScript[int](t, c.browser, `faultCount`); count != 1 {
+		t.Errorf("a double click requested %d faults, expected 1", count)
+	}
+}
+
 func (c *consoleTest) checkOutages(t *testing.T) {
 	c.runSteps(t,
 		chromedp.SetValue(chromedp.CSS("[name=target]"), "ledger/2"),
 		chromedp.SetValue(chromedp.CSS("[name=duration]"), "300000"),
 		chromedp.Click(chromedp.CSS("button[name=pause]")))
-	c.waitForText(t, `Pause all of ledger 2 for 300 s: started`, `No quorum on ledger 2`, `no quorum\s+1 down\s*2 down\s*3 down`)
+	c.waitForText(t, `Pause all of ledger 2: ends in`, `No quorum on ledger 2`, `Overdue escrows\s+unknown`,
+		`Open obligations\s+≥ `, `no quorum\s+1 down\s*2 down\s*3 down`)
 	c.saveScreenshot(t, "overview-ledger-down")
 
 	c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "coordinator"})
@@ -194,9 +222,22 @@ func (c *consoleTest) checkOutages(t *testing.T) {
 	c.openRoute(t, "/participant?id=alice")
 	c.waitForText(t, `Incomplete: ledger 2 did not answer`, `Incomplete: coordinator shard 1 did not answer`, `mandate\s+1,234\.56`)
 	c.openRoute(t, "/attention")
-	c.waitForText(t, `OVERDUE escrows\s+Incomplete: ledger 2`, `IN_DOUBT cycles`)
+	c.waitForText(t, `OVERDUE escrows\s+Incomplete: ledger 2.*\s+Unknown`, `IN_DOUBT cycles`)
 	c.saveScreenshot(t, "attention")
 
-	c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
-	c.waitForText(t, `The gateway does not answer\. The data below is from the last answer`, `OVERDUE escrows`)
+	c.openRoute(t, "/")
+	c.waitForText(t, `conserved`)
+	_, restartGateway := c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
+	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=partition]")))
+	c.waitForText(t, `The gateway does not answer\. The grey data is ([6-9]\S*|\d\d) s old`, `Result unknown`, `conserved`)
+	c.saveScreenshot(t, "overview-gateway-down")
+	const countSegments = `document.querySelectorAll('path.line')[2].getAttribute('d').split('M').length`
+	segmentCount := evaluateScript[int](t, c.browser, countSegments)
+	restartGateway()
+	clustertest.WaitUntil(t, func() error {
+		if count := evaluateScript[int](t, c.browser, countSegments); count <= segmentCount {
+			return fmt.Errorf("the chart has %d segments, expected more than %d after an outage", count, segmentCount)
+		}
+		return nil
+	})
 }

@@ -229,7 +229,7 @@ func TestExplainObligation(t *testing.T) {
 		response, err := c.ExplainObligation(ctx, request)
 		explanation := response.GetExplanation()
 		if explanation.GetCause() != pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS || explanation.BlockingParticipant != expectedBlocker ||
-			expectedBlocker == "" && (len(explanation.Cycle) > 0 || explanation.Message != "insufficient funds") {
+			expectedBlocker == "" && (len(explanation.Cycle) > 0 || explanation.Message != "Another party lacks funds.") {
 			return fmt.Errorf("ExplainObligation returned {%v}, %w, expected insufficient funds of %q", response, err, expectedBlocker)
 		}
 		return nil

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,6 +58,24 @@ func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
 	return event
 }
 
+// openCauseMessages state each cause without a name.
+var openCauseMessages = map[pb.OpenCause]string{
+	pb.OpenCause_OPEN_CAUSE_IN_FLIGHT:          "Cycles in flight cover the unsettled amount.",
+	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle has been found, and waits to be submitted.",
+	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts leads from the creditor back to the debtor.",
+	pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS:      "The shortest cycle has too many hops.",
+	pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED:      "A ledger of its cycle is paused.",
+	pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE: "A ledger of its cycle is unreachable.",
+}
+
+// blockerPredicates complete a sentence whose subject is the blocking participant.
+var blockerPredicates = map[pb.OpenCause]string{
+	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS:         "lacks funds.",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "does not lock its legs in time.",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED:      "is suspended.",
+	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:                 "has reached its escrow cap.",
+}
+
 // redactExplanation keeps what names no third party.
 func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.ObligationExplanation {
 	if c.seesEverything() {
@@ -66,14 +83,18 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 	}
 	redacted := &pb.ObligationExplanation{
 		Cause:          explanation.Cause,
-		Message:        strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(explanation.Cause.String(), "OPEN_CAUSE_")), "_", " "),
+		Message:        openCauseMessages[explanation.Cause],
 		BlockingLedger: explanation.BlockingLedger,
 		HopCount:       explanation.HopCount,
 		Remainder:      explanation.Remainder,
 		Creditor:       explanation.Creditor,
 	}
+	blocker := "Another party"
 	if explanation.BlockingParticipant == c.claims.Subject {
-		redacted.BlockingParticipant = c.claims.Subject
+		redacted.BlockingParticipant, blocker = c.claims.Subject, "Your account"
+	}
+	if predicate, found := blockerPredicates[explanation.Cause]; found {
+		redacted.Message = blocker + " " + predicate
 	}
 	return redacted
 }

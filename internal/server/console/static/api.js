@@ -1,10 +1,16 @@
 // Calls of the gateway's HTTP/JSON API, and the token that authorises them.
 
-/** @import {Responses} from './types.js' */
+/** @import {ListResponse, Responses} from './types.js' */
 
 const TOKEN_KEY = 'cervane.token';
 const CALL_TIMEOUT_MS = 8000;
-const MAX_SKIPPED_PAGES = 4;
+const DEFAULT_PAGE_SIZE = 100;
+const MAX_CALLS_PER_PAGE = 16;
+
+/** The field that holds the items of each list method. */
+const ITEM_FIELDS = {
+  ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments', ListPositions: 'positions',
+};
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */
 const NUMERIC_FIELD = /(^count|Count|Ms|Index|^term)$/;
@@ -23,6 +29,27 @@ export class ApiError extends Error {
 /** @param {unknown} error @param {...string} codes */
 export function hasErrorCode(error, ...codes) {
   return error instanceof ApiError && codes.includes(error.code);
+}
+
+/** Reports whether a failed request may still have taken effect. @param {unknown} error */
+export function isResultUnknown(error) {
+  return hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'internal', 'unknown');
+}
+
+/** Describes an error to the user. @param {unknown} error */
+export function getErrorMessage(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  if (hasErrorCode(error, 'unauthenticated')) {
+    const cause = message.match(/expired|revoked/)?.[0];
+    return cause ? `This token is ${cause}. Ask the operator for a new one.` : 'This is not a token of this network. Check that it was copied whole.';
+  }
+  if (hasErrorCode(error, 'permission_denied')) {
+    return 'Your token does not give access to this.';
+  }
+  if (hasErrorCode(error, 'not_found')) {
+    return 'Not found. It does not exist, has expired from the history, or belongs to other members.';
+  }
+  return message;
 }
 
 /** The token lives in sessionStorage: it ends with the tab, and no request carries it by itself. */
@@ -76,22 +103,33 @@ export async function callApi(method, request = {}) {
 }
 
 /**
- * Reads a page of a list. The gateway bounds the scan for one page, so a rare
- * filter yields empty pages; a few of those are skipped.
- * @template {'ListCycles' | 'ListObligations'} Method
+ * Reads up to request.limit items of a list. The gateway ends a page at a group's
+ * boundary or after a bounded scan, so short pages are concatenated.
+ * @template {keyof typeof ITEM_FIELDS} Method
  * @param {Method} method
- * @param {object} request
+ * @param {{limit?: number, [field: string]: unknown}} request
  * @returns {Promise<Responses[Method]>}
  */
 export async function readListPage(method, request) {
-  /** @param {Responses['ListCycles' | 'ListObligations']} page */
-  const isUnfinished = (page) => Boolean(page.nextPageToken) && ('cycles' in page ? page.cycles : page.obligations).length === 0 &&
-    (page.unreachableLedgers ?? page.unreachableShards ?? []).length === 0;
-  let response = await callApi(method, request);
-  for (let skippedCount = 0; isUnfinished(response) && skippedCount < MAX_SKIPPED_PAGES; skippedCount++) {
-    response = await callApi(method, {...request, pageToken: response.nextPageToken});
-  }
-  return {...response, isSearchUnfinished: isUnfinished(response)};
+  const {limit = DEFAULT_PAGE_SIZE} = request;
+  const items = [];
+  /** @type {ListResponse[]} */
+  const pages = [];
+  let nextPageToken = request.pageToken;
+  do {
+    /** @type {ListResponse & Record<string, unknown>} */
+    const page = {...await callApi(method, {...request, pageToken: nextPageToken, limit: limit - items.length})};
+    items.push(.../** @type {unknown[]} */ (page[ITEM_FIELDS[method]]));
+    pages.push(page);
+    nextPageToken = page.nextPageToken;
+  } while (nextPageToken && items.length < limit && pages.length < MAX_CALLS_PER_PAGE);
+  return /** @type {Responses[Method]} */ (/** @type {unknown} */ ({
+    [ITEM_FIELDS[method]]: items,
+    nextPageToken,
+    unreachableLedgers: [...new Set(pages.flatMap((page) => page.unreachableLedgers ?? []))],
+    unreachableShards: [...new Set(pages.flatMap((page) => page.unreachableShards ?? []))],
+    isSearchUnfinished: Boolean(nextPageToken) && items.length < limit,
+  }));
 }
 
 /**

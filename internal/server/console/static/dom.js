@@ -16,11 +16,18 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
-/** @param {Element} element @param {Child[]} children */
+/**
+ * An absent child becomes a comment, so that its siblings keep their indices when it appears.
+ * @param {Element} element
+ * @param {Child[]} children
+ */
 export function setChildren(element, children) {
-  element.replaceChildren(...children
-    .filter((child) => child !== false && child !== null && child !== undefined)
-    .map((child) => (child instanceof Node ? child : String(child))));
+  element.replaceChildren(...children.map((child) => {
+    if (child === false || child === null || child === undefined) {
+      return new Comment();
+    }
+    return child instanceof Node ? child : String(child);
+  }));
 }
 
 /**
@@ -110,7 +117,7 @@ export function createTable(columns, rows, emptyText = 'None.') {
   const attributes = columns.map((column) => ({class: column.isNumeric ? 'numeric' : ''}));
   const header = createElement('tr', {}, ...columns.map((column, index) => createElement('th', attributes[index], column.title)));
   const body = rows.map((row) => createElement('tr', {},
-    ...columns.map((column, index) => createElement('td', attributes[index], ...[column.getCell(row) ?? '–'].flat()))));
+    ...columns.map((column, index) => createElement('td', {...attributes[index], 'data-title': column.title}, ...[column.getCell(row) ?? '–'].flat()))));
   return createElement('div', {class: 'scroll'},
     createElement('table', {}, createElement('thead', {}, header), createElement('tbody', {}, ...body)));
 }
@@ -126,7 +133,9 @@ export function createLink(page, parameters, ...children) {
   return createElement('a', {href: getRoute(page, parameters)}, ...children);
 }
 
-/** @param {unknown} error */
-export function getErrorMessage(error) {
-  return error instanceof Error ? error.message : String(error);
+/** @param {string} name @param {string} label @param {() => void} handleClick The second click of a double click is ignored. */
+export function createButton(name, label, handleClick) {
+  const button = createElement('button', {name, type: 'button'}, label);
+  button.addEventListener('click', (event) => event.detail <= 1 && handleClick());
+  return button;
 }

@@ -21,7 +21,19 @@ export function formatAmount(ledger, minorUnits) {
   return `${value < 0n ? '-' : ''}${formatCount(magnitude / scale)}${fraction}`;
 }
 
-/** @param {number} ledger @param {string} minorUnits */
+/**
+ * Converts a decimal amount to minor units. Returns undefined unless it is positive and exact.
+ * @param {number} ledger
+ * @param {string} text
+ */
+export function parseAmount(ledger, text) {
+  const {decimalPlaces} = session.network.ledgers[ledger - 1];
+  const [, whole = '0', fraction = ''] = text.trim().match(/^(\d+)(?:\.(\d+))?$/) ?? [];
+  const value = BigInt(whole + fraction.padEnd(decimalPlaces, '0'));
+  return value > 0n && fraction.length <= decimalPlaces ? String(value) : undefined;
+}
+
+/** @param {number} ledger @param {string | bigint} minorUnits */
 export function formatMoney(ledger, minorUnits) {
   return `${formatAmount(ledger, minorUnits)} ${session.network.ledgers[ledger - 1].currency}`;
 }
@@ -72,8 +84,23 @@ export function formatList(noun, items) {
   return `${noun}${items.length > 1 ? 's' : ''} ${items.join(', ')}`;
 }
 
-/** @param {string} text @param {number} maxLength */
-export function shortenText(text, maxLength) {
+/**
+ * Shortens text to maxLength, and keeps the part in which it differs from the most similar of others.
+ * @param {string} text
+ * @param {number} maxLength
+ * @param {string[]} others
+ */
+export function shortenText(text, maxLength, others) {
   const characters = [...text];
-  return characters.length > maxLength ? `${characters.slice(0, maxLength - 1).join('')}…` : text;
+  if (characters.length <= maxLength) {
+    return text;
+  }
+  const differenceIndex = Math.max(0, ...others.map((other) => characters.findIndex((character, index) => character !== [...other][index])));
+  if (differenceIndex < maxLength - 1) {
+    return `${characters.slice(0, maxLength - 1).join('')}…`;
+  }
+  const tailLength = maxLength - 6;
+  const start = Math.min(differenceIndex - 1, characters.length - tailLength);
+  const end = start + tailLength;
+  return `${characters.slice(0, 4).join('')}…${characters.slice(start, end).join('')}${end < characters.length ? '…' : ''}`;
 }

@@ -1,7 +1,7 @@
 // Signs in, draws the header and shows the page that the URL's fragment names.
 
-import {getToken, hasErrorCode, setToken} from './api.js';
-import {createElement, createLink, createNotice, getErrorMessage, getRoute, patchChildren, setChildren} from './dom.js';
+import {getErrorMessage, getToken, hasErrorCode, setToken} from './api.js';
+import {createElement, createLink, createNotice, getRoute, setChildren} from './dom.js';
 import {runMonitor} from './monitor.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
@@ -10,11 +10,12 @@ import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
 import {createParticipantPage} from './pages/participant.js';
 import {createSearchPage} from './pages/search.js';
-import {loadSession, seesEverything, session} from './session.js';
+import {runSections} from './refresh.js';
+import {isParticipant, loadSession, session} from './session.js';
 
-/** @import {Child, Page} from './types.js' */
+/** @import {Page} from './types.js' */
 
-const REFRESH_INTERVAL_MS = 2000;
+const SESSION_RETRY_INTERVAL_MS = 1000;
 
 /** @type {Map<string, (parameters: URLSearchParams) => Page>} */
 const PAGES = new Map([
@@ -28,7 +29,7 @@ const PAGES = new Map([
 ]);
 
 function createHomePage() {
-  return seesEverything() ? createOverviewPage() : createParticipantPage(new URLSearchParams({id: session.identity.subject}));
+  return isParticipant() ? createParticipantPage(new URLSearchParams({id: session.identity.subject})) : createOverviewPage();
 }
 
 function signOut() {
@@ -47,7 +48,8 @@ function showSignIn(message) {
     createElement('button', {class: 'primary'}, 'Sign in'));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    setToken(input.value.trim());
+    // A character that is invalid in a header would make fetch fail like an outage.
+    setToken(encodeURI(input.value.trim()));
     location.reload();
   });
   setChildren(document.body, [form]);
@@ -66,39 +68,13 @@ function createHeader() {
   return createElement('header', {},
     createElement('span', {class: 'brand'}, createElement('img', {src: 'icon.svg', alt: '', width: 24, height: 24}), 'Cervane'),
     createElement('nav', {},
-      createLink('', {}, seesEverything() ? 'Overview' : 'Accounts'),
+      createLink('', {}, isParticipant() ? 'Position' : 'Overview'),
       createLink('cycles', {}, 'Cycles'),
       createLink('obligations', {}, 'Obligations'),
       createLink('attention', {}, 'Overdue and in doubt')),
     search,
     createElement('span', {}, `${session.identity.subject} · ${session.identity.role.replace('TOKEN_ROLE_', '').toLowerCase()}`),
     signOutButton);
-}
-
-/**
- * Renders one section for as long as its container is shown. After a failure it
- * keeps the last content, and says that this content is stale.
- * @param {HTMLElement} container
- * @param {() => Child[] | Promise<Child[]>} render
- */
-async function refreshSection(container, render) {
-  const [notice, content] = [createElement('div'), createElement('div')];
-  container.append(notice, content);
-  while (content.isConnected) {
-    try {
-      patchChildren(content, createElement('div', {}, ...await render()));
-      setChildren(notice, []);
-    } catch (error) {
-      if (hasErrorCode(error, 'unauthenticated')) {
-        location.reload();
-      }
-      setChildren(notice, [createNotice('bad', getErrorMessage(error), content.hasChildNodes() && ' The data below is from the last answer.')]);
-    }
-    content.dataset.rendered = 'true';
-    do {
-      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-    } while (document.hidden);
-  }
 }
 
 /** @param {HTMLElement} main */
@@ -110,9 +86,7 @@ function showPage(main) {
     link.ariaCurrent = link.getAttribute('href') === getRoute(name) ? 'page' : null;
   }
   setChildren(main, page.controls ?? []);
-  for (const render of page.sections) {
-    refreshSection(main, render);
-  }
+  runSections(main, page);
   scrollTo(0, 0);
 }
 
@@ -120,11 +94,28 @@ function showPage(main) {
 function takeTokenFromLocation() {
   const token = new URLSearchParams(location.hash.slice(1)).get('token');
   if (token && !location.hash.startsWith('#/')) {
-    setToken(token);
+    setToken(encodeURI(token));
     history.replaceState(null, '', location.pathname);
     return true;
   }
   return false;
+}
+
+/** Retries until the gateway accepts or refuses the token, and reports whether it was accepted. */
+async function openSession() {
+  for (;;) {
+    try {
+      await loadSession();
+      return true;
+    } catch (error) {
+      if (hasErrorCode(error, 'unauthenticated')) {
+        showSignIn(getErrorMessage(error));
+        return false;
+      }
+      setChildren(document.body, [createElement('main', {}, createNotice('warning', getErrorMessage(error), ' Retrying.'))]);
+      await new Promise((resolve) => setTimeout(resolve, SESSION_RETRY_INTERVAL_MS));
+    }
+  }
 }
 
 async function startConsole() {
@@ -134,13 +125,10 @@ async function startConsole() {
     showSignIn('');
     return;
   }
-  try {
-    await loadSession();
-  } catch (error) {
-    showSignIn(getErrorMessage(error));
+  if (!await openSession()) {
     return;
   }
-  if (seesEverything()) {
+  if (!isParticipant()) {
     runMonitor();
   }
   const main = createElement('main');

@@ -6,11 +6,13 @@ import {callApi} from './api.js';
 
 export const WINDOW_MS = 120_000;
 const POLL_INTERVAL_MS = 1000;
+/** Polls that are further apart yield a gap instead of a rate. */
+const MAX_SAMPLE_INTERVAL_MS = 5000;
 const LATENCY_SAMPLE_SIZE = 200;
 
 /**
- * Rates are per second since the preceding sample. A latency is undefined if no cycle settled.
- * @typedef {{timeMs: number, settled: number, unsettled: number, posted: number, discharged: number, p50Ms?: number, p99Ms?: number}} Sample
+ * Rates are per second since the preceding sample. A value is undefined if it was not measured.
+ * @typedef {{timeMs: number, settled?: number, unsettled?: number, posted?: number, discharged?: number, p50Ms?: number, p99Ms?: number}} Sample
  */
 
 export const monitor = {
@@ -24,17 +26,18 @@ export const monitor = {
 
 /**
  * Sums the growth of a counter over the groups that answered both times, so
- * that a group's absence or return is no step in the rate.
+ * that a group's absence or return is no step in the rate. It is undefined if none did.
  * @template Status
  * @param {{status?: Status}[]} before
  * @param {{status?: Status}[]} after
  * @param {(status: Status) => number} getCounter
  */
 function sumGrowth(before, after, getCounter) {
-  return after.reduce((sum, {status}, index) => {
-    const previous = before[index].status;
-    return status && previous ? sum + Math.max(0, getCounter(status) - getCounter(previous)) : sum;
-  }, 0);
+  const increments = after.flatMap(({status}, index) => {
+    const previous = before[index]?.status;
+    return status && previous ? [Math.max(0, getCounter(status) - getCounter(previous))] : [];
+  });
+  return increments.length > 0 ? increments.reduce((sum, increment) => sum + increment) : undefined;
 }
 
 /**
@@ -44,22 +47,27 @@ function sumGrowth(before, after, getCounter) {
  * @returns {Sample}
  */
 function createSample(before, after, recentCycles) {
-  const seconds = Math.max(after.timeMs - before.timeMs, 1) / 1000;
+  const intervalMs = Math.max(after.timeMs - before.timeMs, 1);
+  if (intervalMs > MAX_SAMPLE_INTERVAL_MS) {
+    return {timeMs: after.timeMs};
+  }
+  /** @param {number | undefined} count */
+  const getRate = (count) => count && 1000 * count / intervalMs;
   /** @param {boolean} isSettled */
-  const getOutcomeRate = (isSettled) => sumGrowth(before.shards, after.shards, ({outcomes}) => outcomes
+  const countOutcomes = (isSettled) => sumGrowth(before.shards, after.shards, ({outcomes}) => outcomes
     .filter(({status}) => (status === 'CYCLE_STATUS_SETTLED') === isSettled)
-    .reduce((sum, {count}) => sum + count, 0)) / seconds;
-  const settled = getOutcomeRate(true);
+    .reduce((sum, {count}) => sum + count, 0));
+  const settledCount = countOutcomes(true);
   const latenciesMs = recentCycles
-    .slice(0, Math.round(settled * seconds))
+    .slice(0, settledCount ?? 0)
     .map((cycle) => cycle.finishedAtMs - cycle.submittedAtMs)
     .sort((a, b) => a - b);
   return {
     timeMs: after.timeMs,
-    settled,
-    unsettled: getOutcomeRate(false),
-    posted: sumGrowth(before.ledgers, after.ledgers, (status) => status.postedObligationCount) / seconds,
-    discharged: sumGrowth(before.ledgers, after.ledgers, (status) => status.dischargedObligationCount) / seconds,
+    settled: getRate(settledCount),
+    unsettled: getRate(countOutcomes(false)),
+    posted: getRate(sumGrowth(before.ledgers, after.ledgers, (status) => status.postedObligationCount)),
+    discharged: getRate(sumGrowth(before.ledgers, after.ledgers, (status) => status.dischargedObligationCount)),
     p50Ms: latenciesMs[Math.floor(latenciesMs.length * 0.5)],
     p99Ms: latenciesMs[Math.floor(latenciesMs.length * 0.99)],
   };

@@ -11,7 +11,11 @@ export async function loadSession() {
   [session.identity, session.network] = await Promise.all([callApi('GetIdentity'), callApi('GetNetwork')]);
 }
 
-/** Reports whether the token is an operator's or an auditor's. */
-export function seesEverything() {
-  return session.identity.role !== 'TOKEN_ROLE_PARTICIPANT';
+/** Any other token, an operator's or an auditor's, reads everything. */
+export function isParticipant() {
+  return session.identity.role === 'TOKEN_ROLE_PARTICIPANT';
+}
+
+export function isOperator() {
+  return session.identity.role === 'TOKEN_ROLE_OPERATOR';
 }

@@ -29,10 +29,23 @@
  * @property {string} amount
  * @property {string} pending
  * @property {string} settled
+ * @property {string} postedAmount
+ * @property {string} cancelled
+ * @property {string} reference
+ * @property {string} valueDate
+ * @property {boolean} heldByDebtor
+ * @property {boolean} heldByCreditor
  * @property {string} state
  * @property {number} postedAtMs
  * @property {number} closedAtMs
  */
+
+/** @typedef {{ledger: number, debtor: string, id: string}} ObligationKey */
+/** @typedef {{timeMs: number, amount: string, unsettled: string, submissionId: string}} Payment */
+/** @typedef {{due: string, notDue: string, obligationCount: number}} DebtTotals */
+/** @typedef {{ledger: number, payable: DebtTotals, receivable: DebtTotals, net: string, isCapped: boolean}} Position */
+/** @typedef {{timeMs: number} & Record<'kind' | 'counterparty' | 'obligationId' | 'cycleId' | 'amount' | 'balanceChange' | 'balance', string>} StatementEntry */
+/** @typedef {{openingBalance: string, entries: StatementEntry[], closingBalance: string}} Statement */
 
 /** @typedef {{ledger: number, payer: string, payee: string, remainder: string, availableFunds: string}} ExplainedHop */
 /** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
@@ -88,7 +101,7 @@
  * @property {number[]} [unreachableLedgers]
  * @property {number[]} [unreachableShards]
  * @property {boolean} [truncated]
- * @property {boolean} [isSearchUnfinished] Set by readListPage: the page is empty, but not the last.
+ * @property {boolean} [isSearchUnfinished] Set by readListPage: the page is short, but not the last.
  */
 
 /**
@@ -104,6 +117,12 @@
  * @property {ListResponse & {obligations: Obligation[]}} ListObligations
  * @property {ListResponse & {accounts: Account[]}} ListAccounts
  * @property {ListResponse & {legs: OpenLeg[]}} ListOpenLegs
+ * @property {ListResponse & {payments: Payment[]}} ListPayments
+ * @property {ListResponse & {positions: Position[]}} ListPositions
+ * @property {Account} GetAccount
+ * @property {ListResponse & {statement: Statement}} GetStatement
+ * @property {object} HoldObligation
+ * @property {object} PayObligation
  * @property {object} InjectFault
  */
 
@@ -113,6 +132,7 @@
  * @typedef {object} Page
  * @property {string} title
  * @property {(() => Child[] | Promise<Child[]>)[]} sections Each is rendered again periodically.
+ * @property {boolean} [isSnapshot] If true, a section that has loaded is rendered again only on request.
  * @property {Child[]} [controls] Rendered once, above the sections, so that they keep their input.
  */
 

@@ -17,16 +17,17 @@ export function createAttentionPage() {
       () => [
         createHeading('Overdue and in doubt'),
         createMutedText('The outcome of these cycles depends on an unreachable ledger. An escrow is OVERDUE 30 s after its cycle’s final timeout. ',
+          'An unreachable ledger cannot report its own escrows; the cycles in doubt give their amounts. ',
           'They end by themselves as soon as that ledger is heard; nobody can force a refund.'),
       ],
       async () => {
         const response = await callApi('ListOpenLegs', {...request, overdueOnly: true});
-        return [createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(response.legs))];
+        return [createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(response))];
       },
       async () => {
         const response = await readListPage('ListCycles', {...request, selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'});
         const link = response.nextPageToken ? createLink('cycles', {view: 'in-flight', status: 'in-doubt'}, 'All of them') : null;
-        return [createCard('IN_DOUBT cycles', link, createPartialNotice(response), createCycleTable(response.cycles))];
+        return [createCard('IN_DOUBT cycles', link, createPartialNotice(response), createCycleTable(response))];
       },
     ],
   };

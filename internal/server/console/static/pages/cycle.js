@@ -2,11 +2,12 @@
 
 import {callApi, ignoreMissing} from '../api.js';
 import {createBadge, createCard, createElement, createFieldList, createHeading, createMutedText, createNotice, createTable} from '../dom.js';
-import {formatDuration, formatEnum, formatList, formatTime, getEnumName} from '../format.js';
+import {formatAmount, formatDuration, formatList, formatTime, getEnumName} from '../format.js';
+import {describeRefusalReason} from '../reasons.js';
 import {drawRing, drawTimeline, listLegViews} from '../widgets/legs.js';
 import {createObligationLink, createParticipantLink, createStateBadge, formatCycleAmount, getTone} from '../widgets/tables.js';
 
-/** @import {Cycle, Page} from '../types.js' */
+/** @import {Cycle, Leg, Page} from '../types.js' */
 /** @import {LegView} from '../widgets/legs.js' */
 
 /** Looks id up as a submission ID and, if it has that form, as a cycle ID. @param {string} id */
@@ -17,7 +18,7 @@ export async function findCycle(id) {
 
 /** @param {LegView} view */
 function describeLeg({index, leg}) {
-  return leg ? `leg ${index} (${leg.payer} on ledger ${leg.ledger})` : `leg ${index}`;
+  return leg ? `leg ${index} (${leg.payer} to ${leg.payee} on ledger ${leg.ledger})` : `leg ${index}`;
 }
 
 /** @param {Cycle} cycle @param {LegView[]} views */
@@ -43,9 +44,22 @@ function describePendingStep(cycle, views) {
     : 'Every leg is locked. Waits for the coordinator to reveal the secret; otherwise each leg is refunded at its timeout.';
 }
 
+/** A refusal does not record which party of leg was suspended, so their accounts are read. @param {Leg} leg */
+async function describeSuspension({ledger, payer, payee}) {
+  const accounts = await Promise.allSettled([payer, payee].map((participant) => callApi('GetAccount', {ledger, participant})));
+  const names = accounts.flatMap((result) => (result.status === 'fulfilled' && result.value.suspended ? [result.value.participant] : []));
+  return names.length > 0 ? `Suspended now: ${names.join(', ')}.` : `That was ${payer} or ${payee}.`;
+}
+
+/** @param {Cycle} cycle @param {LegView | undefined} blocking */
+async function describeRefusal(cycle, blocking) {
+  const reason = describeRefusalReason(cycle.reason);
+  const suspension = getEnumName(cycle.reason) === 'PARTICIPANT_SUSPENDED' && blocking?.leg ? ` ${await describeSuspension(blocking.leg)}` : '';
+  return `Refused${reason && `: ${reason}`}${blocking ? `, at ${describeLeg(blocking)}` : ''}.${suspension} No money has moved.`;
+}
+
 /** @param {Cycle} cycle @param {LegView[]} views */
-function describeStatus(cycle, views) {
-  const blocking = views[cycle.blockingLegIndex ?? -1];
+async function describeStatus(cycle, views) {
   if (cycle.awaitedLedgers.length > 0) {
     return `Waits for ${formatList('ledger', cycle.awaitedLedgers)}, on which the outcome depends. Escrows stay held until it is heard.`;
   }
@@ -53,7 +67,7 @@ function describeStatus(cycle, views) {
     case 'SETTLED':
       return 'Every leg is claimed.';
     case 'REFUSED':
-      return `Refused${formatEnum(cycle.reason) && `: ${formatEnum(cycle.reason)}`}${blocking ? ` at ${describeLeg(blocking)}` : ''}. No leg is claimed.`;
+      return describeRefusal(cycle, views[cycle.blockingLegIndex ?? -1]);
     case 'REFUNDED':
       return 'The secret was not revealed in time, so every leg is refunded.';
     case 'PARTIAL':
@@ -70,8 +84,8 @@ function createLegTable(views) {
     {title: 'Ledger', getCell: ({leg}) => leg?.ledger},
     {title: 'Payer', getCell: ({leg}) => leg && createParticipantLink(leg.payer)},
     {title: 'Payee', getCell: ({leg}) => leg && createParticipantLink(leg.payee)},
-    {title: 'Obligations', getCell: ({leg}) => leg?.allocations.flatMap(({obligationId}, index) =>
-      [index > 0 && ', ', createObligationLink(leg.ledger, leg.payer, obligationId)])},
+    {title: 'Obligations', getCell: ({leg}) => leg?.allocations.flatMap(({obligationId, amount}, index) =>
+      [index > 0 && ', ', createObligationLink(leg.ledger, leg.payer, obligationId), ` ${formatAmount(leg.ledger, amount)}`])},
     {title: 'Funded by', getCell: ({leg}) => leg && (leg.setOff ? 'set-off' : 'cash')},
     {title: 'State', getCell: ({stateName}) => (stateName === '' ? undefined : createBadge(getTone(stateName), stateName))},
     {title: 'Held for', isNumeric: true, getCell: ({status}) =>
@@ -81,7 +95,7 @@ function createLegTable(views) {
 }
 
 /** @param {Cycle} cycle */
-function renderCycle(cycle) {
+async function renderCycle(cycle) {
   const views = listLegViews(cycle);
   const amountText = formatCycleAmount(cycle) ?? '';
   const fields = createFieldList([
@@ -94,11 +108,11 @@ function renderCycle(cycle) {
   ]);
   return [
     createHeading(`Cycle ${cycle.submissionId}`, createStateBadge(cycle.status)),
-    createNotice(getTone(getEnumName(cycle.status)), describeStatus(cycle, views)),
+    createNotice(getTone(getEnumName(cycle.status)), await describeStatus(cycle, views)),
     createElement('div', {class: 'columns'},
       views.length > 0 && createCard('Payments', createMutedText('dashed: set-off, needs no cash'), drawRing(views, amountText)),
       createElement('div', {class: 'stack'},
-        views.length > 0 && createCard('Timeouts', createMutedText('light: claim window · solid: in escrow'), drawTimeline(cycle, views)),
+        views.length > 0 && createCard('Timeline', createMutedText('from submission · light: claim window'), drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
     createCard('Legs', null, createLegTable(views)),
   ];
@@ -111,7 +125,7 @@ export function createCyclePage(parameters) {
     title: `Cycle ${id}`,
     sections: [async () => {
       const cycle = await findCycle(id);
-      return cycle ? renderCycle(cycle) : [createNotice('warning', `No cycle has the ID “${id}”.`)];
+      return cycle ? renderCycle(cycle) : [createNotice('warning', `No cycle that you may see has the ID “${id}”. It may have expired from the history.`)];
     }],
   };
 }

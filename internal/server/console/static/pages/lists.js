@@ -1,13 +1,27 @@
 // The lists of cycles and of obligations. Filters and the page token are part of the URL.
 
 import {readListPage} from '../api.js';
-import {createCard, createElement, createHeading, createLink, getRoute} from '../dom.js';
-import {session} from '../session.js';
-import {createCycleTable, createObligationTable, createPartialNotice} from '../widgets/tables.js';
+import {createElement, createHeading, getRoute} from '../dom.js';
+import {isParticipant, session} from '../session.js';
+import {createPagedCard, getPageRequest} from '../widgets/paging.js';
+import {createCycleTable, createObligationTable} from '../widgets/tables.js';
 
-/** @import {ListResponse, Page} from '../types.js' */
+/** @import {Page} from '../types.js' */
 
-const PAGE_SIZE = 50;
+/**
+ * Shows the URL's parameter in control, and opens the first page when it changes.
+ * @param {string} page
+ * @param {URLSearchParams} parameters
+ * @param {HTMLInputElement | HTMLSelectElement} control
+ */
+function bindFilter(page, parameters, control) {
+  control.value = parameters.get(control.name) ?? '';
+  control.addEventListener('change', () => {
+    const filters = [...parameters, [control.name, control.value.trim()]].filter(([key]) => key !== 'page');
+    location.hash = getRoute(page, Object.fromEntries(filters));
+  });
+  return control;
+}
 
 /**
  * @param {string} page
@@ -16,23 +30,19 @@ const PAGE_SIZE = 50;
  * @param {string[][]} options Each is a value and its label; the value '' is the default.
  */
 function createFilter(page, parameters, name, options) {
-  const select = createElement('select', {name, 'aria-label': name}, ...options.map(([value, label]) => createElement('option', {value}, label)));
-  select.value = parameters.get(name) ?? '';
-  select.addEventListener('change', () => {
-    const filters = [...parameters, [name, select.value]].filter(([key]) => key !== 'page');
-    location.hash = getRoute(page, Object.fromEntries(filters));
-  });
-  return select;
+  return bindFilter(page, parameters,
+    createElement('select', {name, 'aria-label': name}, ...options.map(([value, label]) => createElement('option', {value}, label))));
 }
 
-/** @param {string} page @param {URLSearchParams} parameters @param {ListResponse} response */
-function createNextLink(page, parameters, {nextPageToken}) {
-  return nextPageToken ? createLink(page, {...Object.fromEntries(parameters), page: nextPageToken}, 'Next page') : null;
+/** @param {string} page @param {URLSearchParams} parameters */
+function createParticipantFilter(page, parameters) {
+  return !isParticipant() &&
+    bindFilter(page, parameters, createElement('input', {name: 'participant', 'aria-label': 'participant', placeholder: 'any participant'}));
 }
 
 /** @param {URLSearchParams} parameters */
 function getListRequest(parameters) {
-  return {participant: parameters.get('participant') ?? '', pageToken: parameters.get('page') ?? '', limit: PAGE_SIZE, allowPartial: true};
+  return {participant: parameters.get('participant') ?? '', ...getPageRequest(parameters)};
 }
 
 /** @param {string} prefix @param {string | null} name */
@@ -56,15 +66,14 @@ export function createCyclesPage(parameters) {
   const statuses = ['pending', 'in-doubt', 'settled', 'refused', 'refunded', 'partial'].map((name) => [name, name.replace('-', ' ')]);
   return {
     title,
+    isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
+      createParticipantFilter('cycles', parameters),
       createFilter('cycles', parameters, 'view', [['', 'latest outcomes'], ['in-flight', 'in flight'], ['finished', 'all outcomes, oldest first']]),
       createFilter('cycles', parameters, 'status', [['', 'any status'], ...statuses])))],
     sections: [async () => {
       const response = await readListPage('ListCycles', request);
-      return [
-        createPartialNotice(response),
-        createCard(`${response.cycles.length} shown`, createNextLink('cycles', parameters, response), createCycleTable(response.cycles)),
-      ];
+      return [createPagedCard(`${response.cycles.length} shown`, {page: 'cycles', parameters}, response, createCycleTable(response))];
     }],
   };
 }
@@ -80,15 +89,14 @@ export function createObligationsPage(parameters) {
   const ledgers = session.network.ledgers.map(({ledger}) => [String(ledger), `ledger ${ledger}`]);
   return {
     title,
+    isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
+      createParticipantFilter('obligations', parameters),
       createFilter('obligations', parameters, 'ledger', [['', 'every ledger'], ...ledgers]),
       createFilter('obligations', parameters, 'state', [['', 'any state'], ...['open', 'settled', 'cancelled'].map((name) => [name, name])])))],
     sections: [async () => {
       const response = await readListPage('ListObligations', request);
-      return [
-        createPartialNotice(response),
-        createCard(`${response.obligations.length} shown`, createNextLink('obligations', parameters, response), createObligationTable(response.obligations)),
-      ];
+      return [createPagedCard(`${response.obligations.length} shown`, {page: 'obligations', parameters}, response, createObligationTable(response))];
     }],
   };
 }

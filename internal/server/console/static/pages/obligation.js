@@ -1,32 +1,54 @@
-// One obligation, and why it is still open.
+// One obligation: its amounts, its payments, and why it is still open.
 
-import {callApi} from '../api.js';
-import {createCard, createFieldList, createHeading, createNotice, createTable} from '../dom.js';
+import {callApi, readListPage} from '../api.js';
+import {createBadge, createCard, createFieldList, createHeading, createLink, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
-import {createParticipantLink, createStateBadge} from '../widgets/tables.js';
+import {createActionRenderer} from '../widgets/actions.js';
+import {createParticipantLink, createStateBadge, getRemainder} from '../widgets/tables.js';
 
-/** @import {Page} from '../types.js' */
+/** @import {Obligation, ObligationKey, Page} from '../types.js' */
 
-/** @param {object} key */
-async function renderObligation(key) {
-  const obligation = await callApi('GetObligation', key);
+const MAX_PAYMENT_COUNT = 1000;
+
+/** @param {Obligation} obligation */
+function createDetails(obligation) {
   const {ledger} = obligation;
-  return [
-    createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state)),
-    createCard('Details', null, createFieldList([
-      ['Ledger', ledger],
-      ['Debtor', createParticipantLink(obligation.debtor)],
-      ['Creditor', createParticipantLink(obligation.creditor)],
-      ['Amount', formatMoney(ledger, obligation.amount)],
-      ['Pending in cycles', formatMoney(ledger, obligation.pending)],
-      ['Settled', formatMoney(ledger, obligation.settled)],
-      ['Posted', formatTime(obligation.postedAtMs)],
-      ['Closed', obligation.closedAtMs && formatTime(obligation.closedAtMs)],
-    ])),
-  ];
+  const total = BigInt(obligation.amount) + BigInt(obligation.cancelled);
+  return createCard('Details', null, createFieldList([
+    ['Ledger', ledger],
+    ['Debtor', createParticipantLink(obligation.debtor)],
+    ['Creditor', createParticipantLink(obligation.creditor)],
+    ['Reference', obligation.reference],
+    ['Value date', obligation.valueDate],
+    ['Posted amount', formatMoney(ledger, obligation.postedAmount)],
+    ['Raised to', total !== BigInt(obligation.postedAmount) && formatMoney(ledger, total)],
+    ['Settled', formatMoney(ledger, obligation.settled)],
+    ['Cancelled', obligation.cancelled !== '0' && formatMoney(ledger, obligation.cancelled)],
+    ['Remainder', formatMoney(ledger, getRemainder(obligation))],
+    ['Of that, in cycles in flight', obligation.pending !== '0' && formatMoney(ledger, obligation.pending)],
+    ['Posted', formatTime(obligation.postedAtMs)],
+    ['Closed', obligation.closedAtMs && formatTime(obligation.closedAtMs)],
+  ]));
 }
 
-/** A section of its own, because it needs a finder and the details do not. @param {object} key */
+/** @param {ObligationKey} key */
+async function renderPayments(key) {
+  // Read first, so that a concurrent payment is not taken for an expired one.
+  const {settled} = await callApi('GetObligation', key);
+  const {payments, nextPageToken} = await readListPage('ListPayments', {...key, limit: MAX_PAYMENT_COUNT});
+  const unlisted = payments.reduce((rest, {amount}) => rest - BigInt(amount), BigInt(settled));
+  return [createCard('Payments', null,
+    unlisted > 0n && createNotice('warning',
+      `Earlier payments of ${formatMoney(key.ledger, unlisted)} ${nextPageToken ? 'are not shown' : 'have expired from the history'}.`),
+    createTable([
+      {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
+      {title: 'Amount', isNumeric: true, getCell: ({amount}) => formatMoney(key.ledger, amount)},
+      {title: 'Remainder after it', isNumeric: true, getCell: ({unsettled}) => formatAmount(key.ledger, unsettled)},
+      {title: 'Paid by', getCell: ({submissionId}) => (submissionId ? createLink('cycle', {id: submissionId}, submissionId) : 'direct payment')},
+    ], payments, unlisted > 0n ? '' : 'None.'))];
+}
+
+/** A section of its own, because it needs a finder and the details do not. @param {ObligationKey} key */
 async function renderExplanation(key) {
   const {explanation} = await callApi('ExplainObligation', key);
   return [explanation && createCard('Why it is still open', null,
@@ -43,5 +65,16 @@ async function renderExplanation(key) {
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createObligationPage(parameters) {
   const key = {ledger: Number(parameters.get('ledger')), debtor: parameters.get('debtor') ?? '', id: parameters.get('id') ?? ''};
-  return {title: `Obligation ${key.id}`, sections: [() => renderObligation(key), () => renderExplanation(key)]};
+  const renderActions = createActionRenderer(key);
+  async function renderObligation() {
+    const obligation = await callApi('GetObligation', key);
+    return [
+      createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state),
+        obligation.heldByDebtor && createBadge('warning', 'held by the debtor'),
+        obligation.heldByCreditor && createBadge('warning', 'held by the creditor')),
+      createDetails(obligation),
+      renderActions(obligation),
+    ];
+  }
+  return {title: `Obligation ${key.id}`, sections: [renderObligation, () => renderExplanation(key), () => renderPayments(key)]};
 }

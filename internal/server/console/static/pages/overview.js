@@ -1,61 +1,88 @@
 // The operator's view of the whole cluster.
 
 import {createCard, createElement, createLink, createMutedText, createNotice, createTable} from '../dom.js';
-import {formatCount, formatDuration, formatEnum, formatList} from '../format.js';
+import {formatCount, formatDuration, formatList, formatMoney} from '../format.js';
 import {getClusterStatus, monitor} from '../monitor.js';
-import {session} from '../session.js';
+import {describeRefusalReason} from '../reasons.js';
+import {isOperator, session} from '../session.js';
 import {createChart} from '../widgets/chart.js';
-import {createFaultControls} from '../widgets/faults.js';
-import {createFinderTable, createLedgerTable, createShardTable, isConserved} from '../widgets/groups.js';
+import {createFaultControls, renderFaults} from '../widgets/faults.js';
+import {createFinderTable, createLedgerTable, createShardTable, getSupplyGap} from '../widgets/groups.js';
 import {createStateBadge} from '../widgets/tables.js';
 
 /** @import {Child, ClusterStatus, OutcomeCount, Page} from '../types.js' */
 
 /**
- * Sums a figure over the groups that answered; undefined if none did.
+ * Sums a figure over the groups that answered.
  * @template Status
  * @param {{status?: Status}[]} groups
  * @param {(status: Status) => number} getValue
  */
 function sumStatuses(groups, getValue) {
-  const values = groups.flatMap(({status}) => (status ? [getValue(status)] : []));
-  return values.length > 0 ? values.reduce((sum, value) => sum + value) : undefined;
+  return groups.reduce((sum, {status}) => sum + (status ? getValue(status) : 0), 0);
+}
+
+/**
+ * Formats a sum over groups, which is only a lower bound if one did not answer.
+ * @template Status
+ * @param {{status?: Status}[]} groups
+ * @param {(status: Status) => number} getValue
+ */
+function formatTotal(groups, getValue) {
+  const total = sumStatuses(groups, getValue);
+  if (groups.every(({status}) => status)) {
+    return formatCount(total);
+  }
+  return total === 0 ? 'unknown' : `≥ ${formatCount(total)}`;
 }
 
 /** @param {ClusterStatus} cluster */
 function listProblems({ledgers, shards, finders}) {
-  const unbalanced = ledgers.filter(({status}) => status && !isConserved(status)).map(({description}) => description.ledger);
+  const gaps = ledgers.flatMap(({description: {ledger}, status}) =>
+    (status && getSupplyGap(status) !== 0n ? [`by ${formatMoney(ledger, getSupplyGap(status))} on ledger ${ledger}`] : []));
+  const pausedLedgers = ledgers.filter(({status}) => status?.paused).map(({description}) => description.ledger);
+  const silentNodes = [
+    ...[...ledgers, ...shards].flatMap(({replicas}) => replicas.filter(({reachable}) => !reachable)),
+    ...finders.filter(({status}) => !status),
+  ].map(({name}) => name);
+  const inDoubtCount = sumStatuses(shards, (status) => status.inDoubtCount);
   const silentLedgers = ledgers.filter(({status}) => !status).map(({description}) => description.ledger);
   const silentShards = shards.filter(({status}) => !status).map(({shard}) => shard);
   return [
-    unbalanced.length > 0 && createNotice('bad', `Balances plus escrow differ from the supply on ${formatList('ledger', unbalanced)}. Run cervane audit.`),
+    gaps.length > 0 && createNotice('bad', `Balances plus escrow differ from the supply ${gaps.join(', ')}. Run cervane audit.`),
     silentLedgers.length > 0 && createNotice('bad',
       `No quorum on ${formatList('ledger', silentLedgers)}. New cycles with a leg there are refused, and the totals below leave it out.`),
     silentShards.length > 0 && createNotice('bad',
       `No quorum on ${formatList('coordinator shard', silentShards)}. The ledgers claim or refund its cycles by themselves.`),
+    inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatCount(inDoubtCount)}. `, createLink('attention', {}, 'List them')),
+    silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),
+    pausedLedgers.length > 0 && createNotice('warning', `New cycles are paused on ${formatList('ledger', pausedLedgers)}.`),
     finders.length > 0 && !finders.some(({status}) => status?.active) && createNotice('warning', 'No finder is active, so no new cycles are found.'),
   ];
 }
 
-/** @param {string} label @param {number | undefined} value @param {(value: number) => string} format @param {Child} note @param {string} [tone] */
-function createTile(label, value, format, note, tone = '') {
-  return createElement('section', {class: 'card'},
-    createMutedText(label), createElement('strong', {class: tone}, value === undefined ? '–' : format(value)), createMutedText(note));
+/** @param {string} label @param {string} value @param {Child} note @param {string} [tone] */
+function createTile(label, value, note, tone = '') {
+  return createElement('section', {class: 'card'}, createMutedText(label), createElement('strong', {class: tone}, value), createMutedText(note));
+}
+
+/** @param {number | undefined} value @param {(value: number) => string} format */
+function formatSample(value, format) {
+  return value === undefined ? '–' : format(value);
 }
 
 /** @param {ClusterStatus} cluster */
 function createTiles({ledgers, shards}) {
   const latest = monitor.samples.at(-1);
-  const overdueCount = sumStatuses(ledgers, (status) => status.overdueLegCount);
-  const inDoubtCount = sumStatuses(shards, (status) => status.inDoubtCount);
+  const overdueText = formatTotal(ledgers, (status) => status.overdueLegCount);
   return createElement('div', {class: 'tiles'},
-    createTile('Cycles settled', latest?.settled, formatCount, 'per second'),
-    createTile('Obligations discharged', latest?.discharged, formatCount, 'per second'),
-    createTile('Settlement latency', latest?.p99Ms, formatDuration, 'p99, from submission'),
-    createTile('Cycles in flight', sumStatuses(shards, (status) => status.inFlightCount), formatCount, createLink('cycles', {view: 'in-flight'}, 'list')),
-    createTile('Open obligations', sumStatuses(ledgers, (status) => status.openObligationCount), formatCount, createLink('obligations', {state: 'open'}, 'list')),
-    createTile('Overdue escrows', overdueCount, formatCount,
-      createLink('attention', {}, inDoubtCount === undefined ? 'list' : `${formatCount(inDoubtCount)} cycles in doubt`), overdueCount ? 'bad' : ''));
+    createTile('Cycles settled', formatSample(latest?.settled, formatCount), 'per second'),
+    createTile('Obligations discharged', formatSample(latest?.discharged, formatCount), 'per second'),
+    createTile('Settlement latency', formatSample(latest?.p99Ms, formatDuration), 'p99, from submission'),
+    createTile('Cycles in flight', formatTotal(shards, (status) => status.inFlightCount), createLink('cycles', {view: 'in-flight'}, 'list')),
+    createTile('Open obligations', formatTotal(ledgers, (status) => status.openObligationCount), createLink('obligations', {state: 'open'}, 'list')),
+    createTile('Overdue escrows', overdueText,
+      createLink('attention', {}, `cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}`), overdueText === '0' ? '' : 'bad'));
 }
 
 function createCharts() {
@@ -86,7 +113,7 @@ function createOutcomeTable({shards}) {
   const total = outcomes.reduce((sum, {count}) => sum + count, 0);
   return createTable([
     {title: 'Outcome', getCell: ({status}) => createStateBadge(status)},
-    {title: 'Reason', getCell: ({reason}) => formatEnum(reason)},
+    {title: 'Reason', getCell: ({reason}) => describeRefusalReason(reason)},
     {title: 'Cycles', isNumeric: true, getCell: ({count}) => formatCount(count)},
     {title: 'Share', isNumeric: true, getCell: ({count}) => `${(100 * count / total).toFixed(1)}%`},
   ], outcomes, shards.some(({status}) => status) ? 'No cycle has finished yet.' : 'No coordinator shard answers.');
@@ -108,5 +135,5 @@ async function renderCluster() {
 
 /** @returns {Page} */
 export function createOverviewPage() {
-  return {title: 'Overview', controls: [session.network.faultInjection && createFaultControls()], sections: [renderCluster]};
+  return {title: 'Overview', controls: [session.network.faultInjection && isOperator() && createFaultControls()], sections: [renderFaults, renderCluster]};
 }

@@ -1,39 +1,80 @@
-// One participant: its accounts, open legs, open obligations and latest cycles.
+// One participant: its position, accounts, latest cycles, open obligations and open legs.
 
 import {callApi, readListPage} from '../api.js';
-import {createCard, createHeading, createLink} from '../dom.js';
-import {createAccountTable, createCycleTable, createObligationTable, createOpenLegTable, createPartialNotice} from '../widgets/tables.js';
+import {createCard, createHeading, createLink, createNotice, createTable} from '../dom.js';
+import {formatAmount, formatCount, formatMoney} from '../format.js';
+import {createStatementForm} from '../widgets/statement.js';
+import {createAccountTable, createCycleTable, createObligationTable, createOpenLegTable, createPartialNotice, getEmptyText, isIncomplete} from '../widgets/tables.js';
 
-/** @import {Page} from '../types.js' */
+/** @import {Child, Page} from '../types.js' */
+
+/** @typedef {{participant: string, allowPartial: boolean}} Filter */
 
 const PREVIEW_SIZE = 10;
+const OBLIGATION_PREVIEW_SIZE = 25;
+
+/** @param {Filter} filter */
+async function renderPosition(filter) {
+  const response = await readListPage('ListPositions', filter);
+  return [createCard('Position', null, createPartialNotice(response), createTable([
+    {title: 'Ledger', getCell: ({ledger}) => ledger},
+    {title: 'Net', isNumeric: true, getCell: ({ledger, net, isCapped}) => (isCapped ? 'too large' : formatMoney(ledger, net))},
+    {title: 'Owes', isNumeric: true, getCell: ({ledger, payable}) => formatAmount(ledger, BigInt(payable.due) + BigInt(payable.notDue))},
+    {title: 'Due now', isNumeric: true, getCell: ({ledger, payable}) => formatAmount(ledger, payable.due)},
+    {title: 'Is owed', isNumeric: true, getCell: ({ledger, receivable}) => formatAmount(ledger, BigInt(receivable.due) + BigInt(receivable.notDue))},
+    {title: 'Open debts', isNumeric: true, getCell: ({ledger, payable, receivable}) => createLink('obligations',
+      {participant: filter.participant, ledger: String(ledger), state: 'open'}, formatCount(payable.obligationCount + receivable.obligationCount))},
+  ], response.positions, getEmptyText(response, 'No open debts.')))];
+}
+
+/** @param {Filter} filter */
+async function renderAccounts(filter) {
+  const response = await readListPage('ListAccounts', filter);
+  return [createCard('Accounts', null, createPartialNotice(response), createAccountTable(response),
+    response.accounts.length > 0 && createStatementForm(filter.participant, response.accounts.map(({ledger}) => ledger)))];
+}
+
+/** @param {Filter} filter */
+async function renderCycles(filter) {
+  const response = await readListPage('ListCycles', {...filter, selection: 'CYCLE_SELECTION_RECENT', limit: PREVIEW_SIZE});
+  return [createCard('Latest cycles', createLink('cycles', {participant: filter.participant}, 'All cycles'),
+    createPartialNotice(response), createCycleTable(response))];
+}
+
+/** @param {Filter} filter */
+async function renderObligations(filter) {
+  const response = await readListPage('ListObligations', {...filter, state: 'OBLIGATION_STATE_OPEN', limit: OBLIGATION_PREVIEW_SIZE});
+  return [createCard(`Open obligations: ${response.nextPageToken ? 'the first ' : ''}${response.obligations.length}`,
+    createLink('obligations', {participant: filter.participant}, 'All obligations'), createPartialNotice(response), createObligationTable(response))];
+}
+
+/** @param {Filter} filter */
+async function renderLegs(filter) {
+  const response = await callApi('ListOpenLegs', {...filter, limit: PREVIEW_SIZE});
+  return [createCard('Legs in flight', null, createPartialNotice(response), createOpenLegTable(response))];
+}
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createParticipantPage(parameters) {
-  const participant = parameters.get('id') ?? '';
-  const request = {participant, allowPartial: true};
+  const filter = {participant: parameters.get('id') ?? '', allowPartial: true};
+  let isKnown = false;
+  /** Reports whether the participant has an account, or may have one on an unreachable ledger. */
+  async function checkAccounts() {
+    if (!isKnown && filter.participant !== '') {
+      const response = await callApi('ListAccounts', filter);
+      isKnown = response.accounts.length > 0 || isIncomplete(response);
+    }
+    return isKnown;
+  }
+  /** @param {(filter: Filter) => Promise<Child[]>} render */
+  const createSection = (render) => async () => (await checkAccounts() ? render(filter) : []);
   return {
-    title: participant,
+    title: filter.participant,
     sections: [
-      () => [createHeading(`Participant ${participant}`)],
-      async () => {
-        const response = await callApi('ListAccounts', request);
-        return [createCard('Accounts', null, createPartialNotice(response), createAccountTable(response.accounts))];
-      },
-      async () => {
-        const response = await readListPage('ListObligations', {...request, state: 'OBLIGATION_STATE_OPEN', limit: PREVIEW_SIZE});
-        return [createCard('Open obligations', createLink('obligations', {participant}, 'All obligations'),
-          createPartialNotice(response), createObligationTable(response.obligations))];
-      },
-      async () => {
-        const response = await readListPage('ListCycles', {...request, selection: 'CYCLE_SELECTION_RECENT', limit: PREVIEW_SIZE});
-        return [createCard('Latest cycles', createLink('cycles', {participant, view: 'finished'}, 'All cycles'),
-          createPartialNotice(response), createCycleTable(response.cycles))];
-      },
-      async () => {
-        const response = await callApi('ListOpenLegs', {...request, limit: PREVIEW_SIZE});
-        return [createCard('Legs in flight', null, createPartialNotice(response), createOpenLegTable(response.legs))];
-      },
+      async () => [await checkAccounts()
+        ? createHeading(`Participant ${filter.participant}`)
+        : createNotice('warning', `No ledger has an account or a debt of “${filter.participant}”.`)],
+      ...[renderPosition, renderAccounts, renderCycles, renderObligations, renderLegs].map(createSection),
     ],
   };
 }

@@ -2,6 +2,7 @@
 
 import {callApi, ignoreMissing, readListPage} from '../api.js';
 import {createCard, createHeading} from '../dom.js';
+import {createPagedCard, getPageRequest} from '../widgets/paging.js';
 import {createAccountTable, createCycleTable, createObligationTable, createPartialNotice} from '../widgets/tables.js';
 import {findCycle} from './cycle.js';
 
@@ -14,16 +15,16 @@ export function createSearchPage(parameters) {
   const lookups = id === '' ? [] : [
     async () => {
       const cycle = await findCycle(id);
-      return [createCard('Cycles', null, createCycleTable(cycle ? [cycle] : []))];
+      return [createCard('Cycles', null, createCycleTable({cycles: cycle ? [cycle] : []}))];
     },
     async () => {
-      const response = await ignoreMissing(readListPage('ListObligations', {id, allowPartial: true}));
-      return [createCard('Obligations', null, createPartialNotice(response ?? {}), createObligationTable(response?.obligations ?? []))];
+      const response = await ignoreMissing(readListPage('ListObligations', {id, ...getPageRequest(parameters)})) ?? {obligations: []};
+      return [createPagedCard(`Obligations: ${response.obligations.length} shown`, {page: 'search', parameters}, response, createObligationTable(response))];
     },
     async () => {
-      const response = await ignoreMissing(callApi('ListAccounts', {participant: id, allowPartial: true}));
-      return [createCard('Participants', null, createPartialNotice(response ?? {}), createAccountTable(response?.accounts ?? []))];
+      const response = await ignoreMissing(callApi('ListAccounts', {participant: id, allowPartial: true})) ?? {accounts: []};
+      return [createCard('Participants', null, createPartialNotice(response), createAccountTable(response))];
     },
   ];
-  return {title: `Search ${id}`, sections: [() => [createHeading(`Search for “${id}”`)], ...lookups]};
+  return {title: `Search ${id}`, isSnapshot: true, sections: [() => [createHeading(`Search for “${id}”`)], ...lookups]};
 }

@@ -1,12 +1,20 @@
 // The demo's controls for killing, pausing and partitioning nodes.
 
-import {callApi} from '../api.js';
-import {createElement, createMutedText, getErrorMessage} from '../dom.js';
+import {callApi, getErrorMessage, isResultUnknown} from '../api.js';
+import {createButton, createElement, createMutedText} from '../dom.js';
 import {formatDuration} from '../format.js';
+import {requestRefresh} from '../refresh.js';
 import {session} from '../session.js';
 
 const ACTIONS = [['kill', 'Kill'], ['pause', 'Pause'], ['partition', 'Partition']];
 const DURATIONS_MS = [5000, 15_000, 60_000, 300_000];
+
+const ERROR_DISPLAY_MS = 10_000;
+
+/** @typedef {{description: string, state: 'requested' | 'active' | 'unknown' | 'refused', endMs: number, errorMessage?: string}} Fault */
+
+/** The latest fault that this tab has requested for each target. @type {Map<string, Fault>} */
+const faults = new Map();
 
 /** The gateway is no target: it serves this page. */
 function listTargets() {
@@ -22,26 +30,44 @@ function listTargets() {
   ];
 }
 
+/** @param {{action: string, target: string, durationMs: number}} request @param {string} description */
+async function injectFault(request, description) {
+  if (faults.get(request.target)?.state === 'requested') {
+    return;
+  }
+  faults.set(request.target, {description, state: 'requested', endMs: Infinity});
+  requestRefresh();
+  try {
+    await callApi('InjectFault', request);
+    faults.set(request.target, {description, state: 'active', endMs: Date.now() + request.durationMs});
+  } catch (error) {
+    faults.set(request.target, isResultUnknown(error)
+      ? {description, state: 'unknown', endMs: Date.now() + request.durationMs + ERROR_DISPLAY_MS}
+      : {description, state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS, errorMessage: getErrorMessage(error)});
+  }
+  requestRefresh();
+}
+
+/** Lists the faults of this tab that have not ended. */
+export function renderFaults() {
+  return [...faults.values()].filter(({endMs}) => endMs > Date.now()).map(({description, state, endMs, errorMessage}) => {
+    const texts = {
+      requested: 'requested.',
+      active: `ends in ${Math.ceil((endMs - Date.now()) / 1000)} s.`,
+      unknown: 'Result unknown. The fault may still start.',
+      refused: errorMessage,
+    };
+    return createMutedText(`${description}: ${texts[state]}`);
+  });
+}
+
 export function createFaultControls() {
   const target = createElement('select', {name: 'target', 'aria-label': 'Target'},
     ...listTargets().map(([value, label]) => createElement('option', {value}, label)));
   const duration = createElement('select', {name: 'duration', 'aria-label': 'Duration'},
     ...DURATIONS_MS.map((value) => createElement('option', {value}, `for ${formatDuration(value)}`)));
   duration.selectedIndex = 1;
-  const result = createMutedText();
-  result.role = 'status';
-  const buttons = ACTIONS.map(([action, label]) => {
-    const button = createElement('button', {name: action}, label);
-    button.addEventListener('click', async () => {
-      const description = `${label} ${target.selectedOptions[0].text} ${duration.selectedOptions[0].text}`;
-      try {
-        await callApi('InjectFault', {action, target: target.value, durationMs: duration.value});
-        result.textContent = `${description}: started.`;
-      } catch (error) {
-        result.textContent = `${description}: ${getErrorMessage(error)}`;
-      }
-    });
-    return button;
-  });
-  return createElement('section', {class: 'row'}, createElement('h2', {}, 'Inject a fault'), target, duration, ...buttons, result);
+  const buttons = ACTIONS.map(([action, label]) => createButton(action, label, () => injectFault(
+    {action, target: target.value, durationMs: Number(duration.value)}, `${label} ${target.selectedOptions[0].text}`)));
+  return createElement('section', {class: 'row'}, createElement('h2', {}, 'Inject a fault'), target, duration, ...buttons);
 }

@@ -11,9 +11,9 @@ const SUPPLY = 2n ** 62n;
 /** Lag from which a ledger is highlighted. Ordinary lag is below 1 s. */
 const HIGH_LAG_MS = 5000;
 
-/** @param {LedgerStatus} status */
-export function isConserved(status) {
-  return BigInt(status.balanceTotal) + BigInt(status.escrowTotal) === SUPPLY;
+/** Returns balances plus escrow minus the supply, which must be 0. @param {LedgerStatus} status */
+export function getSupplyGap(status) {
+  return BigInt(status.balanceTotal) + BigInt(status.escrowTotal) - SUPPLY;
 }
 
 /** @param {Replica} replica @param {number} index */
@@ -38,11 +38,10 @@ function createHealthBadge({replicas, status}) {
 }
 
 /** @param {LedgerInfo} ledger */
-function describeTotal({description, status}) {
-  return status && [
-    createMutedText(formatAmount(description.ledger, BigInt(status.balanceTotal) + BigInt(status.escrowTotal)), ' '),
-    isConserved(status) ? createBadge('good', 'conserved') : createBadge('bad', 'not conserved'),
-  ];
+function createSupplyBadge({description, status}) {
+  return status && (getSupplyGap(status) === 0n
+    ? createBadge('good', 'conserved')
+    : createBadge('bad', `off by ${formatAmount(description.ledger, getSupplyGap(status))}`));
 }
 
 /** @param {ClusterStatus} cluster */
@@ -51,6 +50,7 @@ export function createLedgerTable(cluster) {
     {title: 'Ledger', getCell: ({description}) => [`${description.ledger} `, createMutedText(description.currency)]},
     {title: 'State', getCell: (ledger) => [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused')]},
     {title: 'Replicas', getCell: ({replicas}) => replicas.map(createReplicaBadge)},
+    {title: 'Supply', getCell: createSupplyBadge},
     {title: 'Clock (UTC)', getCell: ({status}) => status && [`${formatClock(status.timeMs)} `, createMutedText(formatOffset(status.timeMs - cluster.timeMs))]},
     {title: 'Commit delay', isNumeric: true, getCell: ({description}) => formatDuration(description.commitDelayMs)},
     {title: 'Watcher lag', isNumeric: true, getCell: ({status, watcherLagMs}) => status &&
@@ -58,7 +58,6 @@ export function createLedgerTable(cluster) {
     {title: 'Open debts', isNumeric: true, getCell: ({status}) => status && formatCount(status.openObligationCount)},
     {title: 'Escrows', isNumeric: true, getCell: ({status}) => status && formatCount(status.lockedLegCount)},
     {title: 'In escrow', isNumeric: true, getCell: ({description, status}) => status && formatAmount(description.ledger, status.escrowTotal)},
-    {title: 'Balances + escrow', isNumeric: true, getCell: describeTotal},
   ], cluster.ledgers);
 }
 

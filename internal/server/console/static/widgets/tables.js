@@ -1,10 +1,11 @@
 // The tables and links that several pages share.
 
 import {createBadge, createLink, createNotice, createTable} from '../dom.js';
-import {formatAmount, formatDuration, formatEnum, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
-import {seesEverything, session} from '../session.js';
+import {formatAmount, formatDuration, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
+import {describeRefusalReason} from '../reasons.js';
+import {isParticipant, session} from '../session.js';
 
-/** @import {Account, Cycle, ListResponse, Obligation, OpenLeg, Tone} from '../types.js' */
+/** @import {Cycle, ListResponse, Obligation, Responses, Tone} from '../types.js' */
 
 /** @type {Record<string, Tone>} */
 const TONES = {
@@ -26,7 +27,7 @@ export function createStateBadge(state) {
 
 /** Links only to a participant whose page the token can read. @param {string} id */
 export function createParticipantLink(id) {
-  return seesEverything() || id === session.identity.subject ? createLink('participant', {id}, id) : id;
+  return !isParticipant() || id === session.identity.subject ? createLink('participant', {id}, id) : id;
 }
 
 /** @param {number} ledger @param {string} debtor @param {string} id */
@@ -46,41 +47,58 @@ export function createPartialNotice({unreachableLedgers = [], unreachableShards 
     unreachableLedgers.length > 0 && `${formatList('ledger', unreachableLedgers)} did not answer`,
     unreachableShards.length > 0 && `${formatList('coordinator shard', unreachableShards)} did not answer`,
     truncated && 'only the first items of each ledger are shown',
-    isSearchUnfinished && 'nothing matches in the part of the history that was searched so far',
+    isSearchUnfinished && 'only a part of the history has been searched so far',
   ].filter(Boolean);
   return causes.length > 0 && createNotice('warning', `Incomplete: ${causes.join('; ')}.`);
 }
 
-/** @param {Cycle[]} cycles */
-export function createCycleTable(cycles) {
+/** @param {ListResponse} response */
+export function isIncomplete(response) {
+  return createPartialNotice(response) !== false;
+}
+
+/** @param {ListResponse} response @param {string} completeText The text of a list that is known to be empty. */
+export function getEmptyText(response, completeText = 'None.') {
+  return isIncomplete(response) ? 'Unknown: none in the part that could be read.' : completeText;
+}
+
+/** Returns the amount that is still owed, including the part in flight. @param {Obligation} obligation */
+export function getRemainder({amount, settled}) {
+  return BigInt(amount) - BigInt(settled);
+}
+
+/** @param {Responses['ListCycles']} response */
+export function createCycleTable(response) {
   return createTable([
     {title: 'Submission', getCell: (cycle) => createLink('cycle', {id: cycle.submissionId}, cycle.submissionId)},
     {title: 'Status', getCell: (cycle) => createStateBadge(cycle.status)},
-    {title: 'Reason', getCell: (cycle) => (cycle.awaitedLedgers.length > 0 ? `awaits ${formatList('ledger', cycle.awaitedLedgers)}` : formatEnum(cycle.reason))},
+    {title: 'Reason', getCell: (cycle) => (cycle.awaitedLedgers.length > 0 ? `awaits ${formatList('ledger', cycle.awaitedLedgers)}` : describeRefusalReason(cycle.reason))},
     {title: 'Amount', isNumeric: true, getCell: formatCycleAmount},
     {title: 'Hops', isNumeric: true, getCell: (cycle) => cycle.hopCount},
     {title: 'Submitted', isNumeric: true, getCell: (cycle) => formatTime(cycle.submittedAtMs)},
     {title: 'Duration', isNumeric: true, getCell: (cycle) => (cycle.finishedAtMs === 0 ? undefined : formatDuration(cycle.finishedAtMs - cycle.submittedAtMs))},
-  ], cycles);
+  ], response.cycles, getEmptyText(response));
 }
 
-/** @param {Obligation[]} obligations */
-export function createObligationTable(obligations) {
+/** @param {Responses['ListObligations']} response */
+export function createObligationTable(response) {
   return createTable([
     {title: 'Obligation', getCell: ({ledger, debtor, id}) => createObligationLink(ledger, debtor, id)},
     {title: 'Ledger', getCell: ({ledger}) => ledger},
     {title: 'Debtor', getCell: ({debtor}) => createParticipantLink(debtor)},
     {title: 'Creditor', getCell: ({creditor}) => createParticipantLink(creditor)},
-    {title: 'State', getCell: ({state}) => createStateBadge(state)},
-    {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) => formatMoney(ledger, amount)},
-    {title: 'Pending', isNumeric: true, getCell: ({ledger, pending}) => formatAmount(ledger, pending)},
+    {title: 'State', getCell: ({state, heldByDebtor, heldByCreditor}) =>
+      [createStateBadge(state), (heldByDebtor || heldByCreditor) && createBadge('warning', 'held')]},
+    {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
     {title: 'Settled', isNumeric: true, getCell: ({ledger, settled}) => formatAmount(ledger, settled)},
+    {title: 'Cancelled', isNumeric: true, getCell: ({ledger, cancelled}) => formatAmount(ledger, cancelled)},
+    {title: 'Remainder', isNumeric: true, getCell: (obligation) => formatAmount(obligation.ledger, getRemainder(obligation))},
     {title: 'Posted', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs)},
-  ], obligations);
+  ], response.obligations, getEmptyText(response));
 }
 
-/** @param {Account[]} accounts */
-export function createAccountTable(accounts) {
+/** @param {Responses['ListAccounts']} response */
+export function createAccountTable(response) {
   return createTable([
     {title: 'Participant', getCell: ({participant}) => createParticipantLink(participant)},
     {title: 'Ledger', getCell: ({ledger}) => ledger},
@@ -90,11 +108,11 @@ export function createAccountTable(accounts) {
     {title: 'Reserved', isNumeric: true, getCell: ({ledger, reserved}) => formatAmount(ledger, reserved)},
     {title: 'In escrow', isNumeric: true, getCell: ({ledger, escrowed}) => formatAmount(ledger, escrowed)},
     {title: 'Escrow cap', isNumeric: true, getCell: ({ledger, escrowCap}) => (escrowCap === '0' ? undefined : formatAmount(ledger, escrowCap))},
-  ], accounts);
+  ], response.accounts, getEmptyText(response));
 }
 
-/** @param {OpenLeg[]} legs */
-export function createOpenLegTable(legs) {
+/** @param {Responses['ListOpenLegs']} response */
+export function createOpenLegTable(response) {
   return createTable([
     {title: 'Submission', getCell: ({terms}) => createLink('cycle', {id: terms.submissionId}, terms.submissionId)},
     {title: 'Leg', getCell: ({status}) => status.legIndex},
@@ -106,5 +124,5 @@ export function createOpenLegTable(legs) {
       : createStateBadge(status.state))},
     {title: 'Amount', isNumeric: true, getCell: ({leg, terms}) => formatMoney(leg.ledger, terms.amount)},
     {title: 'Timeout', isNumeric: true, getCell: ({timeoutMs}) => formatTime(timeoutMs)},
-  ], legs);
+  ], response.legs, getEmptyText(response));
 }
