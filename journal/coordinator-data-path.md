@@ -57,6 +57,8 @@ One run each, with three replicas.
 | Case | Result |
 |---|---|
 | `bench settlement`, 120,000 in flight, 32 cores | 109,000 cycles/s on one shard. The driver was busy 53% of the time and `Apply` 40%; the ledgers used 8 to 10 cores. |
+| The same, 160,000 in flight, at a load average of 25 | 141,700 cycles/s; the shard's leader used 1.7 cores. |
+| `bench failover` at 120,000 postings/s | From submission to SETTLED, the longest cycle took 1,537 ms. |
 | 100,000 submitted cycles/s with commit delays, the shard's leader killed | The longest latency was 1,854 ms, against a p99 of 850 ms without the fault. |
 | `bench settlement` on 8 cores | 48,000 cycles/s and 153 us a cycle: ledgers 103, shard 25, gateway 7, load generator 18. |
 

@@ -77,8 +77,8 @@ func (w *usedIDWriter) addOutcome(history machine.History, outcome *wire.Outcome
 	}
 	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
-	if w.keys, w.records = append(w.keys, getIDKey(outcome.ID)),
-		append(w.records, record); len(w.keys) == prefetchCount {
+	w.keys, w.records = append(w.keys, getIDKey(outcome.ID)), append(w.records, record)
+	if len(w.keys) == prefetchCount {
 		w.flushIDs(history)
 	}
 }
