@@ -93,10 +93,17 @@ func (c *eventConverter) convertBatch(cursor uint64, record []byte) ([]byte, err
 func (c *eventConverter) convertObligation(source *pb.Obligation) journal.Obligation {
 	key := obligationKey{debtor: source.Debtor, id: source.Id}
 	converted := journal.Obligation{
-		ID: source.Id, Amount: source.Amount, Pending: source.Pending, Settled: source.Settled,
-		PreviousPaymentCursor: c.paymentCursors[key], IsClosed: source.State != pb.ObligationState_OBLIGATION_STATE_OPEN,
-		CancelRequested: source.CancelRequested, Sequence: source.Sequence, PostedAmount: source.PostedAmount,
-		PostedAtMS: source.PostedAtMs, Cancelled: source.Cancelled,
+		ID:                    source.Id,
+		Amount:                source.Amount,
+		Pending:               source.Pending,
+		Settled:               source.Settled,
+		PreviousPaymentCursor: c.paymentCursors[key],
+		IsClosed:              source.State != pb.ObligationState_OBLIGATION_STATE_OPEN,
+		CancelRequested:       source.CancelRequested,
+		Sequence:              source.Sequence,
+		PostedAmount:          source.PostedAmount,
+		PostedAtMS:            source.PostedAtMs,
+		Cancelled:             source.Cancelled,
 	}
 	if converted.IsClosed {
 		ledger.IDImporter{History: c.history}.ImportClosedObligation(source, c.cursor)
@@ -136,7 +143,12 @@ func (c *eventConverter) addLeg(event *pb.LegEvent) error {
 				return err
 			}
 			if err := paid.UnmarshalVT(closed); err != nil || closed == nil {
-				return fmt.Errorf("id=%q of debtor=%q has closed, and its key has the invalid value %q", paid.Id, payer, closed)
+				return fmt.Errorf(
+					"id=%q of debtor=%q has closed, and its key has the invalid value %q",
+					paid.Id,
+					payer,
+					closed,
+				)
 			}
 		}
 		converted := c.convertObligation(paid)

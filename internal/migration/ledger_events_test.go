@@ -33,18 +33,27 @@ func drawOldRequest(random *rand.Rand, step int) machine.Request {
 		Hashlock: hashlock[:], SubmissionId: fmt.Sprint("finder/1/", cycle), Amount: 2, Ledgers: []uint32{2, 1},
 		FirstTimeoutMs: firstTimeoutMS, StaggerMs: 1000, LeaseUntilMs: firstTimeoutMS - 100, RefundGuard: cycle%50 == 0,
 	}
-	leg := &oldpb.Leg{Ledger: 1, Payer: debtor, Payee: creditor, Allocations: []*oldpb.Allocation{{ObligationId: id, Amount: 2}}}
+	leg := &oldpb.Leg{
+		Ledger:      1,
+		Payer:       debtor,
+		Payee:       creditor,
+		Allocations: []*oldpb.Allocation{{ObligationId: id, Amount: 2}},
+	}
 	command, role := &oldpb.LedgerCommand{}, machine.RoleGateway
 	switch kind := random.IntN(20); {
 	case kind < 5:
-		command.Kind = &oldpb.LedgerCommand_Post{Post: &oldpb.PostCommand{Debtor: debtor, Id: id, Creditor: creditor, Amount: 4}}
+		command.Kind = &oldpb.LedgerCommand_Post{
+			Post: &oldpb.PostCommand{Debtor: debtor, Id: id, Creditor: creditor, Amount: 4},
+		}
 	case kind < 11:
 		reserve := &oldpb.ReserveCommand{Terms: terms, LegIndex: 1, Leg: leg, Lock: kind > 5}
 		command.Kind, role = &oldpb.LedgerCommand_Reserve{Reserve: reserve}, machine.RoleCoordinator
 	case kind < 15:
 		command.Kind = &oldpb.LedgerCommand_Claim{Claim: &oldpb.ClaimCommand{Secret: secret[:]}}
 	case kind == 15:
-		command.Kind = &oldpb.LedgerCommand_Amend{Amend: &oldpb.AmendCommand{RequestId: requestID, Debtor: debtor, Id: id, Amount: 2}}
+		command.Kind = &oldpb.LedgerCommand_Amend{
+			Amend: &oldpb.AmendCommand{RequestId: requestID, Debtor: debtor, Id: id, Amount: 2},
+		}
 	case kind == 16:
 		cancel := &oldpb.CancelObligationCommand{RequestId: requestID, Debtor: debtor, Id: id}
 		command.Kind = &oldpb.LedgerCommand_CancelObligation{CancelObligation: cancel}
@@ -57,7 +66,10 @@ func drawOldRequest(random *rand.Rand, step int) machine.Request {
 		transfer := &oldpb.TransferCommand{RequestId: requestID, Payer: swap.Issuer, Payee: debtor, Amount: 100}
 		command.Kind = &oldpb.LedgerCommand_Transfer{Transfer: transfer}
 	}
-	return machine.Request{Caller: role, Payload: pb.Encode(&oldpb.LedgerRequest{Commands: []*oldpb.LedgerCommand{command}})}
+	return machine.Request{
+		Caller:  role,
+		Payload: pb.Encode(&oldpb.LedgerRequest{Commands: []*oldpb.LedgerCommand{command}}),
+	}
 }
 
 // convertedLedger has the retained history of format 1 in before, and its conversion in after.
@@ -114,7 +126,8 @@ func TestHistoryOfFormat1StaysReadable(t *testing.T) {
 func (c *convertedLedger) checkEvents(t *testing.T) {
 	states, hasEarlierEvent := map[pb.LegState]bool{}, false
 	for _, expected := range c.batches {
-		rendered, err := c.GetRenderer().AppendBatch(nil, expected.Cursor, c.after.GetRecord(machine.StreamEvents, expected.Cursor))
+		rendered, err := c.GetRenderer().
+			AppendBatch(nil, expected.Cursor, c.after.GetRecord(machine.StreamEvents, expected.Cursor))
 		require.NoError(t, err)
 		actual := &pb.LedgerEventBatch{}
 		if require.NoError(t, actual.UnmarshalVT(rendered)); !proto.Equal(actual, expected) {

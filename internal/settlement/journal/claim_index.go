@@ -68,7 +68,10 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 				runByBlock[block], runs = current, append(runs, current)
 			}
 		}
-		current.entries = appendUint(appendUint(current.entries, next.cursor-current.lastCursor), next.number-block.number)
+		current.entries = appendUint(
+			appendUint(current.entries, next.cursor-current.lastCursor),
+			next.number-block.number,
+		)
 		current.count, current.lastCursor = current.count+1, next.cursor
 	}
 	for _, stored := range runs {
@@ -98,7 +101,8 @@ func readStoredClaims(source Source, id SubmissionID) (*claimBlock, error) {
 func (l *Lookup) findClaimCursor(id SubmissionID) (uint64, error) {
 	pending := l.claims.pending
 	for index := len(pending) - 1; index >= 0; index-- {
-		if candidate := &pending[index]; candidate.number == id.Number && l.claims.prefixes[candidate.prefixIndex] == id.Prefix {
+		if candidate := &pending[index]; candidate.number == id.Number &&
+			l.claims.prefixes[candidate.prefixIndex] == id.Prefix {
 			return candidate.cursor, nil
 		}
 	}

@@ -45,7 +45,10 @@ func (e *Encoder) GetSize() int { return len(e.buffer) - maxHeaderBytes }
 func (e *Encoder) GetBatch() []byte {
 	var storage [maxHeaderBytes]byte
 	h := &e.Header
-	header := appendUint(appendUint(appendUint(append(storage[:0], formatBatch), h.TimeMS), h.PreviousCursor), h.EscrowTotal)
+	header := appendUint(
+		appendUint(appendUint(append(storage[:0], formatBatch), h.TimeMS), h.PreviousCursor),
+		h.EscrowTotal,
+	)
 	header = appendUint(appendUint(header, h.BaseSequence), h.OpenObligationCount)
 	header = appendUint(appendUint(header, h.AccountCount), h.NameChecksum)
 	batch := e.buffer[maxHeaderBytes-len(header):]
@@ -174,7 +177,10 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 		buffer = appendUint(appendUint(buffer, o.PostedAmount), o.Cancelled)
 	}
 	if extra&flagAttributes != 0 {
-		buffer = appendString(appendString(appendUint(appendUint(buffer, o.ValueDate), o.DueAtMS), o.Reference), o.CounterpartyID)
+		buffer = appendString(
+			appendString(appendUint(appendUint(buffer, o.ValueDate), o.DueAtMS), o.Reference),
+			o.CounterpartyID,
+		)
 	}
 	return buffer
 }
@@ -217,7 +223,13 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 		if index < len(leg.Allocations)-1 {
 			buffer = appendUint(buffer, allocation.Amount)
 		}
-		buffer = e.appendObligation(buffer, &allocation.Obligation, allocation.Amount, allocation.Obligation.IsClosed, isClaimed)
+		buffer = e.appendObligation(
+			buffer,
+			&allocation.Obligation,
+			allocation.Amount,
+			allocation.Obligation.IsClosed,
+			isClaimed,
+		)
 	}
 	e.buffer = finishSized(buffer, start)
 }

@@ -63,11 +63,15 @@ func drawLeg(t *rapid.T) *Leg {
 		PayerBalance:   amountGenerator.Draw(t, "payer_balance"), PayerReserved: amountGenerator.Draw(t, "reserved"),
 		PayeeBalance: amountGenerator.Draw(t, "payee_balance"),
 		Terms: wire.Terms{
-			SubmissionID: idGenerator.Draw(t, "submission_id"), HopCount: rapid.Uint8Range(2, 8).Draw(t, "hop_count"),
+			SubmissionID:   idGenerator.Draw(t, "submission_id"),
+			HopCount:       rapid.Uint8Range(2, 8).Draw(t, "hop_count"),
 			FirstTimeoutMS: rapid.Int64Range(1, 2*testTimeMS).Draw(t, "first_timeout"),
-			LeaseUntilMS:   rapid.Int64Range(1, testTimeMS).Draw(t, "lease"), StaggerMS: amountGenerator.Draw(t, "stagger"),
-			BusinessDate: rapid.Uint32Max(2).Draw(t, "date"), Attempt: rapid.Uint8().Draw(t, "attempt"),
-			RefundGuard: rapid.Bool().Draw(t, "guard"),
+			LeaseUntilMS: rapid.Int64Range(1, testTimeMS).
+				Draw(t, "lease"),
+			StaggerMS:    amountGenerator.Draw(t, "stagger"),
+			BusinessDate: rapid.Uint32Max(2).Draw(t, "date"),
+			Attempt:      rapid.Uint8().Draw(t, "attempt"),
+			RefundGuard:  rapid.Bool().Draw(t, "guard"),
 		},
 	}
 	for index := range leg.Terms.HopCount {
@@ -107,7 +111,10 @@ func buildExpectedEvent(leg *Leg, names *NameTable) *pb.LedgerEvent {
 	}
 	for _, allocation := range leg.Allocations {
 		o := allocation.Obligation
-		event.Leg.Allocations = append(event.Leg.Allocations, &pb.Allocation{ObligationId: o.ID, Amount: allocation.Amount})
+		event.Leg.Allocations = append(
+			event.Leg.Allocations,
+			&pb.Allocation{ObligationId: o.ID, Amount: allocation.Amount},
+		)
 		event.Obligations = append(event.Obligations,
 			&pb.ObligationProgress{Amount: o.Amount, Pending: o.Pending, Settled: o.Settled})
 	}
@@ -148,7 +155,8 @@ func TestObligationsAreDecodedWithTheirActors(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var encoder Encoder
 		encoder.BeginBatch(Header{TimeMS: testTimeMS, BaseSequence: 1 << 20})
-		actors := rapid.SliceOf(rapid.SampledFrom([]Actor{{}, {Subject: "alice", TokenID: "1"}, {Subject: "bob", TokenID: "2"}})).Draw(t, "actors")
+		candidates := []Actor{{}, {Subject: "alice", TokenID: "1"}, {Subject: "bob", TokenID: "2"}}
+		actors := rapid.SliceOf(rapid.SampledFrom(candidates)).Draw(t, "actors")
 		changes := make([]ObligationChange, len(actors))
 		for index, actor := range actors {
 			changes[index] = ObligationChange{
@@ -190,7 +198,8 @@ func addTypicalRecords(encoder *Encoder, number int, change *ObligationChange, l
 	paid := &leg.Allocations[0].Obligation
 	paid.Pending = amount
 	encoder.AddLeg(leg)
-	leg.State, leg.LockedAtMS, paid.Pending, paid.Settled, paid.IsClosed = pb.LegClaimed, testTimeMS-500, 0, amount, true
+	leg.State, leg.LockedAtMS = pb.LegClaimed, testTimeMS-500
+	paid.Pending, paid.Settled, paid.IsClosed = 0, amount, true
 	encoder.AddLeg(leg)
 }
 
@@ -203,8 +212,13 @@ func encodeTypicalBatch(encoder *Encoder, debtCount int) []byte {
 	leg := Leg{
 		Allocations: allocations[:],
 		Terms: wire.Terms{
-			SubmissionID: "finder/0123456789abcdef/12345678", HopCount: 4, Ledgers: [8]uint8{1, 2, 3, 4},
-			FirstTimeoutMS: testTimeMS + 30_000, LeaseUntilMS: testTimeMS + 10_000, StaggerMS: 30_000, RefundGuard: true,
+			SubmissionID:   "finder/0123456789abcdef/12345678",
+			HopCount:       4,
+			Ledgers:        [8]uint8{1, 2, 3, 4},
+			FirstTimeoutMS: testTimeMS + 30_000,
+			LeaseUntilMS:   testTimeMS + 10_000,
+			StaggerMS:      30_000,
+			RefundGuard:    true,
 		},
 	}
 	encoder.BeginBatch(Header{TimeMS: testTimeMS})

@@ -115,7 +115,8 @@ func (l *Lookup) searchBatch(cursor uint64, visit func(*Reader) bool) error {
 	if err := reader.GetError(); err != nil {
 		return err
 	}
-	for reader.Reset(reader.records.data); reader.records.offset < startOffset && reader.ReadRecord() && visit(reader); {
+	reader.Reset(reader.records.data)
+	for reader.records.offset < startOffset && reader.ReadRecord() && visit(reader) {
 	}
 	return reader.GetError()
 }
@@ -187,7 +188,10 @@ func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64)
 		var event *pb.LedgerEvent
 		event, buildErr = l.renderer.BuildEvent(reader)
 		leg := event.GetLeg()
-		claimed.Terms, claimed.Legs = leg.GetTerms(), append(claimed.Legs, &pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()})
+		claimed.Terms, claimed.Legs = leg.GetTerms(), append(
+			claimed.Legs,
+			&pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()},
+		)
 		ownLegCount = bytes.Count(l.renderer.leg.Terms.GetLedgers(), []byte{byte(l.renderer.Ledger)})
 		return buildErr == nil && len(claimed.Legs) < ownLegCount
 	})

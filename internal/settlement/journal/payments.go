@@ -50,7 +50,11 @@ func (r *Renderer) buildPayment(reader *Reader, o *Obligation, paid int64) *pb.O
 	payment := &pb.ObligationPayment{TimeMs: reader.TimeMS, Amount: paid, Unsettled: o.Amount - o.Settled}
 	if reader.Kind == KindLeg {
 		hashlock := sha256.Sum256(r.leg.Secret[:])
-		payment.CycleId, payment.SubmissionId = swap.FormatCycleID(hashlock[:]), string(r.leg.Submission.appendText(nil))
+		payment.CycleId, payment.SubmissionId = swap.FormatCycleID(
+			hashlock[:],
+		), string(
+			r.leg.Submission.appendText(nil),
+		)
 	}
 	return payment
 }

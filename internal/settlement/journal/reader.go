@@ -37,8 +37,15 @@ func (r *Reader) Reset(batch []byte) {
 		d.markMalformed()
 	}
 	r.Header = Header{
-		TimeMS: d.readAmount(), PreviousCursor: d.readUint(), EscrowTotal: d.readAmount(), BaseSequence: d.readUint(),
-		OpenObligationCount: uint32(d.readUint()), AccountCount: uint32(d.readUint()), NameChecksum: uint32(d.readUint()),
+		TimeMS:         d.readAmount(),
+		PreviousCursor: d.readUint(),
+		EscrowTotal:    d.readAmount(),
+		BaseSequence:   d.readUint(),
+		OpenObligationCount: uint32(
+			d.readUint(),
+		),
+		AccountCount: uint32(d.readUint()),
+		NameChecksum: uint32(d.readUint()),
 	}
 	r.TimeMS = r.Header.TimeMS
 }
@@ -122,8 +129,13 @@ func (r *Reader) DecodeAccount(account *Account) {
 func (r *Reader) DecodeTransfer(transfer *Transfer) {
 	d := &r.body
 	*transfer = Transfer{
-		Payer: r.Payer, Payee: r.Payee, RequestID: d.readString(),
-		Amount: d.readAmount(), PayerBalance: d.readAmount(), PayeeBalance: d.readAmount(), ObligationID: d.readString(),
+		Payer:        r.Payer,
+		Payee:        r.Payee,
+		RequestID:    d.readString(),
+		Amount:       d.readAmount(),
+		PayerBalance: d.readAmount(),
+		PayeeBalance: d.readAmount(),
+		ObligationID: d.readString(),
 	}
 }
 

@@ -20,7 +20,10 @@ func (w *Writer) CaptureState() (encode func() []byte) {
 }
 
 func (s *state) encodeState() []byte {
-	buffer := appendUint(appendUint(appendUint(appendUint(nil, s.lastCursor), s.eventCursor), s.lastTimeMS), s.lastSequence)
+	buffer := appendUint(
+		appendUint(appendUint(appendUint(nil, s.lastCursor), s.eventCursor), s.lastTimeMS),
+		s.lastSequence,
+	)
 	buffer = appendUint(buffer, s.names.GetCount())
 	for number := range s.names.GetCount() {
 		buffer = appendString(buffer, s.names.GetName(number))

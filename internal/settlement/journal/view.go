@@ -62,9 +62,17 @@ func (v *View) FindCursor(fromMS, untilMS int64) (uint64, error) {
 
 // VisitActivity calls visit with the events of the view's account in each batch after afterCursor that
 // has some, until visit returns false. It calls hasRoom before it reads a batch, and stops if that returns false.
-func (v *View) VisitActivity(afterCursor uint64, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool) error {
+func (v *View) VisitActivity(
+	afterCursor uint64,
+	hasRoom func(cursor uint64) bool,
+	visit func(*pb.LedgerEventBatch) bool,
+) error {
 	// An expired index chunk leaves no trace, so expiry is checked on the stream.
-	if err := v.history.ReadRecords(machine.StreamEvents, afterCursor, func(uint64, []byte) bool { return false }); err != nil {
+	if err := v.history.ReadRecords(
+		machine.StreamEvents,
+		afterCursor,
+		func(uint64, []byte) bool { return false },
+	); err != nil {
 		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
 	}
 	var readErr error

@@ -84,7 +84,10 @@ func (j *testJournal) postDebt(debtor, creditor uint32, random *rand.Rand) *test
 		ID: fmt.Sprint("debt-", len(j.debts)), Amount: 3, PostedAmount: 3, Sequence: sequence,
 	}}
 	j.writer.AddObligation(&ObligationChange{
-		Debtor: debtor, Creditor: creditor, Action: pb.ObligationAction_OBLIGATION_ACTION_POSTED, Obligation: debt.state,
+		Debtor:     debtor,
+		Creditor:   creditor,
+		Action:     pb.ObligationAction_OBLIGATION_ACTION_POSTED,
+		Obligation: debt.state,
 	})
 	j.recordActivity(debt)
 	j.debts = append(j.debts, debt)
@@ -105,7 +108,13 @@ func (j *testJournal) payDebt(debt *testDebt) (isClosed bool) {
 	})
 	j.recordActivity(debt)
 	debt.state.PreviousPaymentCursor = j.cursor
-	debt.paymentCursors, debt.submissionIDs = append(debt.paymentCursors, j.cursor), append(debt.submissionIDs, submissionID)
+	debt.paymentCursors, debt.submissionIDs = append(
+		debt.paymentCursors,
+		j.cursor,
+	), append(
+		debt.submissionIDs,
+		submissionID,
+	)
 	return debt.state.IsClosed
 }
 
@@ -146,14 +155,22 @@ func (j *testJournal) checkActivity(t *testing.T) {
 	for _, account := range append(testAccounts, 7, NoAccount) {
 		for _, afterCursor := range []uint64{0, 500, j.cursor - 3} {
 			var actual []uint64
-			err := j.captureView(ClosedFilter{Party: account}).VisitActivity(afterCursor, func(uint64) bool { return true },
-				func(batch *pb.LedgerEventBatch) bool {
-					actual = append(actual, batch.Cursor)
-					return true
-				})
+			err := j.captureView(ClosedFilter{Party: account}).
+				VisitActivity(afterCursor, func(uint64) bool { return true },
+					func(batch *pb.LedgerEventBatch) bool {
+						actual = append(actual, batch.Cursor)
+						return true
+					})
 			first, _ := slices.BinarySearch(j.activeCursors[account], afterCursor+1)
 			if expected := j.activeCursors[account][first:]; err != nil || !slices.Equal(actual, expected) {
-				t.Errorf("account=%d after_cursor=%d has %v with error=%v, expected %v", account, afterCursor, actual, err, expected)
+				t.Errorf(
+					"account=%d after_cursor=%d has %v with error=%v, expected %v",
+					account,
+					afterCursor,
+					actual,
+					err,
+					expected,
+				)
 			}
 		}
 	}
@@ -161,7 +178,8 @@ func (j *testJournal) checkActivity(t *testing.T) {
 
 func (j *testJournal) checkClosedLists(t *testing.T) {
 	const lastCursor = 1000
-	for _, filter := range []ClosedFilter{{Party: NoAccount}, {Party: 1}, {Party: NoAccount, ID: j.closed[9].state.ID}} {
+	filters := []ClosedFilter{{Party: NoAccount}, {Party: 1}, {Party: NoAccount, ID: j.closed[9].state.ID}}
+	for _, filter := range filters {
 		var actual []string
 		var position ClosedPosition
 		for hasMore := true; hasMore; {
@@ -171,16 +189,24 @@ func (j *testJournal) checkClosedLists(t *testing.T) {
 				hasMore = len(actual) == pageEnd
 				return !hasMore
 			}
-			require.NoError(t, j.captureView(filter).VisitClosed(&position, lastCursor, hasRoom, func(closed *pb.Obligation) {
-				actual = append(actual, closed.Id)
-			}))
+			require.NoError(
+				t,
+				j.captureView(filter).VisitClosed(&position, lastCursor, hasRoom, func(closed *pb.Obligation) {
+					actual = append(actual, closed.Id)
+				}),
+			)
 		}
 		expected := listIDs(j.closed, func(debt *testDebt) bool {
 			return debt.paymentCursors[1] <= lastCursor && debt.hasParty(filter.Party) &&
 				(filter.ID == "" || filter.ID == debt.state.ID)
 		})
 		if !slices.Equal(actual, expected) || len(actual) == 0 {
-			t.Errorf("filter=%+v lists %d obligations, expected %d in closing order", filter, len(actual), len(expected))
+			t.Errorf(
+				"filter=%+v lists %d obligations, expected %d in closing order",
+				filter,
+				len(actual),
+				len(expected),
+			)
 		}
 	}
 }
@@ -197,7 +223,13 @@ func (j *testJournal) checkClosedSince(t *testing.T) {
 				first <= debt.state.Sequence && debt.state.Sequence <= last
 		})
 		if !slices.Equal(actual, expected) || last>>sequenceBlockBits <= bucketCount {
-			t.Errorf("party=%d lists %d obligations up to sequence=%d, expected %d", party, len(actual), last, len(expected))
+			t.Errorf(
+				"party=%d lists %d obligations up to sequence=%d, expected %d",
+				party,
+				len(actual),
+				last,
+				len(expected),
+			)
 		}
 	}
 }
@@ -210,7 +242,13 @@ func (j *testJournal) checkItems(t *testing.T) {
 		}
 		payments, nextCursor, err := view.ListPayments(debt.paymentCursors[1], debt.debtor, id, 5)
 		if err != nil || nextCursor != 0 || len(payments) != 2 {
-			t.Fatalf("id=%q has payments=%v, next_cursor=%d and error=%v, expected 2 payments", id, payments, nextCursor, err)
+			t.Fatalf(
+				"id=%q has payments=%v, next_cursor=%d and error=%v, expected 2 payments",
+				id,
+				payments,
+				nextCursor,
+				err,
+			)
 		}
 		for index, submissionID := range debt.submissionIDs {
 			record, err := view.FindClaimedSubmission(submissionID, 0)
@@ -218,7 +256,13 @@ func (j *testJournal) checkItems(t *testing.T) {
 			claimed, payment := record.Swaps[0], payments[1-index]
 			if claimed.Legs[0].Leg.Allocations[0].ObligationId != id || payment.SubmissionId != submissionID ||
 				payment.CycleId != fmt.Sprintf("%x", claimed.Terms.Hashlock) || payment.Amount != int64(index+1) {
-				t.Fatalf("submission_id=%q of id=%q has record={%v} and payment={%v}", submissionID, id, record, payment)
+				t.Fatalf(
+					"submission_id=%q of id=%q has record={%v} and payment={%v}",
+					submissionID,
+					id,
+					record,
+					payment,
+				)
 			}
 		}
 	}
@@ -247,7 +291,9 @@ func TestNameCacheFollowsARestore(t *testing.T) {
 		queryCount++
 		query := &pb.LedgerQuery{}
 		require.NoError(t, query.UnmarshalVT(encoded))
-		return pb.Encode(&pb.LedgerQueryResult{AccountNames: writer.names.ListNames(query.GetAccountNames().FirstNumber)}), nil
+		return pb.Encode(
+			&pb.LedgerQueryResult{AccountNames: writer.names.ListNames(query.GetAccountNames().FirstNumber)},
+		), nil
 	})
 	for index, payer := range []string{"alice", "carol"} {
 		writer = NewWriter(1)
@@ -255,8 +301,16 @@ func TestNameCacheFollowsARestore(t *testing.T) {
 		for _, payee := range []string{"bob", "dave"} {
 			events, err := cache.BuildEvents(t.Context(), 1, writeTransfer(writer, payee))
 			require.NoError(t, err)
-			if actual := events.Events[0].GetTransfer(); actual.Payer != payer || actual.Payee != payee || queryCount != index+1 {
-				t.Errorf("transfer={%v} after %d queries, expected %s to %s after %d", actual, queryCount, payer, payee, index+1)
+			if actual := events.Events[0].GetTransfer(); actual.Payer != payer || actual.Payee != payee ||
+				queryCount != index+1 {
+				t.Errorf(
+					"transfer={%v} after %d queries, expected %s to %s after %d",
+					actual,
+					queryCount,
+					payer,
+					payee,
+					index+1,
+				)
 			}
 		}
 	}

@@ -64,7 +64,9 @@ func (l *storedLedger) buildReads(closed *pb.Obligation) map[string]*pb.LedgerQu
 		"closed-list":      wrapObligationsQuery(&pb.ObligationsQuery{Participant: closed.Debtor, State: closed.State}),
 		"submission":       l.drawSubmissionsQuery(1),
 		"1000-submissions": l.drawSubmissionsQuery(1000),
-		"payments":         {Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: closed.Debtor, Id: closed.Id}}},
+		"payments": {
+			Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: closed.Debtor, Id: closed.Id}},
+		},
 		"statement": {Kind: &pb.LedgerQuery_Statement{
 			Statement: &pb.StatementQuery{Participant: closed.Debtor, UntilMs: l.getTimeMS()},
 		}},

@@ -27,7 +27,11 @@ func (l *Ledger) emitPaused() { l.journal.AddPaused(l.paused) }
 func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *obligation) {
 	text := l.obligations.texts.Get(source.text)
 	target.ID, target.Attributes = source.getID(text), source.getAttributes(text)
-	target.IsHeldByDebtor, target.IsHeldByCreditor = source.hasFlag(flagHeldByDebtor), source.hasFlag(flagHeldByCreditor)
+	target.IsHeldByDebtor, target.IsHeldByCreditor = source.hasFlag(
+		flagHeldByDebtor,
+	), source.hasFlag(
+		flagHeldByCreditor,
+	)
 	target.PreviousPaymentCursor = source.lastPaymentCursor
 	target.Amount, target.Pending, target.Settled = source.amount, source.pending, source.settled
 	target.IsClosed, target.CancelRequested = source.hasFlag(flagClosed), source.hasFlag(flagCancelRequested)

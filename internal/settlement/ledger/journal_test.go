@@ -39,7 +39,8 @@ func TestClaimedSwapIsFoundWithoutItsOwnKey(t *testing.T) {
 			if isRelayed {
 				query.Hashlock = reserve.Terms.Hashlock
 			}
-			for _, actual := range f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}}).Submissions {
+			result := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+			for _, actual := range result.Submissions {
 				if !proto.Equal(actual, expected) {
 					t.Errorf("is_relayed=%t: record={%v}, expected {%v}", isRelayed, actual, expected)
 				}
@@ -92,7 +93,11 @@ func TestPaymentsAreListedNewestFirst(t *testing.T) {
 			reserve := withLock(buildLastLeg(fmt.Sprint("s", amount), "x", amount))
 			f.requireAccepted(reserve)
 			claims, unsettled = append(claims, buildClaim(reserve.Terms.SubmissionId)), unsettled-amount
-			expected = slices.Insert(expected, 0, fmt.Sprint(swap.FormatCycleID(reserve.Terms.Hashlock), f.timeMS, amount, unsettled))
+			expected = slices.Insert(
+				expected,
+				0,
+				fmt.Sprint(swap.FormatCycleID(reserve.Terms.Hashlock), f.timeMS, amount, unsettled),
+			)
 		}
 		f.applyEntry(buildRequestAs(machine.RoleCoordinator, claims))
 		f.restartLedger()

@@ -111,7 +111,8 @@ func (p *obligationPage) findOpen(
 			break
 		}
 		text := state.getText(source)
-		if hasParty && source.debtor != party && source.creditor != party || query.Id != "" && source.getID(text) != query.Id {
+		if hasParty && source.debtor != party && source.creditor != party ||
+			query.Id != "" && source.getID(text) != query.Id {
 			continue
 		}
 		if message := state.fillObligation(source, bytes.Clone(text), &pb.Obligation{}); matchesQuery(query, message) {
@@ -150,7 +151,13 @@ func (p *obligationPage) addOpenAtStart(open []*pb.Obligation) error {
 		return true
 	}
 	advanceTo := func(sequence uint64) bool { return addOpenBefore(sequence) && p.hasRoom() }
-	err := p.view.VisitClosedSince(position.cursor, position.nextSequence, position.lastSequence, advanceTo, p.addIfMatching)
+	err := p.view.VisitClosedSince(
+		position.cursor,
+		position.nextSequence,
+		position.lastSequence,
+		advanceTo,
+		p.addIfMatching,
+	)
 	if err == nil && p.result.NextPageToken == nil {
 		addOpenBefore(position.lastSequence + 1)
 	}

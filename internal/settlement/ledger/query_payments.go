@@ -30,7 +30,12 @@ func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err erro
 		return nil
 	}
 	// An obligation that was posted after the view may name accounts that the view lacks.
-	if o.found, o.cursor, err = readClosedObligation(&o.view.Lookup, o.number, o.debtor, o.id); o.cursor > o.view.LastCursor {
+	if o.found, o.cursor, err = readClosedObligation(
+		&o.view.Lookup,
+		o.number,
+		o.debtor,
+		o.id,
+	); o.cursor > o.view.LastCursor {
 		o.found = nil
 	}
 	return err
@@ -64,7 +69,12 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 		if result.Obligations = []*pb.Obligation{lookup.found}; cursor == 0 {
 			cursor = lookup.cursor
 		}
-		result.Payments, cursor, err = lookup.view.ListPayments(cursor, uint32(lookup.number), query.Id, pb.GetPageSize(query.Limit))
+		result.Payments, cursor, err = lookup.view.ListPayments(
+			cursor,
+			uint32(lookup.number),
+			query.Id,
+			pb.GetPageSize(query.Limit),
+		)
 		if cursor != 0 {
 			result.NextPageToken = encodePageToken(&cursor)
 		}

@@ -45,11 +45,20 @@ func TestRewriteKeepsCursorsAndExpiry(t *testing.T) {
 			read, err := history.GetReader().GetRecord(machine.StreamEvents, cursor)
 			if actual := history.GetRecord(machine.StreamEvents, cursor); err != nil ||
 				!bytes.Equal(actual, expected) || !bytes.Equal(read, expected) {
-				t.Fatalf("cursor=%d has sizes %d and %d with error=%v, expected %d", cursor, len(actual), len(read), err, len(expected))
+				t.Fatalf(
+					"cursor=%d has sizes %d and %d with error=%v, expected %d",
+					cursor,
+					len(actual),
+					len(read),
+					err,
+					len(expected),
+				)
 			}
 		}
-		for cursor, expected := range map[uint64]error{2*expiredCount - 1: machine.ErrCursorExpired, 2 * expiredCount: nil} {
-			err := history.GetReader().ReadRecords(machine.StreamEvents, cursor, func(uint64, []byte) bool { return true })
+		expectedErrors := map[uint64]error{2*expiredCount - 1: machine.ErrCursorExpired, 2 * expiredCount: nil}
+		for cursor, expected := range expectedErrors {
+			err := history.GetReader().
+				ReadRecords(machine.StreamEvents, cursor, func(uint64, []byte) bool { return true })
 			if !errors.Is(err, expected) {
 				t.Errorf("ReadRecords(after_cursor=%d) = %v, expected %v", cursor, err, expected)
 			}
