@@ -1,6 +1,9 @@
 package finder
 
-import "github.com/cervane/cervane/internal/base/compact"
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
 
 // settledSampleIntervalMS is the resolution of the period over which settled cycles are counted.
 const settledSampleIntervalMS = 100
@@ -17,7 +20,7 @@ func (f *Finder) updateInFlightLimit() {
 	if f.config.DrainTime == 0 {
 		return
 	}
-	samples, settledCount := &f.congestion.samples, f.cycles.settledCount
+	samples, settledCount := &f.congestion.samples, f.cycles.settledCount+f.congestion.observedClaimCount/swap.MaxHops
 	if length := samples.GetLength(); length == 0 || f.nowMS >= samples.Get(length-1).timeMS+settledSampleIntervalMS {
 		samples.Push(settledSample{f.nowMS, settledCount})
 	}
@@ -32,6 +35,8 @@ type congestionState struct {
 	samples compact.Queue[settledSample]
 	// withheldCount is the part of Config.MaxInFlight that is not available now.
 	withheldCount int
+	// observedClaimCount counts the legs that a standby has seen claimed, so that it takes over at full speed.
+	observedClaimCount uint64
 }
 
 func (f *Finder) getInFlightLimit() int { return f.config.MaxInFlight - f.congestion.withheldCount }

@@ -151,6 +151,8 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 		change.committed -= cash
 		if own != nil {
 			f.closeLeg(own, hop, &change)
+		} else if !f.isActive {
+			f.congestion.observedClaimCount++
 		}
 	}
 	if change != (legChange{}) || e.kind == kindLegClaimed {

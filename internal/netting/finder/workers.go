@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,10 @@ const (
 	// graph the cycles would share debts, so a round has one task for every debtsPerTask debts.
 	maxRoundSize = 12
 	debtsPerTask = 10_000
+	// minRoundCount rounds for each worker keep the workers' shares of a step even.
+	minRoundCount = 6
+	// spinAttemptCount attempts to take the commit lock last about as long as one round holds it.
+	spinAttemptCount = 20_000
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
 )
@@ -72,7 +77,7 @@ type worker struct {
 func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
 	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/f.minWorkerScanCount), 1)]
 	batch := &taskBatch{tasks: tasks}
-	batch.roundSize = min(1+f.debts.GetCount()/debtsPerTask, 1+len(tasks)/len(workers)/maxRoundSize, maxRoundSize)
+	batch.roundSize = min(1+f.debts.GetCount()/debtsPerTask, 1+len(tasks)/len(workers)/minRoundCount, maxRoundSize)
 	var running sync.WaitGroup
 	for _, w := range workers[1:] {
 		running.Go(func() { w.runBatch(batch) })
@@ -173,7 +178,7 @@ func (w *worker) prepareRoutes() {
 // It ends the tasks that find no capacity or have had their rounds.
 func (w *worker) commitRoutes() {
 	f := w.finder
-	f.commitMutex.Lock()
+	f.lockCommits()
 	defer f.commitMutex.Unlock()
 	for index := range w.running {
 		current := &w.running[index]
@@ -190,6 +195,16 @@ func (w *worker) commitRoutes() {
 	}
 	w.running = slices.DeleteFunc(w.running,
 		func(current runningTask) bool { return current.outcome == graph.OutcomeFound })
+}
+
+// lockCommits never parks the goroutine. The lock is held for microseconds, and a parked worker
+// waits far longer: it becomes runnable on the thread of the holder, which goes on searching.
+func (f *Finder) lockCommits() {
+	for attemptCount := 1; !f.commitMutex.TryLock(); attemptCount++ {
+		if attemptCount%spinAttemptCount == 0 {
+			runtime.Gosched()
+		}
+	}
 }
 
 // startWidestCycle starts a cycle on route or, if cash limits that, on the best of choices. It reports whether it has.
