@@ -103,7 +103,12 @@ megabytes on each replica. Beside a process that syncs 64 KiB every 5 ms, in two
 Segments are now written back every 2 MiB, and leave the page cache 16 MiB later: on this virtual machine a page that the
 guest has not used costs 3 s a gigabyte. The Raft log removed every compacted segment beyond eight while it held its write
 lock, and then filled new ones with zeros. It now keeps as many as it has freed, and removes the rest outside the lock.
-The gain of each of these changes alone was not measured on the cluster.
+The gain of these changes was not measured on the cluster. In one later run of 190 s, postings did not stall in the first
+90 s, but p99 was 4.7 s, for a cause that was not found. In another, on a busy machine, none of 80,216 log writes took
+over 256 ms.
+
+Blocks are compressed and appended beside the next entry, because the busiest ledger's applying goroutine is the limit on
+`sparse` traffic. Its time after Apply fell from 476 to 51 ns a leg in `BenchmarkHistory`; the work is the same.
 
 ## Format 1
 
