@@ -72,6 +72,10 @@ func (c *consoleTest) checkOldCycles(t *testing.T) {
 		c.openRoute(t, route)
 		c.waitForText(t, c.settled.SubmissionId)
 	}
+	c.openRoute(t, "/cycles?participant=erin")
+	c.waitForText(t, `50 shown`)
+	c.clickLink(t, "Next page")
+	c.waitForText(t, `50 shown`, `Previous page`, `later-\d+`)
 }
 
 func (c *consoleTest) checkAuditor(t *testing.T) {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -9,10 +8,11 @@ import (
 )
 
 const (
-	selectAll      = pb.CycleSelection_CYCLE_SELECTION_UNSPECIFIED
-	selectInFlight = pb.CycleSelection_CYCLE_SELECTION_IN_FLIGHT
-	selectFinished = pb.CycleSelection_CYCLE_SELECTION_FINISHED
-	selectRecent   = pb.CycleSelection_CYCLE_SELECTION_RECENT
+	selectAll         = pb.CycleSelection_CYCLE_SELECTION_UNSPECIFIED
+	selectInFlight    = pb.CycleSelection_CYCLE_SELECTION_IN_FLIGHT
+	selectFinished    = pb.CycleSelection_CYCLE_SELECTION_FINISHED
+	selectRecent      = pb.CycleSelection_CYCLE_SELECTION_RECENT
+	selectNewestFirst = pb.CycleSelection_CYCLE_SELECTION_NEWEST_FIRST
 )
 
 // ListCycles implements ClearingService.
@@ -26,18 +26,7 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 	); err != nil {
 		return nil, err
 	}
-	var sources []pageSource[*pb.Cycle]
-	for _, shard := range g.shards {
-		sources = append(sources, newCycleSource(shard, resolveSelection(request), request))
-	}
-	var listed page[*pb.Cycle]
-	if request.Selection == selectRecent {
-		listed, err = readAllSources(ctx, sources, request.AllowPartial)
-		slices.SortStableFunc(listed.items, func(left, right *pb.Cycle) int { return cmp.Compare(right.FinishedAtMs, left.FinishedAtMs) })
-		listed.items = listed.items[:min(pb.CountFittingItems(listed.items, pb.MaxPageBytes), pb.GetPageSize(request.GetLimit()))]
-	} else {
-		listed, err = readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
-	}
+	listed, err := g.readCyclePage(ctx, request, position)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +35,23 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 		NextPageToken:     g.sealPageToken(request, listed.next),
 		UnreachableShards: listed.unreachableGroups,
 	}, nil
+}
+
+func (g *Gateway) readCyclePage(
+	ctx context.Context, request *pb.ListCyclesRequest, position pagePosition,
+) (page[*pb.Cycle], *pb.Error) {
+	if request.Selection == selectRecent || request.Selection == selectNewestFirst {
+		merged, scans, err := mergeNewestCycles(ctx, g.shards, request, position.token)
+		if err == nil && request.Selection == selectNewestFirst {
+			merged.next, err = getNextScanPosition(ctx, scans, request)
+		}
+		return merged, err
+	}
+	var sources []pageSource[*pb.Cycle]
+	for _, shard := range g.shards {
+		sources = append(sources, newCycleSource(shard, resolveSelection(request), request))
+	}
+	return readPage(ctx, sources, position, pb.GetPageSize(request.GetLimit()), request.AllowPartial)
 }
 
 // resolveSelection narrows the request's selection to the one that its status implies.
@@ -70,12 +76,10 @@ func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.
 			query.Kind = &pb.CoordinatorQuery_InFlight{
 				InFlight: &pb.InFlightCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
 			}
-		case selectFinished:
+		default:
 			query.Kind = &pb.CoordinatorQuery_Finished{
 				Finished: &pb.FinishedCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
 			}
-		default:
-			query.Kind = &pb.CoordinatorQuery_Recent{Recent: &pb.RecentCyclesQuery{Participant: participant, Status: status, Limit: limit}}
 		}
 		result, err := shard.executeQuery(ctx, query)
 		return result.Cycles, result.NextPageToken, err

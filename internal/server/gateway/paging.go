@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -56,17 +57,21 @@ func newLedgerSources[Item pb.Sizer](
 	return sources
 }
 
+// getSourceTimeout bounds the read of one group's part of a list.
+func getSourceTimeout(allowPartial bool) time.Duration {
+	if allowPartial {
+		return probeTimeout
+	}
+	return queryTimeout
+}
+
 // startReads reads sources concurrently, until ctx ends. Each result channel gets one answer.
 func startReads[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], token []byte, allowPartial bool) []chan sourceAnswer[Item] {
-	timeout := queryTimeout
-	if allowPartial {
-		timeout = probeTimeout
-	}
 	answers := make([]chan sourceAnswer[Item], len(sources))
 	for index, source := range sources {
 		answers[index] = make(chan sourceAnswer[Item], 1)
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := context.WithTimeout(ctx, getSourceTimeout(allowPartial))
 			defer cancel()
 			items, nextToken, err := source.read(ctx, token)
 			answers[index] <- sourceAnswer[Item]{items: items, nextToken: nextToken, err: err}

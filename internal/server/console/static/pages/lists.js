@@ -60,7 +60,7 @@ export function createCyclesPage(parameters) {
   const title = getListTitle('Cycles', parameters);
   const request = {
     ...getListRequest(parameters),
-    selection: getEnumValue('CYCLE_SELECTION_', parameters.get('view') || 'recent'),
+    selection: getEnumValue('CYCLE_SELECTION_', parameters.get('view') || 'newest-first'),
     status: getEnumValue('CYCLE_STATUS_', parameters.get('status')),
   };
   const statuses = ['pending', 'in-doubt', 'settled', 'refused', 'refunded', 'partial'].map((name) => [name, name.replace('-', ' ')]);
@@ -69,7 +69,7 @@ export function createCyclesPage(parameters) {
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('cycles', parameters),
-      createFilter('cycles', parameters, 'view', [['', 'latest outcomes'], ['in-flight', 'in flight'], ['finished', 'all outcomes, oldest first']]),
+      createFilter('cycles', parameters, 'view', [['', 'outcomes, newest first'], ['in-flight', 'in flight'], ['finished', 'outcomes, oldest first']]),
       createFilter('cycles', parameters, 'status', [['', 'any status'], ...statuses])))],
     sections: [async () => {
       const response = await readListPage('ListCycles', request);

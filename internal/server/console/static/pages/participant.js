@@ -36,7 +36,7 @@ async function renderAccounts(filter) {
 
 /** @param {Filter} filter */
 async function renderCycles(filter) {
-  const response = await readListPage('ListCycles', {...filter, selection: 'CYCLE_SELECTION_RECENT', limit: PREVIEW_SIZE});
+  const response = await readListPage('ListCycles', {...filter, selection: 'CYCLE_SELECTION_NEWEST_FIRST', limit: PREVIEW_SIZE});
   return [createCard('Latest cycles', createLink('cycles', {participant: filter.participant}, 'All cycles'),
     createPartialNotice(response), createCycleTable(response))];
 }
