@@ -99,7 +99,7 @@ type Finder struct {
 func New(config Config) *Finder {
 	f := &Finder{
 		config:             config,
-		minWorkerScanCount: stepScanCount / 6,
+		minWorkerScanCount: stepScanCount / 5,
 		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),

@@ -3,6 +3,7 @@ package finder
 import (
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -11,7 +12,7 @@ const (
 	// firstScanLimit keeps a search around hubs from delaying the other debts.
 	firstScanLimit = 8_000
 	// stepScanCount is the work of one worker in one call of Plan.
-	stepScanCount = 2_000_000
+	stepScanCount = 1_500_000
 	// minTaskScanCount is the cost of a search apart from its scans.
 	minTaskScanCount = 250
 	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS, which is about a
@@ -146,7 +147,8 @@ func (f *Finder) takeDeferredTasks(tasks []task) []task {
 	}
 	taskCount := 1 + scanCount/max(schedule.meanScanCounts[1], firstScanLimit/8)
 	for range min(taskCount, f.getCapacity(shareBackground), schedule.deferred.GetLength()) {
-		tasks = append(tasks, task{queuedSearch: schedule.deferred.popElement(false), isDeferred: true, share: shareBackground})
+		next := schedule.deferred.popElement(false)
+		tasks = append(tasks, task{queuedSearch: next, isDeferred: true, share: shareBackground})
 	}
 	return tasks
 }
@@ -165,7 +167,10 @@ func (f *Finder) runSearches(tasks []task) {
 	live, expectedScanCount := tasks[:0], 0
 	for batch := range slices.Chunk(tasks, prefetchCount) {
 		for index := range batch {
-			f.graph.PrefetchPair(&f.prefetcher, batch[index].Pair)
+			pair := batch[index].Pair
+			f.graph.PrefetchPair(&f.prefetcher, pair)
+			compact.Prefetch(&f.prefetcher, &f.participants.queued[pair.Debtor])
+			compact.Prefetch(&f.prefetcher, &f.participants.queued[max(pair.Creditor, 0)])
 		}
 		f.prefetcher.Flush()
 		for _, next := range batch {

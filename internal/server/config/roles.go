@@ -14,6 +14,8 @@ const (
 	maxSubmitDelay = 5 * time.Second
 	// maxSearchWorkerCount is where the serial part of a search batch starts to dominate.
 	maxSearchWorkerCount = 8
+	// maxFinderWorkerCount is higher, because a finder wakes only as many workers as its queue needs.
+	maxFinderWorkerCount = 16
 )
 
 var reservationStrategies = map[string]pb.ReservationStrategy{
@@ -45,7 +47,7 @@ func (s Settings) BuildCoordinatorConfig() coordinator.Config {
 	return result
 }
 
-// GetSearchWorkerCount returns the number of goroutines that may search for cycles.
+// GetSearchWorkerCount returns the number of goroutines that plan without a cluster.
 func GetSearchWorkerCount() int {
 	return min(threads.GetLimit(), maxSearchWorkerCount)
 }
@@ -55,7 +57,7 @@ func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 	shardConfig := s.BuildCoordinatorConfig()
 	result := finder.Config{
 		Incarnation:   incarnation,
-		WorkerCount:   GetSearchWorkerCount(),
+		WorkerCount:   min(threads.GetLimit(), maxFinderWorkerCount),
 		SetOff:        s.SetOff,
 		NettingWindow: s.NettingWindow,
 		// The rest of the coordinators' limit stays free for cycles that operators submit.
