@@ -74,6 +74,15 @@ func TestSubmissionDuringALongShardOutageIsRefusedWithoutAnotherTimeout(t *testi
 	})
 }
 
+func TestGatewayThatNeverHeardItsShardRefusesWithoutAnotherTimeout(t *testing.T) {
+	runPair(t, nil, func(p *pairRun) {
+		p.loseCoordinators()
+		p.startGateway("late-gateway")
+		p.runFor(6 * time.Second)
+		p.requireOutcome(p.submitPair(p.gateways[len(p.gateways)-1]), 4*time.Second, refused, swap.ReasonAbandoned)
+	})
+}
+
 func TestDerivedRefusalKeepsItsReason(t *testing.T) {
 	runPair(t, nil, func(p *pairRun) {
 		restartShard := p.killMembers(p.listCoordinators(), false)

@@ -28,6 +28,7 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	}
 	probe := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}}
 	if t.environment.QueryShard(ctx, t.config.Shard, probe, probeTimeout) != nil {
+		t.recordProbeReply()
 		t.logRefusals()
 		due = t.checkWithShard(ctx, due)
 	} else if !t.hasOutageTimedOut() {
@@ -46,14 +47,21 @@ func (t *Tracker) getAge(pending *waiter) time.Duration {
 	return t.environment.GetTime().Sub(pending.startedAt)
 }
 
-// hasOutageTimedOut reports whether the shard's clock has advanced, but not within
-// shardTimeout. A new waiter then does not wait for the timeout again, which would
+func (t *Tracker) recordProbeReply() {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastProbeReplyAt = now
+}
+
+// hasOutageTimedOut reports whether the shard has neither advanced its clock nor answered a probe
+// within shardTimeout. A new waiter then does not wait for the timeout again, which would
 // limit the gateway to one full set of waiters in each such period.
 func (t *Tracker) hasOutageTimedOut() bool {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !t.lastProgressAt.IsZero() && now.Sub(t.lastProgressAt) > shardTimeout
+	return min(now.Sub(t.lastProgressAt), now.Sub(t.lastProbeReplyAt)) > shardTimeout
 }
 
 // listDueWaiters returns the waiters in ID order, and whether a refusal is unlogged.

@@ -60,6 +60,8 @@ type Tracker struct {
 	unloggedRefusals map[string]*pb.DerivedRefusal
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
 	lastProgressAt time.Time
+	// lastProbeReplyAt is when the shard last answered a probe, or else when the Tracker was created.
+	lastProbeReplyAt time.Time
 	// streamTimeMS is the time of the stream's last record, or 0 before its first.
 	streamTimeMS int64
 	outcome      wire.Outcome
@@ -69,7 +71,7 @@ type Tracker struct {
 // NewTracker returns the Tracker of config.Shard.
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
-		Resolver: r, config: config,
+		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
 		waiters: waiterTable{}, unloggedRefusals: map[string]*pb.DerivedRefusal{},
 	}
 }
