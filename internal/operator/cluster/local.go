@@ -176,7 +176,10 @@ func (l *Local) serveFaults() error {
 }
 
 func (l *Local) recordCrash(crash Crash) {
-	l.failStart(crash)
+	// An injected full disk ends a node by design, also while other nodes are still starting.
+	if !l.getProcess(crash.Node).hasFaultState() {
+		l.failStart(crash)
+	}
 	if l.options.Logger != nil {
 		l.options.Logger.Warn("node exited and will restart", "node", crash.Node, "cause", crash.Cause, "log", l.GetLogPath(crash.Node))
 	}

@@ -159,6 +159,13 @@ func (p *process) setFaultState(state *pb.FaultState) {
 	p.faultState = state
 }
 
+// hasFaultState reports whether a fault has ever been injected into the node.
+func (p *process) hasFaultState() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.faultState != nil
+}
+
 // needsFaultState reports whether state is current and a child may lack it.
 func (p *process) needsFaultState(state *pb.FaultState) bool {
 	p.mutex.Lock()
