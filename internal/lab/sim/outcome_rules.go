@@ -37,7 +37,10 @@ func (r *rules) observeSilentLedger() { r.lastSilenceAt = r.world.now }
 // observeAdmission takes a cycle of a shard's event stream.
 func (r *rules) observeAdmission(cycle *pb.Cycle) {
 	id := cycle.GetSubmissionId()
-	r.observeStart(id)
+	if _, hasStarted := r.startedAt[id]; !hasStarted {
+		// An entry that commits after an outage reaches the stream long after the time from which it is retained.
+		r.startedAt[id] = min(r.world.now, time.Duration(cycle.GetSubmittedAtMs())*time.Millisecond-epoch)
+	}
 	if len(r.bySubmission[id]) == 0 && cycle.GetReason() != swap.ReasonAbandoned {
 		r.unadmittedIDs[id] = true
 	}
