@@ -191,25 +191,31 @@ func (v *verifier) checkAttempts() {
 		}
 		for index := range attempt.legs {
 			if current := &attempt.legs[index]; current.state != pb.LegState_LEG_STATE_UNSPECIFIED {
-				v.checkRelease(attempt, current)
+				v.checkRelease(attempt, index)
 				v.checkPayer(attempt, index)
 			}
 		}
 	}
 }
 
-func (v *verifier) checkRelease(attempt *attempt, current *leg) {
+func (v *verifier) checkRelease(attempt *attempt, index int) {
+	current := &attempt.legs[index]
 	id, deadlineMS := attempt.terms.SubmissionId, attempt.getTimeoutMS(0)+releaseBoundMS
 	if isOpenState(current.state) {
 		v.expectCondition(ReleaseBound, false, "submission=%s has a leg that is still open: %+v", id, *current)
 		return
 	}
-	isExcepted := current.timeMS > deadlineMS && current.isOverdue && slices.ContainsFunc(attempt.terms.Ledgers, func(number uint32) bool {
+	hadOutage := func(number uint32) bool {
 		return isExplainedByOutage(v.getLedger(number).groupOutages, deadlineMS, current.timeMS)
-	})
-	if isExcepted {
+	}
+	isExcepted := current.timeMS > deadlineMS
+	if isExcepted && current.isOverdue && slices.ContainsFunc(attempt.terms.Ledgers, hadOutage) {
 		v.Coverage["exception: escrows OVERDUE during a whole-ledger outage"]++
+	} else if isExcepted && !current.wasLocked && hadOutage(attempt.terms.Ledgers[index]) {
+		// Only an escrow has the OVERDUE flag. A reservation awaits no other ledger.
+		v.Coverage["exception: reservations released late by a ledger that was down"]++
 	} else {
+		isExcepted = false
 		v.recordMaximum("latest release after the final timeout, ms", current.timeMS-attempt.getTimeoutMS(0))
 	}
 	v.expectCondition(ReleaseBound, current.timeMS <= deadlineMS || isExcepted,
