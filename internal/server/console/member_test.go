@@ -66,6 +66,8 @@ func (c *consoleTest) checkMemberActions(t *testing.T) {
 	c.runSteps(t, chromedp.Click(payButton), chromedp.DoubleClick(payButton))
 	c.waitForText(t, `Paid 60\.00`, `Remainder\s+40\.00`, `60\.00 \w+\s+40\.00\s+direct payment`)
 	c.saveScreenshot(t, "member-obligation")
+	c.runSteps(t, chromedp.SendKeys(chromedp.CSS("[name=amount]"), "41\r"))
+	c.waitForText(t, `That is more than is left to pay`)
 
 	requireSuccess(t)(c.api.CancelObligation(t.Context(),
 		&pb.CancelObligationRequest{Ledger: 1, Debtor: "mill", Id: "rent-0", RequestId: "cancel"}))
@@ -96,5 +98,9 @@ func (c *consoleTest) checkShortfallOwner(t *testing.T) {
 		c.openRoute(t, "/obligation?ledger=1&debtor=funded&id=short-0")
 		c.waitForText(t, expected+` lacks funds\.`)
 	}
+	c.signInAsParticipant(t, "bakery")
+	c.openRoute(t, "/obligation?ledger=2&debtor=bakery&id=flour-0")
+	c.runSteps(t, chromedp.SendKeys(chromedp.CSS("[name=amount]"), "1\r"))
+	c.waitForText(t, `Your free funds on this ledger do not cover that amount`)
 	c.signInAsOperator(t)
 }

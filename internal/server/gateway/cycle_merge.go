@@ -71,9 +71,6 @@ func (s *shardScan) getNextCycle() *pb.Cycle { return s.result.Cycles[s.mergedCo
 
 // advanceToken moves the token past the merged cycles. It becomes empty if no cycle remains.
 func (s *shardScan) advanceToken(ctx context.Context, request *pb.ListCyclesRequest) *pb.Error {
-	if s.err != nil {
-		return nil
-	}
 	if s.mergedCount < len(s.result.Cycles) {
 		if s.mergedCount == 0 {
 			return nil
@@ -116,11 +113,12 @@ func mergeNewestCycles(
 func getNextScanPosition(
 	ctx context.Context, scans []*shardScan, request *pb.ListCyclesRequest,
 ) (*pagePosition, *pb.Error) {
+	reachable := slices.DeleteFunc(slices.Clone(scans), func(scan *shardScan) bool { return scan.err != nil })
 	advanceToken := func(scan *shardScan) *pb.Error { return scan.advanceToken(ctx, request) }
-	if err := getFirstError(mapConcurrently(scans, advanceToken)...); err != nil {
+	if err := getFirstError(mapConcurrently(reachable, advanceToken)...); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(scans, func(scan *shardScan) bool { return scan.err == nil && len(scan.token) > 0 }) {
+	if !slices.ContainsFunc(reachable, func(scan *shardScan) bool { return len(scan.token) > 0 }) {
 		return nil, nil
 	}
 	next := &pagePosition{}

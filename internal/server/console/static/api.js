@@ -15,6 +15,15 @@ const ITEM_FIELDS = {
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */
 const NUMERIC_FIELD = /(^count|Count|Ms|Index|^term)$/;
 
+/** Replace the API's messages, which name fields and minor units. @type {Record<string, string>} */
+const REJECTION_MESSAGES = {
+  ERROR_CODE_INSUFFICIENT_FUNDS: 'Your free funds on this ledger do not cover that amount.',
+  ERROR_CODE_AMOUNT_COMMITTED: 'That is more than is left to pay, apart from cycles in flight.',
+  ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
+  ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
+  ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',
+};
+
 export class ApiError extends Error {
   /**
    * @param {string} code The RPC status, such as "not_found".
@@ -97,7 +106,7 @@ export async function callApi(method, request = {}) {
     throw new ApiError('unavailable', 'The gateway does not answer.');
   }
   if (!response.ok) {
-    throw new ApiError(body.code, body.message);
+    throw new ApiError(body.code, REJECTION_MESSAGES[body.details?.[0]?.debug?.code] ?? body.message);
   }
   return /** @type {Responses[Method]} */ (convertValue(body));
 }

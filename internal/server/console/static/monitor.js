@@ -1,6 +1,7 @@
 // Polls the cluster's status, whichever page is open, and keeps recent rates.
 
 import {callApi} from './api.js';
+import {session} from './session.js';
 
 /** @import {ClusterStatus, Cycle} from './types.js' */
 
@@ -75,6 +76,8 @@ function createSample(before, after, recentCycles) {
 
 async function readStatus() {
   const status = await callApi('GetClusterStatus');
+  // A ledger can be added to a running cluster.
+  session.network.ledgers = status.ledgers.map(({description}) => description);
   if (monitor.status) {
     const request = {selection: 'CYCLE_SELECTION_RECENT', status: 'CYCLE_STATUS_SETTLED', limit: LATENCY_SAMPLE_SIZE, allowPartial: true};
     const recentCycles = status.shards.some((shard) => shard.status)

@@ -1,4 +1,4 @@
-// Who is signed in, and the network's fixed description.
+// Who is signed in, and the network's description.
 
 import {callApi} from './api.js';
 

@@ -112,7 +112,7 @@ async function renderCycle(cycle) {
     createElement('div', {class: 'columns'},
       views.length > 0 && createCard('Payments', createMutedText('dashed: set-off, needs no cash'), drawRing(views, amountText)),
       createElement('div', {class: 'stack'},
-        views.length > 0 && createCard('Timeline', createMutedText('from submission · light: claim window'), drawTimeline(cycle, views)),
+        views.length > 0 && createCard('Timeline', createMutedText('time from submission · bar: claim window'), drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
     createCard('Legs', null, createLegTable(views)),
   ];
