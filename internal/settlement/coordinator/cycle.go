@@ -59,7 +59,9 @@ type attemptProgress struct {
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.
 	awaitedLedgers wire.LedgerSet
 	// views collects the answers from which an aborted cycle's outcome is derived.
-	views map[uint32]swap.LedgerView
+	views                   map[uint32]swap.LedgerView
+	hasNewView              bool
+	unavailableAtDerivation legSet
 }
 
 // deadline is a time that is fixed by the first check.

@@ -86,17 +86,23 @@ func (d *Driver) mayMissAbandonment(c *cycle) bool {
 // timeout. A gateway may already have derived the outcome from the ledgers, so
 // the shard must derive it in the same way (S6).
 func (d *Driver) deriveOutcome(c *cycle) {
+	unavailable := d.selectUnavailableLegs(c)
 	if c.views == nil {
-		c.views = map[uint32]swap.LedgerView{}
+		// The first queries need not wait, unless an earlier poll has yet to be answered.
+		c.views, c.pollDeadline = map[uint32]swap.LedgerView{}, deadline{timeMS: d.nowMS, isStarted: true}
 	}
-	maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
-		return d.links[ledger].health.isUnavailable
-	})
-	// A ledger that has yet to answer may hold a gateway's marker.
-	isComplete := c.selectUnansweredLegs(taskQuery)&^d.selectUnavailableLegs(c) == 0
-	if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); isComplete && derived.GetStatus().IsFinal() {
-		d.proposeOutcome(c, derived.Status, derived.Reason)
-		return
+	// A ledger that has yet to answer may hold a gateway's marker. A derivation costs as much as a
+	// whole settled cycle, so it is repeated only after new answers or a change of availability.
+	isComplete := c.selectUnansweredLegs(taskQuery)&^unavailable == 0
+	if isComplete && (c.hasNewView || unavailable != c.unavailableAtDerivation) {
+		c.hasNewView, c.unavailableAtDerivation = false, unavailable
+		maps.DeleteFunc(c.views, func(ledger uint32, _ swap.LedgerView) bool {
+			return d.links[ledger].health.isUnavailable
+		})
+		if derived := swap.DeriveCycle(c.record.terms.SubmissionID, c.views); derived.GetStatus().IsFinal() {
+			d.proposeOutcome(c, derived.Status, derived.Reason)
+			return
+		}
 	}
 	d.pollLegs(c, c.getAllLegs())
 	if unresolved := c.getAllLegs() &^ c.answered[taskCancel]; unresolved != 0 {

@@ -158,7 +158,7 @@ func (d *Driver) advanceAfterAnswer(t task) {
 func (t task) applyView(ledger uint32, view swap.LedgerView) {
 	c := t.cycle
 	if c.views != nil {
-		c.views[ledger] = view
+		c.views[ledger], c.hasNewView = view, true
 	}
 	for _, record := range view.Record.GetSwaps() {
 		if bytes.Equal(record.Terms.GetHashlock(), c.record.terms.Hashlock[:]) {
