@@ -4,7 +4,7 @@ Commit `10644c33755237f46919d5dc6adf40768a70f962` is the first that does the who
 another and locks in a second round. Nothing in it was tuned on a cluster.
 
 The figures below were taken at 3e72ae4, a few commits earlier, on the standard profile and a 32-core AMD EPYC virtual
-machine that was also compiling. [docs/performance.md](../docs/performance.md) has the side-by-side runs of the baseline
+machine that was also compiling. [cluster-throughput.md](cluster-throughput.md) has the side-by-side runs of the baseline
 commit itself on an idle machine.
 
 | Run | Result |

@@ -23,7 +23,7 @@ The ledgers fell from 12 cores to 6-8 while the coordinator rose, so the shard w
 
 `PipelineOptions.ReportOverload` returns the error to the caller at once, and the open-loop runner uses it. The two
 changes were not timed apart: without the second, a client cannot observe the first.
-[docs/performance.md](../docs/performance.md) has the figures after both.
+[cluster-throughput.md](cluster-throughput.md) has the figures after both.
 
 ## A backlog after an outage
 
