@@ -21,6 +21,8 @@ const (
 	maxReceiptWaitMS = 3_000
 	// maxBacklogAgeMS is how long a standby keeps a backlog for planning. By then the active finder has netted it.
 	maxBacklogAgeMS = 3_000
+	// A plan takes at most 1/planShare of Config.MaxInFlight. More would only queue at the ledgers, ahead of new debts.
+	planShare = 5
 	// stepCycleCount is the number of a plan's cycles that one call of Plan starts.
 	stepCycleCount = 2_048
 	// stepUncheckedCount is the number of a job's searches that one call of Plan queues.
@@ -45,6 +47,8 @@ type batchState struct {
 	unchecked []queuedSearch
 	// cycles is the rest of the plan.
 	cycles []plannedCycle
+	// inFlightCount counts the cycles of plans that have not finished.
+	inFlightCount int
 	// The next round starts when the cycles below roundEndNumber have finished, or at roundDeadlineMS.
 	roundEndNumber  uint64
 	roundDeadlineMS int64
@@ -161,7 +165,7 @@ func (f *Finder) queueUnchecked() {
 
 func (f *Finder) canFollowPlan() bool {
 	batch := &f.batch
-	return len(batch.cycles) > 0 &&
+	return len(batch.cycles) > 0 && planShare*batch.inFlightCount < f.config.MaxInFlight &&
 		(!batch.cycles[0].needsReceipts || f.cycles.oldestNumber >= batch.roundEndNumber || f.nowMS >= batch.roundDeadlineMS)
 }
 
@@ -176,6 +180,8 @@ func (f *Finder) followPlan(share capacityShare, maxCount int) {
 		debtLimit, cashLimit := f.getRouteLimits(&planned.Route)
 		if amount := min(debtLimit, cashLimit, planned.amount); amount > 0 {
 			f.startCycle(&planned.Route, amount, debtLimit)
+			f.cycles.findCycle(f.cycles.getNextNumber() - 1).isFromPlan = true
+			batch.inFlightCount++
 		}
 		batch.roundEndNumber, batch.roundDeadlineMS = f.cycles.getNextNumber(), f.nowMS+maxReceiptWaitMS
 		if batch.cycles = batch.cycles[1:]; len(batch.cycles) == 0 {

@@ -28,8 +28,8 @@ type cycleRecord struct {
 	// heldHops holds the legs that the view includes and the ledgers' figures do not.
 	heldHops hopSet
 	// exposedHops holds those of cashHops that count toward their payers' exposure.
-	cashHops, exposedHops hopSet
-	isRefused, isProbe    bool
+	cashHops, exposedHops          hopSet
+	isRefused, isProbe, isFromPlan bool
 }
 
 // findHop returns the open hop that payer pays, or an empty set.
@@ -143,7 +143,9 @@ func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *legChange) {
 // finishCycle forgets a cycle in flight, and frees whatever it still holds.
 func (f *Finder) finishCycle(number uint64) {
 	record := f.cycles.findCycle(number)
-	f.cycles.inFlightCount--
+	if f.cycles.inFlightCount--; record.isFromPlan {
+		f.batch.inFlightCount--
+	}
 	for record.openHops != 0 {
 		var change legChange
 		hopIndex := bits.TrailingZeros8(uint8(record.openHops))

@@ -66,6 +66,9 @@ type schedule struct {
 	// standby replaces quiet and busy in a standby.
 	standby compact.Queue[standbySearch]
 
+	// isImporting limits the busy queue to shareImport.
+	isImporting bool
+
 	stepCount int
 	// meanScanCounts is a moving average of the cost of one search, with and without a scan limit.
 	meanScanCounts [2]int

@@ -33,6 +33,11 @@ const (
 	shareSearch capacityShare = 7
 	// shareBackground is for deferred searches and for a job's plan.
 	shareBackground capacityShare = 6
+	// shareImport is for the busy queue after a large burst. More would only queue at the ledgers, ahead of other debts.
+	shareImport capacityShare = 2
+
+	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait.
+	minImportCount, maxImportMS = 1_000, 30_000
 
 	reservedTaskCount = 32
 	// oldestFirstInterval makes every fourth step start with the oldest searches and with the plan.
@@ -52,7 +57,11 @@ func (f *Finder) hasCapacity(share capacityShare) bool {
 
 // HasWork reports whether Plan can make progress without new input or the passing of time.
 func (f *Finder) HasWork() bool {
-	return f.hasCapacity(shareSearch) && f.canSearchLimited() ||
+	share := shareSearch
+	if f.schedule.isImporting && f.schedule.quiet.GetLength() == 0 {
+		share = shareImport
+	}
+	return f.hasCapacity(share) && f.canSearchLimited() ||
 		f.hasCapacity(shareBackground) && (f.canFollowPlan() || f.canSearchDeferred())
 }
 
@@ -85,6 +94,8 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	}
 	f.netMatchingCycles()
 	f.closeWindow()
+	schedule.isImporting = f.nowMS < f.window.importEndMS &&
+		schedule.busy.GetLength()+f.window.postings.GetCount() >= minImportCount
 	f.startJobIfDue()
 	share := shareSearch
 	if !f.hasCapacity(shareSearch) {
@@ -127,12 +138,20 @@ func (f *Finder) takeLimitedTasks(tasks []task, share capacityShare, takesOldest
 	if schedule.lastLimitedStepMS = f.nowMS; share == shareAll {
 		taskCount = reservedTaskCount
 	}
-	for turn := range min(taskCount, f.getCapacity(share), schedule.getLimitedCount()) {
-		queue := &schedule.quiet
-		if queue.GetLength() == 0 || schedule.busy.GetLength() > 0 && turn%2 == 1 {
-			queue = &schedule.busy
+	busyShare := share
+	if schedule.isImporting {
+		busyShare = shareImport
+	}
+	for turn := range min(taskCount, f.getCapacity(share)) {
+		isBusyReady := schedule.busy.GetLength() > 0 && turn < f.getCapacity(busyShare)
+		switch {
+		case isBusyReady && (turn%2 == 1 || schedule.quiet.GetLength() == 0):
+			tasks = append(tasks, task{queuedSearch: schedule.busy.popElement(takesOldest), share: busyShare})
+		case schedule.quiet.GetLength() > 0:
+			tasks = append(tasks, task{queuedSearch: schedule.quiet.popElement(takesOldest), share: share})
+		default:
+			return tasks
 		}
-		tasks = append(tasks, task{queuedSearch: queue.popElement(takesOldest), share: share})
 	}
 	return tasks
 }

@@ -57,7 +57,7 @@ type windowState struct {
 	candidates                fairQueue[int32]
 	lastArrivalMS, stallEndMS int64
 	// separatedAtMS is the time of the last linkUnrelatedPostings.
-	separatedAtMS int64
+	separatedAtMS, importEndMS int64
 
 	// Scratch memory.
 	dueIndexes []int32
@@ -121,12 +121,13 @@ func (f *Finder) linkUnrelatedPostings() {
 	}
 	for index := range postings.GetSlotCount() {
 		waiting := postings.Get(index)
-		if waiting.amount > 0 && counts[waiting.Debtor] <= maxUnrelatedCount && counts[waiting.Creditor] <= maxUnrelatedCount &&
+		if waiting.amount > 0 && counts[waiting.Debtor] <= maxUnrelatedCount &&
+			counts[waiting.Creditor] <= maxUnrelatedCount &&
 			f.getDebtAmount(waiting.debt) > 0 {
 			f.linkDebt(waiting.debt, waiting.amount)
 		}
 	}
-	f.window.separatedAtMS = f.nowMS
+	f.window.separatedAtMS, f.window.importEndMS = f.nowMS, f.nowMS+maxImportMS
 }
 
 func (f *Finder) getExtensionMS() int64 {
