@@ -51,7 +51,9 @@ show a third of that cost.
 - **Counting a retraction against the exact balance** leaked that balance through the time of the exclusion. The test that compares
   what a member sees for close balances caught it.
 - **Planning all of a large burst together** made an unrelated pair wait 8 s, because a plan settles small amounts last. Postings
-  whose parties have few others in the burst now bypass it.
+  whose parties have few others in the burst now bypass it, which gave 2.7 s on a busy machine. Most of that was spent behind the
+  import's 140,000 cycles in flight, so an import now gets a quarter of the limit. That change was measured only at a load
+  average of 60-80 (3.2 and 4.6 s), so its gain is unknown.
 
 ## Rounding and exact funding
 
