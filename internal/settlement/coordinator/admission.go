@@ -19,6 +19,8 @@ const (
 	// maxSlowdown bounds the factor by which lag divides a ledger's admission
 	// limit: a watcher that is stalled for good must not stop all settlement.
 	maxSlowdown = 100
+	// maxLagBase caps the limit that lag divides. A watcher relays no faster because max_in_flight_cycles is high.
+	maxLagBase = 100_000
 	// clockMeasurementErrorMS covers stale readings of two clocks, as during an election.
 	clockMeasurementErrorMS = 3_000
 )
@@ -193,8 +195,8 @@ func (m *Machine) exceedsLagLimit(ledgers []uint8) bool {
 			continue
 		}
 		lagMS = min(lagMS, maxSlowdown*toleratedLagMS)
-		limit := int64(m.policy.MaxInFlight) * toleratedLagMS * toleratedLagMS / (lagMS * lagMS)
-		limit = max(limit, int64(m.policy.MaxInFlight)/maxSlowdown, 1)
+		base := min(int64(m.policy.MaxInFlight), maxLagBase)
+		limit := max(base*toleratedLagMS*toleratedLagMS/(lagMS*lagMS), base/maxSlowdown, 1)
 		if int64(m.load.pendingCounts[ledger]) >= limit {
 			return true
 		}
