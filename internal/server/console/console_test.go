@@ -36,7 +36,8 @@ func TestHandlerServesOnlyFiles(t *testing.T) {
 			t.Errorf("%s %s = %d %s, expected %d %s", testCase.method, testCase.path,
 				response.Code, contentType, testCase.expectedStatus, testCase.expectedContentType)
 		}
-		if policy := response.Header().Get("Content-Security-Policy"); response.Code == http.StatusOK && !strings.HasPrefix(policy, "default-src 'none'") {
+		if policy := response.Header().Get("Content-Security-Policy"); response.Code == http.StatusOK &&
+			!strings.HasPrefix(policy, "default-src 'none'") {
 			t.Errorf("%s has Content-Security-Policy %q, expected default-src 'none'", testCase.path, policy)
 		}
 	}
@@ -54,10 +55,12 @@ func postRing(t *testing.T, api *client.Client, name string, isFunded bool, part
 		id, creditor := fmt.Sprintf("%s-%d", name, index), participants[(index+1)%len(participants)]
 		var err error
 		if isFunded {
-			_, err = api.Deposit(t.Context(), &pb.FundsRequest{Ledger: ledgers[index], Participant: debtor, Amount: amount, RequestId: id})
+			_, err = api.Deposit(t.Context(),
+				&pb.FundsRequest{Ledger: ledgers[index], Participant: debtor, Amount: amount, RequestId: id})
 		}
 		if err == nil {
-			_, err = api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: ledgers[index], Debtor: debtor, Id: id, Creditor: creditor, Amount: amount})
+			_, err = api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: ledgers[index], Debtor: debtor,
+				Id: id, Creditor: creditor, Amount: amount})
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -68,7 +71,8 @@ func postRing(t *testing.T, api *client.Client, name string, isFunded bool, part
 func waitForCycle(t *testing.T, api *client.Client, participant string, status pb.CycleStatus) (found *pb.Cycle) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
-		for cycle, err := range api.IterateCycles(t.Context(), &pb.ListCyclesRequest{Participant: participant, Status: status}) {
+		for cycle, err := range api.IterateCycles(t.Context(),
+			&pb.ListCyclesRequest{Participant: participant, Status: status}) {
 			found = cycle
 			return err
 		}
@@ -88,7 +92,8 @@ type consoleTest struct {
 func TestConsoleInBrowser(t *testing.T) {
 	executable := findBrowser(t)
 	cluster := clustertest.Start(t, "lock_timeout=20s", "reservation_timeout=20s")
-	test := &consoleTest{browser: startBrowser(t, executable, cluster.GetGatewayAddresses()[0]), cluster: cluster, api: cluster.NewOperatorClient()}
+	test := &consoleTest{browser: startBrowser(t, executable, cluster.GetGatewayAddresses()[0]), cluster: cluster,
+		api: cluster.NewOperatorClient()}
 	postRing(t, test.api, "ring", true, []string{"alice", markupName, "carol", "dave"}, 1, 2, 2, 3)
 	postRing(t, test.api, "unfunded", false, []string{"erin", "frank"}, 1, 2)
 	test.settled = waitForCycle(t, test.api, "alice", pb.CycleStatus_CYCLE_STATUS_SETTLED)
@@ -165,7 +170,8 @@ func (c *consoleTest) checkSearch(t *testing.T) {
 }
 
 func (c *consoleTest) checkWaitingCycle(t *testing.T) {
-	_, err := c.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{RequestId: "silent", Participant: "silent", SelfLocking: new(true)})
+	_, err := c.api.ConfigureParticipant(t.Context(),
+		&pb.ConfigureParticipantRequest{RequestId: "silent", Participant: "silent", SelfLocking: new(true)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -220,7 +226,8 @@ func (c *consoleTest) checkOutages(t *testing.T) {
 	c.waitForText(t, `No quorum on coordinator shard 1`, `(?s)(conserved.*){2}`)
 	c.saveScreenshot(t, "overview-coordinators-down")
 	c.openRoute(t, "/participant?id=alice")
-	c.waitForText(t, `Incomplete: ledger 2 did not answer`, `Incomplete: coordinator shard 1 did not answer`, `mandate\s+1,234\.56`)
+	c.waitForText(t, `Incomplete: ledger 2 did not answer`, `Incomplete: coordinator shard 1 did not answer`,
+		`mandate\s+1,234\.56`)
 	c.openRoute(t, "/attention")
 	c.waitForText(t, `OVERDUE escrows\s+Incomplete: ledger 2.*\s+Unknown`, `IN_DOUBT cycles`)
 	c.saveScreenshot(t, "attention")
@@ -229,7 +236,8 @@ func (c *consoleTest) checkOutages(t *testing.T) {
 	c.waitForText(t, `conserved`)
 	_, restartGateway := c.cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=partition]")))
-	c.waitForText(t, `The gateway does not answer\. The grey data is ([6-9]\S*|\d\d) s old`, `Result unknown`, `conserved`)
+	c.waitForText(t, `The gateway does not answer\. The grey data is ([6-9]\S*|\d\d) s old`, `Result unknown`,
+		`conserved`)
 	c.saveScreenshot(t, "overview-gateway-down")
 	const countSegments = `document.querySelectorAll('path.line')[2].getAttribute('d').split('M').length`
 	segmentCount := evaluateScript[int](t, c.browser, countSegments)

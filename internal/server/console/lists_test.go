@@ -20,7 +20,8 @@ func (c *consoleTest) checkSearchPaging(t *testing.T) {
 	request := &pb.PostObligationsRequest{}
 	for index := range 130 {
 		request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
-			Ledger: uint32(1 + index/65), Debtor: fmt.Sprintf("debtor-%03d", index), Id: "INV-1", Creditor: "utility", Amount: 1,
+			Ledger: uint32(1 + index/65), Debtor: fmt.Sprintf("debtor-%03d", index), Id: "INV-1", Creditor: "utility",
+			Amount: 1,
 		})
 	}
 	requireSuccess(t)(c.api.PostObligations(t.Context(), request))
@@ -63,10 +64,12 @@ func (c *consoleTest) checkSuspendedPayee(t *testing.T) {
 func (c *consoleTest) checkOldCycles(t *testing.T) {
 	request := &pb.SubmitCyclesRequest{}
 	for index := range 1100 {
-		request.Submissions = append(request.Submissions, newSubmission(fmt.Sprint("later-", index), "unfunded", "erin", "frank"))
+		request.Submissions = append(request.Submissions,
+			newSubmission(fmt.Sprint("later-", index), "unfunded", "erin", "frank"))
 	}
 	requireSuccess(t)(c.api.SubmitCycles(t.Context(), request))
-	for _, route := range []string{"/participant?id=alice", "/obligation?ledger=1&debtor=alice&id=ring-0", "/cycles?status=settled"} {
+	for _, route := range []string{"/participant?id=alice", "/obligation?ledger=1&debtor=alice&id=ring-0",
+		"/cycles?status=settled"} {
 		c.openRoute(t, "/cycles?status=refused")
 		c.waitForText(t, `50 shown`, `a payer lacked funds`)
 		c.openRoute(t, route)
@@ -84,7 +87,8 @@ func (c *consoleTest) checkAuditor(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.openRoute(t, "token="+token)
-	for route, pattern := range map[string]string{"/": `conserved`, "/obligation?ledger=1&debtor=mill&id=rent-1": `Remainder`} {
+	for route, pattern := range map[string]string{"/": `conserved`,
+		"/obligation?ledger=1&debtor=mill&id=rent-1": `Remainder`} {
 		c.waitForText(t, `inspector · auditor`)
 		c.openRoute(t, route)
 		c.waitForText(t, pattern)

@@ -33,7 +33,8 @@ func TestConsoleWithShortRetention(t *testing.T) {
 
 // checkFirstScreen alters a status response for the conservation gap, which no fault can cause.
 func (c *consoleTest) checkFirstScreen(t *testing.T) {
-	requireSuccess(t)(c.api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "pause", Ledger: 3, Paused: true}))
+	requireSuccess(t)(c.api.PauseLedger(t.Context(),
+		&pb.PauseLedgerRequest{RequestId: "pause", Ledger: 3, Paused: true}))
 	evaluateScript[bool](t, c.browser, `window.originalFetch = fetch;
 		window.fetch = async (url, options) => {
 			const response = await originalFetch(url, options);
@@ -89,7 +90,8 @@ func (c *consoleTest) checkExpiredHistory(t *testing.T) {
 
 func (c *consoleTest) checkFailedSessionCall(t *testing.T) {
 	// The query string makes the entry module run again.
-	evaluateScript[bool](t, c.browser, `window.fetch = () => Promise.reject(new TypeError()); import('./main.js?2'); true`)
+	evaluateScript[bool](t, c.browser,
+		`window.fetch = () => Promise.reject(new TypeError()); import('./main.js?2'); true`)
 	c.waitForText(t, `The gateway does not answer\. Retrying\.`)
 	evaluateScript[bool](t, c.browser, `window.fetch = originalFetch; true`)
 	c.waitForText(t, `· operator`, `Obligation old-0`)

@@ -124,7 +124,8 @@ func getNextScanPosition(
 	next := &pagePosition{}
 	for _, scan := range scans {
 		if scan.err != nil || len(scan.token) > 0 {
-			next.token = protowire.AppendBytes(protowire.AppendVarint(next.token, uint64(scan.shard.number)), scan.token)
+			next.token = protowire.AppendBytes(protowire.AppendVarint(next.token, uint64(scan.shard.number)),
+				scan.token)
 		}
 	}
 	return next, nil

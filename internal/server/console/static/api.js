@@ -9,7 +9,8 @@ const MAX_CALLS_PER_PAGE = 16;
 
 /** The field that holds the items of each list method. */
 const ITEM_FIELDS = {
-  ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments', ListPositions: 'positions',
+  ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments',
+    ListPositions: 'positions',
 };
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */
@@ -50,7 +51,8 @@ export function getErrorMessage(error) {
   const message = error instanceof Error ? error.message : String(error);
   if (hasErrorCode(error, 'unauthenticated')) {
     const cause = message.match(/expired|revoked/)?.[0];
-    return cause ? `This token is ${cause}. Ask the operator for a new one.` : 'This is not a token of this network. Check that it was copied whole.';
+    return cause ? `This token is ${cause}. Ask the operator for a new one.`
+      : 'This is not a token of this network. Check that it was copied whole.';
   }
   if (hasErrorCode(error, 'permission_denied')) {
     return 'Your token does not give access to this.';

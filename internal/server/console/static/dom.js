@@ -115,9 +115,11 @@ export function createTable(columns, rows, emptyText = 'None.') {
     return createMutedText(emptyText);
   }
   const attributes = columns.map((column) => ({class: column.isNumeric ? 'numeric' : ''}));
-  const header = createElement('tr', {}, ...columns.map((column, index) => createElement('th', attributes[index], column.title)));
+  const header = createElement('tr', {},
+    ...columns.map((column, index) => createElement('th', attributes[index], column.title)));
   const body = rows.map((row) => createElement('tr', {},
-    ...columns.map((column, index) => createElement('td', {...attributes[index], 'data-title': column.title}, ...[column.getCell(row) ?? '–'].flat()))));
+    ...columns.map((column, index) => createElement('td', {...attributes[index], 'data-title': column.title},
+      ...[column.getCell(row) ?? '–'].flat()))));
   return createElement('div', {class: 'scroll'},
     createElement('table', {}, createElement('thead', {}, header), createElement('tbody', {}, ...body)));
 }

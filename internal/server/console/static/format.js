@@ -95,7 +95,8 @@ export function shortenText(text, maxLength, others) {
   if (characters.length <= maxLength) {
     return text;
   }
-  const differenceIndex = Math.max(0, ...others.map((other) => characters.findIndex((character, index) => character !== [...other][index])));
+  const differenceIndex = Math.max(0,
+    ...others.map((other) => characters.findIndex((character, index) => character !== [...other][index])));
   if (differenceIndex < maxLength - 1) {
     return `${characters.slice(0, maxLength - 1).join('')}…`;
   }

@@ -29,7 +29,8 @@ const PAGES = new Map([
 ]);
 
 function createHomePage() {
-  return isParticipant() ? createParticipantPage(new URLSearchParams({id: session.identity.subject})) : createOverviewPage();
+  return isParticipant() ? createParticipantPage(new URLSearchParams({id: session.identity.subject}))
+    : createOverviewPage();
 }
 
 function signOut() {
@@ -39,10 +40,12 @@ function signOut() {
 
 /** @param {string} message Why the last token was refused, if one was. */
 function showSignIn(message) {
-  const input = createElement('input', {type: 'password', name: 'token', required: '', autocomplete: 'off', 'aria-label': 'Token', placeholder: 'Bearer token'});
+  const input = createElement('input', {type: 'password', name: 'token', required: '', autocomplete: 'off',
+    'aria-label': 'Token', placeholder: 'Bearer token'});
   const form = createElement('form', {class: 'card sign-in'},
     createElement('div', {}, createElement('h1', {}, 'Cervane console')),
-    createElement('p', {class: 'muted'}, 'Paste a token from ', createElement('code', {}, 'cervane token issue'), '. It stays in this tab.'),
+    createElement('p', {class: 'muted'}, 'Paste a token from ', createElement('code', {}, 'cervane token issue'),
+      '. It stays in this tab.'),
     message !== '' && createNotice('bad', message),
     input,
     createElement('button', {class: 'primary'}, 'Sign in'));
@@ -57,7 +60,8 @@ function showSignIn(message) {
 }
 
 function createHeader() {
-  const input = createElement('input', {type: 'search', required: '', 'aria-label': 'Search', placeholder: 'Cycle, obligation or participant ID'});
+  const input = createElement('input',
+    {type: 'search', required: '', 'aria-label': 'Search', placeholder: 'Cycle, obligation or participant ID'});
   const search = createElement('form', {role: 'search'}, input);
   search.addEventListener('submit', (event) => {
     event.preventDefault();
@@ -66,7 +70,8 @@ function createHeader() {
   const signOutButton = createElement('button', {}, 'Sign out');
   signOutButton.addEventListener('click', signOut);
   return createElement('header', {},
-    createElement('span', {class: 'brand'}, createElement('img', {src: 'icon.svg', alt: '', width: 24, height: 24}), 'Cervane'),
+    createElement('span', {class: 'brand'}, createElement('img', {src: 'icon.svg', alt: '', width: 24, height: 24}),
+      'Cervane'),
     createElement('nav', {},
       createLink('', {}, isParticipant() ? 'Position' : 'Overview'),
       createLink('cycles', {}, 'Cycles'),
@@ -112,7 +117,8 @@ async function openSession() {
         showSignIn(getErrorMessage(error));
         return false;
       }
-      setChildren(document.body, [createElement('main', {}, createNotice('warning', getErrorMessage(error), ' Retrying.'))]);
+      setChildren(document.body, [createElement('main', {},
+        createNotice('warning', getErrorMessage(error), ' Retrying.'))]);
       await new Promise((resolve) => setTimeout(resolve, SESSION_RETRY_INTERVAL_MS));
     }
   }

@@ -79,7 +79,8 @@ async function readStatus() {
   // A ledger can be added to a running cluster.
   session.network.ledgers = status.ledgers.map(({description}) => description);
   if (monitor.status) {
-    const request = {selection: 'CYCLE_SELECTION_RECENT', status: 'CYCLE_STATUS_SETTLED', limit: LATENCY_SAMPLE_SIZE, allowPartial: true};
+    const request = {selection: 'CYCLE_SELECTION_RECENT', status: 'CYCLE_STATUS_SETTLED', limit: LATENCY_SAMPLE_SIZE,
+      allowPartial: true};
     const recentCycles = status.shards.some((shard) => shard.status)
       ? await callApi('ListCycles', request).then(({cycles}) => cycles, () => [])
       : [];

@@ -38,7 +38,8 @@ async function waitForRefresh(isPeriodic) {
 function changesActiveRows(content, update) {
   /** @param {Element} root */
   const getTargets = (root) => [...root.querySelectorAll('tbody a')].map((link) => link.getAttribute('href')).join();
-  return content.querySelector('tbody:hover a, tbody a:focus-visible') !== null && getTargets(content) !== getTargets(update);
+  return content.querySelector('tbody:hover a, tbody a:focus-visible') !== null &&
+    getTargets(content) !== getTargets(update);
 }
 
 /** @param {HTMLElement} container @param {Section[]} sections */

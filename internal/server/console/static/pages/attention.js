@@ -25,8 +25,10 @@ export function createAttentionPage() {
         return [createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(response))];
       },
       async () => {
-        const response = await readListPage('ListCycles', {...request, selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'});
-        const link = response.nextPageToken ? createLink('cycles', {view: 'in-flight', status: 'in-doubt'}, 'All of them') : null;
+        const response = await readListPage('ListCycles',
+          {...request, selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'});
+        const link = response.nextPageToken
+          ? createLink('cycles', {view: 'in-flight', status: 'in-doubt'}, 'All of them') : null;
         return [createCard('IN_DOUBT cycles', link, createPartialNotice(response), createCycleTable(response))];
       },
     ],

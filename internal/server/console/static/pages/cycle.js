@@ -46,15 +46,18 @@ function describePendingStep(cycle, views) {
 
 /** A refusal does not record which party of leg was suspended, so their accounts are read. @param {Leg} leg */
 async function describeSuspension({ledger, payer, payee}) {
-  const accounts = await Promise.allSettled([payer, payee].map((participant) => callApi('GetAccount', {ledger, participant})));
-  const names = accounts.flatMap((result) => (result.status === 'fulfilled' && result.value.suspended ? [result.value.participant] : []));
+  const accounts = await Promise.allSettled([payer, payee].map((participant) =>
+    callApi('GetAccount', {ledger, participant})));
+  const names = accounts.flatMap((result) =>
+    (result.status === 'fulfilled' && result.value.suspended ? [result.value.participant] : []));
   return names.length > 0 ? `Suspended now: ${names.join(', ')}.` : `That was ${payer} or ${payee}.`;
 }
 
 /** @param {Cycle} cycle @param {LegView | undefined} blocking */
 async function describeRefusal(cycle, blocking) {
   const reason = describeRefusalReason(cycle.reason);
-  const suspension = getEnumName(cycle.reason) === 'PARTICIPANT_SUSPENDED' && blocking?.leg ? ` ${await describeSuspension(blocking.leg)}` : '';
+  const suspension = getEnumName(cycle.reason) === 'PARTICIPANT_SUSPENDED' && blocking?.leg
+    ? ` ${await describeSuspension(blocking.leg)}` : '';
   return `Refused${reason && `: ${reason}`}${blocking ? `, at ${describeLeg(blocking)}` : ''}.${suspension} No money has moved.`;
 }
 
@@ -85,11 +88,14 @@ function createLegTable(views) {
     {title: 'Payer', getCell: ({leg}) => leg && createParticipantLink(leg.payer)},
     {title: 'Payee', getCell: ({leg}) => leg && createParticipantLink(leg.payee)},
     {title: 'Obligations', getCell: ({leg}) => leg?.allocations.flatMap(({obligationId, amount}, index) =>
-      [index > 0 && ', ', createObligationLink(leg.ledger, leg.payer, obligationId), ` ${formatAmount(leg.ledger, amount)}`])},
+      [index > 0 && ', ', createObligationLink(leg.ledger, leg.payer, obligationId),
+        ` ${formatAmount(leg.ledger, amount)}`])},
     {title: 'Funded by', getCell: ({leg}) => leg && (leg.setOff ? 'set-off' : 'cash')},
-    {title: 'State', getCell: ({stateName}) => (stateName === '' ? undefined : createBadge(getTone(stateName), stateName))},
+    {title: 'State', getCell: ({stateName}) =>
+      (stateName === '' ? undefined : createBadge(getTone(stateName), stateName))},
     {title: 'Held for', isNumeric: true, getCell: ({status}) =>
-      (status?.lockedAtMs && status.releasedAtMs ? formatDuration(status.releasedAtMs - status.lockedAtMs) : undefined)},
+      (status?.lockedAtMs && status.releasedAtMs ? formatDuration(status.releasedAtMs - status.lockedAtMs)
+        : undefined)},
     {title: 'Timeout', isNumeric: true, getCell: ({timeoutMs}) => formatTime(timeoutMs)},
   ], views);
 }
@@ -104,15 +110,18 @@ async function renderCycle(cycle) {
     ['Submitted', formatTime(cycle.submittedAtMs)],
     ['Finished', formatTime(cycle.finishedAtMs)],
     ['Stagger', cycle.staggerMs && formatDuration(cycle.staggerMs)],
-    ['Earlier attempts', cycle.supersededCycleIds.length > 0 && createElement('code', {}, cycle.supersededCycleIds.join(' '))],
+    ['Earlier attempts', cycle.supersededCycleIds.length > 0 &&
+      createElement('code', {}, cycle.supersededCycleIds.join(' '))],
   ]);
   return [
     createHeading(`Cycle ${cycle.submissionId}`, createStateBadge(cycle.status)),
     createNotice(getTone(getEnumName(cycle.status)), await describeStatus(cycle, views)),
     createElement('div', {class: 'columns'},
-      views.length > 0 && createCard('Payments', createMutedText('dashed: set-off, needs no cash'), drawRing(views, amountText)),
+      views.length > 0 && createCard('Payments', createMutedText('dashed: set-off, needs no cash'),
+        drawRing(views, amountText)),
       createElement('div', {class: 'stack'},
-        views.length > 0 && createCard('Timeline', createMutedText('time from submission · bar: claim window'), drawTimeline(cycle, views)),
+        views.length > 0 && createCard('Timeline', createMutedText('time from submission · bar: claim window'),
+          drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
     createCard('Legs', null, createLegTable(views)),
   ];
@@ -125,7 +134,8 @@ export function createCyclePage(parameters) {
     title: `Cycle ${id}`,
     sections: [async () => {
       const cycle = await findCycle(id);
-      return cycle ? renderCycle(cycle) : [createNotice('warning', `No cycle that you may see has the ID “${id}”. It may have expired from the history.`)];
+      return cycle ? renderCycle(cycle) : [createNotice('warning',
+        `No cycle that you may see has the ID “${id}”. It may have expired from the history.`)];
     }],
   };
 }

@@ -31,13 +31,15 @@ function bindFilter(page, parameters, control) {
  */
 function createFilter(page, parameters, name, options) {
   return bindFilter(page, parameters,
-    createElement('select', {name, 'aria-label': name}, ...options.map(([value, label]) => createElement('option', {value}, label))));
+    createElement('select', {name, 'aria-label': name},
+      ...options.map(([value, label]) => createElement('option', {value}, label))));
 }
 
 /** @param {string} page @param {URLSearchParams} parameters */
 function createParticipantFilter(page, parameters) {
   return !isParticipant() &&
-    bindFilter(page, parameters, createElement('input', {name: 'participant', 'aria-label': 'participant', placeholder: 'any participant'}));
+    bindFilter(page, parameters, createElement('input',
+      {name: 'participant', 'aria-label': 'participant', placeholder: 'any participant'}));
 }
 
 /** @param {URLSearchParams} parameters */
@@ -63,17 +65,20 @@ export function createCyclesPage(parameters) {
     selection: getEnumValue('CYCLE_SELECTION_', parameters.get('view') || 'newest-first'),
     status: getEnumValue('CYCLE_STATUS_', parameters.get('status')),
   };
-  const statuses = ['pending', 'in-doubt', 'settled', 'refused', 'refunded', 'partial'].map((name) => [name, name.replace('-', ' ')]);
+  const statuses = ['pending', 'in-doubt', 'settled', 'refused', 'refunded', 'partial'].map((name) =>
+    [name, name.replace('-', ' ')]);
   return {
     title,
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('cycles', parameters),
-      createFilter('cycles', parameters, 'view', [['', 'outcomes, newest first'], ['in-flight', 'in flight'], ['finished', 'outcomes, oldest first']]),
+      createFilter('cycles', parameters, 'view',
+        [['', 'outcomes, newest first'], ['in-flight', 'in flight'], ['finished', 'outcomes, oldest first']]),
       createFilter('cycles', parameters, 'status', [['', 'any status'], ...statuses])))],
     sections: [async () => {
       const response = await readListPage('ListCycles', request);
-      return [createPagedCard(`${response.cycles.length} shown`, {page: 'cycles', parameters}, response, createCycleTable(response))];
+      return [createPagedCard(`${response.cycles.length} shown`, {page: 'cycles', parameters}, response,
+        createCycleTable(response))];
     }],
   };
 }
@@ -93,10 +98,12 @@ export function createObligationsPage(parameters) {
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('obligations', parameters),
       createFilter('obligations', parameters, 'ledger', [['', 'every ledger'], ...ledgers]),
-      createFilter('obligations', parameters, 'state', [['', 'any state'], ...['open', 'settled', 'cancelled'].map((name) => [name, name])])))],
+      createFilter('obligations', parameters, 'state',
+        [['', 'any state'], ...['open', 'settled', 'cancelled'].map((name) => [name, name])])))],
     sections: [async () => {
       const response = await readListPage('ListObligations', request);
-      return [createPagedCard(`${response.obligations.length} shown`, {page: 'obligations', parameters}, response, createObligationTable(response))];
+      return [createPagedCard(`${response.obligations.length} shown`, {page: 'obligations', parameters}, response,
+        createObligationTable(response))];
     }],
   };
 }

@@ -44,7 +44,8 @@ async function renderPayments(key) {
       {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
       {title: 'Amount', isNumeric: true, getCell: ({amount}) => formatMoney(key.ledger, amount)},
       {title: 'Remainder after it', isNumeric: true, getCell: ({unsettled}) => formatAmount(key.ledger, unsettled)},
-      {title: 'Paid by', getCell: ({submissionId}) => (submissionId ? createLink('cycle', {id: submissionId}, submissionId) : 'direct payment')},
+      {title: 'Paid by', getCell: ({submissionId}) =>
+        (submissionId ? createLink('cycle', {id: submissionId}, submissionId) : 'direct payment')},
     ], payments, unlisted > 0n ? '' : 'None.'))];
 }
 
@@ -58,13 +59,15 @@ async function renderExplanation(key) {
       {title: 'Payer', getCell: ({payer}) => createParticipantLink(payer)},
       {title: 'Payee', getCell: ({payee}) => createParticipantLink(payee)},
       {title: 'Owed', isNumeric: true, getCell: ({ledger, remainder}) => formatAmount(ledger, remainder)},
-      {title: 'Available funds', isNumeric: true, getCell: ({ledger, availableFunds}) => formatAmount(ledger, availableFunds)},
+      {title: 'Available funds', isNumeric: true, getCell: ({ledger, availableFunds}) =>
+        formatAmount(ledger, availableFunds)},
     ], explanation.cycle))];
 }
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createObligationPage(parameters) {
-  const key = {ledger: Number(parameters.get('ledger')), debtor: parameters.get('debtor') ?? '', id: parameters.get('id') ?? ''};
+  const key = {ledger: Number(parameters.get('ledger')), debtor: parameters.get('debtor') ?? '',
+    id: parameters.get('id') ?? ''};
   const renderActions = createActionRenderer(key);
   async function renderObligation() {
     const obligation = await callApi('GetObligation', key);
@@ -76,5 +79,6 @@ export function createObligationPage(parameters) {
       renderActions(obligation),
     ];
   }
-  return {title: `Obligation ${key.id}`, sections: [renderObligation, () => renderExplanation(key), () => renderPayments(key)]};
+  return {title: `Obligation ${key.id}`,
+    sections: [renderObligation, () => renderExplanation(key), () => renderPayments(key)]};
 }

@@ -39,7 +39,8 @@ function formatTotal(groups, getValue) {
 /** @param {ClusterStatus} cluster */
 function listProblems({ledgers, shards, finders}) {
   const gaps = ledgers.flatMap(({description: {ledger}, status}) =>
-    (status && getSupplyGap(status) !== 0n ? [`by ${formatMoney(ledger, getSupplyGap(status))} on ledger ${ledger}`] : []));
+    (status && getSupplyGap(status) !== 0n ? [`by ${formatMoney(ledger, getSupplyGap(status))} on ledger ${ledger}`]
+      : []));
   const pausedLedgers = ledgers.filter(({status}) => status?.paused).map(({description}) => description.ledger);
   const silentNodes = [
     ...[...ledgers, ...shards].flatMap(({replicas}) => replicas.filter(({reachable}) => !reachable)),
@@ -49,21 +50,26 @@ function listProblems({ledgers, shards, finders}) {
   const silentLedgers = ledgers.filter(({status}) => !status).map(({description}) => description.ledger);
   const silentShards = shards.filter(({status}) => !status).map(({shard}) => shard);
   return [
-    gaps.length > 0 && createNotice('bad', `Balances plus escrow differ from the supply ${gaps.join(', ')}. Run cervane audit.`),
+    gaps.length > 0 && createNotice('bad',
+      `Balances plus escrow differ from the supply ${gaps.join(', ')}. Run cervane audit.`),
     silentLedgers.length > 0 && createNotice('bad',
       `No quorum on ${formatList('ledger', silentLedgers)}. New cycles with a leg there are refused, and the totals below leave it out.`),
     silentShards.length > 0 && createNotice('bad',
       `No quorum on ${formatList('coordinator shard', silentShards)}. The ledgers claim or refund its cycles by themselves.`),
-    inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatCount(inDoubtCount)}. `, createLink('attention', {}, 'List them')),
+    inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatCount(inDoubtCount)}. `,
+      createLink('attention', {}, 'List them')),
     silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),
-    pausedLedgers.length > 0 && createNotice('warning', `New cycles are paused on ${formatList('ledger', pausedLedgers)}.`),
-    finders.length > 0 && !finders.some(({status}) => status?.active) && createNotice('warning', 'No finder is active, so no new cycles are found.'),
+    pausedLedgers.length > 0 && createNotice('warning',
+      `New cycles are paused on ${formatList('ledger', pausedLedgers)}.`),
+    finders.length > 0 && !finders.some(({status}) => status?.active) &&
+      createNotice('warning', 'No finder is active, so no new cycles are found.'),
   ];
 }
 
 /** @param {string} label @param {string} value @param {Child} note @param {string} [tone] */
 function createTile(label, value, note, tone = '') {
-  return createElement('section', {class: 'card'}, createMutedText(label), createElement('strong', {class: tone}, value), createMutedText(note));
+  return createElement('section', {class: 'card'}, createMutedText(label),
+    createElement('strong', {class: tone}, value), createMutedText(note));
 }
 
 /** @param {number | undefined} value @param {(value: number) => string} format */
@@ -79,10 +85,13 @@ function createTiles({ledgers, shards}) {
     createTile('Cycles settled', formatSample(latest?.settled, formatCount), 'per second'),
     createTile('Obligations discharged', formatSample(latest?.discharged, formatCount), 'per second'),
     createTile('Settlement latency', formatSample(latest?.p99Ms, formatDuration), 'p99, from submission'),
-    createTile('Cycles in flight', formatTotal(shards, (status) => status.inFlightCount), createLink('cycles', {view: 'in-flight'}, 'list')),
-    createTile('Open obligations', formatTotal(ledgers, (status) => status.openObligationCount), createLink('obligations', {state: 'open'}, 'list')),
+    createTile('Cycles in flight', formatTotal(shards, (status) => status.inFlightCount),
+      createLink('cycles', {view: 'in-flight'}, 'list')),
+    createTile('Open obligations', formatTotal(ledgers, (status) => status.openObligationCount),
+      createLink('obligations', {state: 'open'}, 'list')),
     createTile('Overdue escrows', overdueText,
-      createLink('attention', {}, `cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}`), overdueText === '0' ? '' : 'bad'));
+      createLink('attention', {}, `cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}`),
+        overdueText === '0' ? '' : 'bad'));
 }
 
 function createCharts() {
@@ -135,5 +144,6 @@ async function renderCluster() {
 
 /** @returns {Page} */
 export function createOverviewPage() {
-  return {title: 'Overview', controls: [session.network.faultInjection && isOperator() && createFaultControls()], sections: [renderFaults, renderCluster]};
+  return {title: 'Overview', controls: [session.network.faultInjection && isOperator() && createFaultControls()],
+    sections: [renderFaults, renderCluster]};
 }

@@ -18,12 +18,16 @@ async function renderPosition(filter) {
   const response = await readListPage('ListPositions', filter);
   return [createCard('Position', null, createPartialNotice(response), createTable([
     {title: 'Ledger', getCell: ({ledger}) => ledger},
-    {title: 'Net', isNumeric: true, getCell: ({ledger, net, isCapped}) => (isCapped ? 'too large' : formatMoney(ledger, net))},
-    {title: 'Owes', isNumeric: true, getCell: ({ledger, payable}) => formatAmount(ledger, BigInt(payable.due) + BigInt(payable.notDue))},
+    {title: 'Net', isNumeric: true, getCell: ({ledger, net, isCapped}) =>
+      (isCapped ? 'too large' : formatMoney(ledger, net))},
+    {title: 'Owes', isNumeric: true, getCell: ({ledger, payable}) =>
+      formatAmount(ledger, BigInt(payable.due) + BigInt(payable.notDue))},
     {title: 'Due now', isNumeric: true, getCell: ({ledger, payable}) => formatAmount(ledger, payable.due)},
-    {title: 'Is owed', isNumeric: true, getCell: ({ledger, receivable}) => formatAmount(ledger, BigInt(receivable.due) + BigInt(receivable.notDue))},
+    {title: 'Is owed', isNumeric: true, getCell: ({ledger, receivable}) =>
+      formatAmount(ledger, BigInt(receivable.due) + BigInt(receivable.notDue))},
     {title: 'Open debts', isNumeric: true, getCell: ({ledger, payable, receivable}) => createLink('obligations',
-      {participant: filter.participant, ledger: String(ledger), state: 'open'}, formatCount(payable.obligationCount + receivable.obligationCount))},
+      {participant: filter.participant, ledger: String(ledger), state: 'open'},
+        formatCount(payable.obligationCount + receivable.obligationCount))},
   ], response.positions, getEmptyText(response, 'No open debts.')))];
 }
 
@@ -31,21 +35,25 @@ async function renderPosition(filter) {
 async function renderAccounts(filter) {
   const response = await readListPage('ListAccounts', filter);
   return [createCard('Accounts', null, createPartialNotice(response), createAccountTable(response),
-    response.accounts.length > 0 && createStatementForm(filter.participant, response.accounts.map(({ledger}) => ledger)))];
+    response.accounts.length > 0 && createStatementForm(filter.participant,
+      response.accounts.map(({ledger}) => ledger)))];
 }
 
 /** @param {Filter} filter */
 async function renderCycles(filter) {
-  const response = await readListPage('ListCycles', {...filter, selection: 'CYCLE_SELECTION_NEWEST_FIRST', limit: PREVIEW_SIZE});
+  const response = await readListPage('ListCycles',
+    {...filter, selection: 'CYCLE_SELECTION_NEWEST_FIRST', limit: PREVIEW_SIZE});
   return [createCard('Latest cycles', createLink('cycles', {participant: filter.participant}, 'All cycles'),
     createPartialNotice(response), createCycleTable(response))];
 }
 
 /** @param {Filter} filter */
 async function renderObligations(filter) {
-  const response = await readListPage('ListObligations', {...filter, state: 'OBLIGATION_STATE_OPEN', limit: OBLIGATION_PREVIEW_SIZE});
+  const response = await readListPage('ListObligations',
+    {...filter, state: 'OBLIGATION_STATE_OPEN', limit: OBLIGATION_PREVIEW_SIZE});
   return [createCard(`Open obligations: ${response.nextPageToken ? 'the first ' : ''}${response.obligations.length}`,
-    createLink('obligations', {participant: filter.participant}, 'All obligations'), createPartialNotice(response), createObligationTable(response))];
+    createLink('obligations', {participant: filter.participant}, 'All obligations'), createPartialNotice(response),
+      createObligationTable(response))];
 }
 
 /** @param {Filter} filter */

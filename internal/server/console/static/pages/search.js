@@ -18,11 +18,14 @@ export function createSearchPage(parameters) {
       return [createCard('Cycles', null, createCycleTable({cycles: cycle ? [cycle] : []}))];
     },
     async () => {
-      const response = await ignoreMissing(readListPage('ListObligations', {id, ...getPageRequest(parameters)})) ?? {obligations: []};
-      return [createPagedCard(`Obligations: ${response.obligations.length} shown`, {page: 'search', parameters}, response, createObligationTable(response))];
+      const response = await ignoreMissing(readListPage('ListObligations',
+        {id, ...getPageRequest(parameters)})) ?? {obligations: []};
+      return [createPagedCard(`Obligations: ${response.obligations.length} shown`, {page: 'search', parameters},
+        response, createObligationTable(response))];
     },
     async () => {
-      const response = await ignoreMissing(callApi('ListAccounts', {participant: id, allowPartial: true})) ?? {accounts: []};
+      const response = await ignoreMissing(callApi('ListAccounts',
+        {participant: id, allowPartial: true})) ?? {accounts: []};
       return [createCard('Participants', null, createPartialNotice(response), createAccountTable(response))];
     },
   ];

@@ -40,13 +40,16 @@ export function createActionRenderer(key) {
   }
 
   function createPaymentForm() {
-    const input = createElement('input', {name: 'amount', required: '', inputmode: 'decimal', autocomplete: 'off', 'aria-label': 'Amount', placeholder: 'Amount'});
-    const form = createElement('form', {class: 'row'}, input, createElement('button', {name: 'pay', class: 'primary'}, 'Pay from my balance'));
+    const input = createElement('input', {name: 'amount', required: '', inputmode: 'decimal', autocomplete: 'off',
+      'aria-label': 'Amount', placeholder: 'Amount'});
+    const form = createElement('form', {class: 'row'}, input,
+      createElement('button', {name: 'pay', class: 'primary'}, 'Pay from my balance'));
     form.addEventListener('submit', (event) => {
       event.preventDefault();
       const amount = parseAmount(key.ledger, input.value);
       if (amount === undefined) {
-        notice = createNotice('bad', `“${input.value}” is not a positive amount in this currency. Use digits and a decimal point.`);
+        notice = createNotice('bad',
+          `“${input.value}” is not a positive amount in this currency. Use digits and a decimal point.`);
         requestRefresh();
         return;
       }
@@ -62,8 +65,10 @@ export function createActionRenderer(key) {
     const isDebtor = obligation.debtor === session.identity.subject;
     const isHeld = isDebtor ? obligation.heldByDebtor : obligation.heldByCreditor;
     const holdButton = isHeld
-      ? createButton('release', 'Release my hold', () => sendRequest('HoldObligation', {release: true}, 'Your hold is released.'))
-      : createButton('hold', 'Hold', () => sendRequest('HoldObligation', {}, 'The debt is on hold, and joins no new cycle.'));
+      ? createButton('release', 'Release my hold', () =>
+        sendRequest('HoldObligation', {release: true}, 'Your hold is released.'))
+      : createButton('hold', 'Hold', () =>
+        sendRequest('HoldObligation', {}, 'The debt is on hold, and joins no new cycle.'));
     return isParticipant() && (isOpen || notice !== null) && createCard('Actions', null,
       isOpen && createElement('div', {class: 'row'}, isDebtor && createPaymentForm(), holdButton),
       notice instanceof Node && notice.cloneNode(true));

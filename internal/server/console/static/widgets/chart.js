@@ -48,17 +48,20 @@ function drawSeries(series, samples, maximum) {
  * @param {(value: number) => string} formatValue
  */
 export function createChart(title, samples, seriesList, formatValue) {
-  const maximum = getAxisMaximum(Math.max(0, ...seriesList.flatMap((series) => samples.map((sample) => series.getValue(sample) ?? 0))));
+  const maximum = getAxisMaximum(Math.max(0,
+    ...seriesList.flatMap((series) => samples.map((sample) => series.getValue(sample) ?? 0))));
   const grid = [0, 0.5, 1].flatMap((share) => {
     const y = PLOT.bottom - (PLOT.bottom - PLOT.top) * share;
     return [
       createSvgElement('line', {class: 'grid', x1: PLOT.left, x2: PLOT.right, y1: y, y2: y}),
-      createSvgElement('text', {class: 'muted', x: PLOT.left - 6, y: y + 4, 'text-anchor': 'end'}, formatValue(maximum * share)),
+      createSvgElement('text', {class: 'muted', x: PLOT.left - 6, y: y + 4, 'text-anchor': 'end'},
+        formatValue(maximum * share)),
     ];
   });
   const legend = createElement('span', {class: 'row'},
     ...seriesList.map((series) => createElement('span', {class: `legend ${series.tone}`}, series.name)));
-  return createCard(title, legend, createSvgElement('svg', {class: 'figure', viewBox: '0 0 416 152', role: 'img', 'aria-label': title},
+  return createCard(title, legend, createSvgElement('svg',
+    {class: 'figure', viewBox: '0 0 416 152', role: 'img', 'aria-label': title},
     ...grid,
     createSvgElement('text', {class: 'muted', x: PLOT.left, y: 149}, `${getSpanMs(samples) / 1000} s ago`),
     createSvgElement('text', {class: 'muted', x: PLOT.right, y: 149, 'text-anchor': 'end'}, 'now'),

@@ -50,7 +50,8 @@ async function injectFault(request, description) {
 
 /** Lists the faults of this tab that have not ended. */
 export function renderFaults() {
-  return [...faults.values()].filter(({endMs}) => endMs > Date.now()).map(({description, state, endMs, errorMessage}) => {
+  return [...faults.values()].filter(({endMs}) => endMs > Date.now()).map(({description, state, endMs, errorMessage}) =>
+    {
     const texts = {
       requested: 'requested.',
       active: `ends in ${Math.ceil((endMs - Date.now()) / 1000)} s.`,
@@ -69,5 +70,6 @@ export function createFaultControls() {
   duration.selectedIndex = 1;
   const buttons = ACTIONS.map(([action, label]) => createButton(action, label, () => injectFault(
     {action, target: target.value, durationMs: Number(duration.value)}, `${label} ${target.selectedOptions[0].text}`)));
-  return createElement('section', {class: 'row'}, createElement('h2', {}, 'Inject a fault'), target, duration, ...buttons);
+  return createElement('section', {class: 'row'}, createElement('h2', {}, 'Inject a fault'), target, duration,
+    ...buttons);
 }

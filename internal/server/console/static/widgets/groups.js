@@ -34,7 +34,8 @@ function createHealthBadge({replicas, status}) {
   if (!status) {
     return createBadge('bad', 'no quorum');
   }
-  return replicas.every((replica) => replica.reachable && !replica.fenced) ? createBadge('good', 'healthy') : createBadge('warning', 'degraded');
+  return replicas.every((replica) => replica.reachable && !replica.fenced) ? createBadge('good', 'healthy')
+    : createBadge('warning', 'degraded');
 }
 
 /** @param {LedgerInfo} ledger */
@@ -48,16 +49,20 @@ function createSupplyBadge({description, status}) {
 export function createLedgerTable(cluster) {
   return createTable([
     {title: 'Ledger', getCell: ({description}) => [`${description.ledger} `, createMutedText(description.currency)]},
-    {title: 'State', getCell: (ledger) => [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused')]},
+    {title: 'State', getCell: (ledger) =>
+      [createHealthBadge(ledger), ledger.status?.paused && createBadge('warning', 'paused')]},
     {title: 'Replicas', getCell: ({replicas}) => replicas.map(createReplicaBadge)},
     {title: 'Supply', getCell: createSupplyBadge},
-    {title: 'Clock (UTC)', getCell: ({status}) => status && [`${formatClock(status.timeMs)} `, createMutedText(formatOffset(status.timeMs - cluster.timeMs))]},
+    {title: 'Clock (UTC)', getCell: ({status}) => status &&
+      [`${formatClock(status.timeMs)} `, createMutedText(formatOffset(status.timeMs - cluster.timeMs))]},
     {title: 'Commit delay', isNumeric: true, getCell: ({description}) => formatDuration(description.commitDelayMs)},
     {title: 'Watcher lag', isNumeric: true, getCell: ({status, watcherLagMs}) => status &&
-      (watcherLagMs >= HIGH_LAG_MS ? createBadge('warning', formatDuration(watcherLagMs)) : formatDuration(watcherLagMs))},
+      (watcherLagMs >= HIGH_LAG_MS ? createBadge('warning', formatDuration(watcherLagMs))
+        : formatDuration(watcherLagMs))},
     {title: 'Open debts', isNumeric: true, getCell: ({status}) => status && formatCount(status.openObligationCount)},
     {title: 'Escrows', isNumeric: true, getCell: ({status}) => status && formatCount(status.lockedLegCount)},
-    {title: 'In escrow', isNumeric: true, getCell: ({description, status}) => status && formatAmount(description.ledger, status.escrowTotal)},
+    {title: 'In escrow', isNumeric: true, getCell: ({description, status}) => status &&
+      formatAmount(description.ledger, status.escrowTotal)},
   ], cluster.ledgers);
 }
 
@@ -80,9 +85,11 @@ export function createFinderTable(cluster) {
       if (!status) {
         return createBadge('bad', 'down');
       }
-      return status.active ? createBadge('good', status.idle ? 'active, idle' : 'active') : createBadge('neutral', 'standby');
+      return status.active ? createBadge('good', status.idle ? 'active, idle' : 'active')
+        : createBadge('neutral', 'standby');
     }},
     {title: 'Open debts', isNumeric: true, getCell: ({status}) => status && formatCount(status.openObligationCount)},
-    {title: 'Searches due', isNumeric: true, getCell: ({status}) => (status?.active ? formatCount(status.pendingSearchCount) : undefined)},
+    {title: 'Searches due', isNumeric: true, getCell: ({status}) =>
+      (status?.active ? formatCount(status.pendingSearchCount) : undefined)},
   ], cluster.finders, 'This cluster has no finder.');
 }

@@ -33,7 +33,8 @@ export function createPagedCard(title, {page, parameters}, response, table) {
   const navigation = createElement('span', {class: 'row'},
     createMutedText(`as of ${formatClock(Date.now())} UTC`),
     createButton('refresh', 'Refresh', requestRefresh),
-    token !== '' && createPageLink(previousTokens.get(token) ?? '', previousTokens.has(token) ? 'Previous page' : 'First page'),
+    token !== '' && createPageLink(previousTokens.get(token) ?? '', previousTokens.has(token) ? 'Previous page'
+      : 'First page'),
     nextToken !== '' && createPageLink(nextToken, 'Next page'));
   return createCard(title, navigation, createPartialNotice(response), table);
 }

@@ -18,7 +18,8 @@ function quoteCsvText(text) {
 async function readStatementCsv(participant, ledger, date) {
   const fromMs = Date.parse(date);
   // 0 means now, for a day that has not ended.
-  const request = {participant, ledger, fromMs, untilMs: fromMs + DAY_MS > Date.now() ? 0 : fromMs + DAY_MS, limit: PAGE_SIZE};
+  const request = {participant, ledger, fromMs, untilMs: fromMs + DAY_MS > Date.now() ? 0 : fromMs + DAY_MS,
+    limit: PAGE_SIZE};
   const pages = [await callApi('GetStatement', request)];
   for (let pageToken = pages[0].nextPageToken; pageToken; pageToken = pages[pages.length - 1].nextPageToken) {
     pages.push(await callApi('GetStatement', {pageToken}));
@@ -42,9 +43,11 @@ async function readStatementCsv(participant, ledger, date) {
 /** @param {string} participant @param {number[]} ledgers */
 export function createStatementForm(participant, ledgers) {
   const today = new Date().toISOString().slice(0, 10);
-  const date = createElement('input', {type: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'});
+  const date = createElement('input',
+    {type: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'});
   const ledger = createElement('select', {'aria-label': 'Ledger'},
-    ...ledgers.map((value) => createElement('option', {value}, `ledger ${value} · ${session.network.ledgers[value - 1].currency}`)));
+    ...ledgers.map((value) => createElement('option', {value},
+      `ledger ${value} · ${session.network.ledgers[value - 1].currency}`)));
   const form = createElement('form', {class: 'row'}, createMutedText('Day (UTC)'), date, ledger,
     createElement('button', {name: 'statement'}, 'Download statement'));
   form.addEventListener('input', () => date.setCustomValidity(''));
@@ -52,7 +55,8 @@ export function createStatementForm(participant, ledgers) {
     event.preventDefault();
     const download = `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`;
     try {
-      const href = URL.createObjectURL(new Blob([await readStatementCsv(participant, Number(ledger.value), date.value)], {type: 'text/csv'}));
+      const href = URL.createObjectURL(new Blob([await readStatementCsv(participant, Number(ledger.value), date.value)],
+        {type: 'text/csv'}));
       createElement('a', {href, download}).click();
       URL.revokeObjectURL(href);
     } catch (error) {

@@ -72,11 +72,13 @@ export function createCycleTable(response) {
   return createTable([
     {title: 'Submission', getCell: (cycle) => createLink('cycle', {id: cycle.submissionId}, cycle.submissionId)},
     {title: 'Status', getCell: (cycle) => createStateBadge(cycle.status)},
-    {title: 'Reason', getCell: (cycle) => (cycle.awaitedLedgers.length > 0 ? `awaits ${formatList('ledger', cycle.awaitedLedgers)}` : describeRefusalReason(cycle.reason))},
+    {title: 'Reason', getCell: (cycle) => (cycle.awaitedLedgers.length > 0
+      ? `awaits ${formatList('ledger', cycle.awaitedLedgers)}` : describeRefusalReason(cycle.reason))},
     {title: 'Amount', isNumeric: true, getCell: formatCycleAmount},
     {title: 'Hops', isNumeric: true, getCell: (cycle) => cycle.hopCount},
     {title: 'Submitted', isNumeric: true, getCell: (cycle) => formatTime(cycle.submittedAtMs)},
-    {title: 'Duration', isNumeric: true, getCell: (cycle) => (cycle.finishedAtMs === 0 ? undefined : formatDuration(cycle.finishedAtMs - cycle.submittedAtMs))},
+    {title: 'Duration', isNumeric: true, getCell: (cycle) =>
+      (cycle.finishedAtMs === 0 ? undefined : formatDuration(cycle.finishedAtMs - cycle.submittedAtMs))},
   ], response.cycles, getEmptyText(response));
 }
 
@@ -92,7 +94,8 @@ export function createObligationTable(response) {
     {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
     {title: 'Settled', isNumeric: true, getCell: ({ledger, settled}) => formatAmount(ledger, settled)},
     {title: 'Cancelled', isNumeric: true, getCell: ({ledger, cancelled}) => formatAmount(ledger, cancelled)},
-    {title: 'Remainder', isNumeric: true, getCell: (obligation) => formatAmount(obligation.ledger, getRemainder(obligation))},
+    {title: 'Remainder', isNumeric: true, getCell: (obligation) =>
+      formatAmount(obligation.ledger, getRemainder(obligation))},
     {title: 'Posted', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs)},
   ], response.obligations, getEmptyText(response));
 }
@@ -102,12 +105,14 @@ export function createAccountTable(response) {
   return createTable([
     {title: 'Participant', getCell: ({participant}) => createParticipantLink(participant)},
     {title: 'Ledger', getCell: ({ledger}) => ledger},
-    {title: 'State', getCell: ({suspended}) => (suspended ? createBadge('warning', 'suspended') : createBadge('good', 'active'))},
+    {title: 'State', getCell: ({suspended}) =>
+      (suspended ? createBadge('warning', 'suspended') : createBadge('good', 'active'))},
     {title: 'Legs locked by', getCell: ({selfLocking}) => (selfLocking ? 'its agent' : 'mandate')},
     {title: 'Balance', isNumeric: true, getCell: ({ledger, balance}) => formatMoney(ledger, balance)},
     {title: 'Reserved', isNumeric: true, getCell: ({ledger, reserved}) => formatAmount(ledger, reserved)},
     {title: 'In escrow', isNumeric: true, getCell: ({ledger, escrowed}) => formatAmount(ledger, escrowed)},
-    {title: 'Escrow cap', isNumeric: true, getCell: ({ledger, escrowCap}) => (escrowCap === '0' ? undefined : formatAmount(ledger, escrowCap))},
+    {title: 'Escrow cap', isNumeric: true, getCell: ({ledger, escrowCap}) =>
+      (escrowCap === '0' ? undefined : formatAmount(ledger, escrowCap))},
   ], response.accounts, getEmptyText(response));
 }
 
