@@ -13,7 +13,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Imports point one way: base < settlement, netting < replication < server < operator < lab.
+      # Imports point one way: base < settlement, netting < replication < migration < server < operator < lab.
       # replication/machine is the contract that settlement implements. Tests may import any layer.
       rules:
         base:
@@ -42,12 +42,16 @@ linters:
             - {pkg: github.com/cervane/cervane/internal/base/heap, desc: performs I/O}
             - {pkg: github.com/cervane/cervane/internal/replication/replica, desc: performs I/O}
             - {pkg: github.com/cervane/cervane/internal/replication/storage, desc: performs I/O}
+        below-migration:
+          files: ["**/internal/base/**", "**/internal/settlement/**", "**/internal/netting/**", "**/internal/replication/**", "**/internal/api/**", "**/client/**", "!$test"]
+          deny:
+            - {pkg: github.com/cervane/cervane/internal/migration, desc: a higher layer}
         below-server:
-          files: ["**/internal/base/**", "**/internal/settlement/**", "**/internal/netting/**", "**/internal/replication/**", "**/internal/api/**", "**/client/**", "**/proto/**", "!$test"]
+          files: ["**/internal/base/**", "**/internal/settlement/**", "**/internal/netting/**", "**/internal/replication/**", "**/internal/migration/**", "**/internal/api/**", "**/client/**", "**/proto/**", "!$test"]
           deny:
             - {pkg: github.com/cervane/cervane/internal/server, desc: a higher layer}
         below-operator:
-          files: ["**/internal/base/**", "**/internal/settlement/**", "**/internal/netting/**", "**/internal/replication/**", "**/internal/api/**", "**/internal/server/**", "**/client/**", "**/proto/**", "!$test"]
+          files: ["**/internal/base/**", "**/internal/settlement/**", "**/internal/netting/**", "**/internal/replication/**", "**/internal/migration/**", "**/internal/api/**", "**/internal/server/**", "**/client/**", "**/proto/**", "!$test"]
           deny:
             - {pkg: github.com/cervane/cervane/internal/operator, desc: a higher layer}
         below-lab:
