@@ -47,3 +47,8 @@ postings/s on 4 ledgers and 8 cores, `first_timeout=6s`, and the shard stopped f
 |---|---|---|
 | Before | 360,000 when the run was stopped | Not within 12 s |
 | After | 11,803 | After 6 s |
+
+Still open: one chaos run on 8 cores (`--seed 9122`, scarce funds, every process killed twice) delivered 18,000 outcomes 12 s or
+more late. The guess was that the driver, which derived each late abort's outcome again every 200 ms, was saturated. It now
+derives only after new answers, but the earlier code also ended 32,000 cycles within 3 s of a 10 s outage. In those profiles the
+largest cost was the audit's own `GetCycle` polls, half of ledger 1's CPU, and the failed run's audit was 26 s behind.
