@@ -134,7 +134,9 @@ func testOpenLegPages(t *testing.T, f *fixture) {
 		submission := f.prepareCycle(t, id, 5, 2, 3)
 		f.withdrawMandate(t, id+"-0")
 		go func() { _, _ = f.operator.SubmitCycle(ctx, submission) }()
-		f.waitForLeg(t, id+"-0", pb.LegState_LEG_STATE_RESERVED)
+		// The first attempt is cancelled as soon as it meets a payer without a mandate.
+		for f.waitForLeg(t, id+"-0", pb.LegState_LEG_STATE_RESERVED).Terms.Attempt == 0 {
+		}
 	}
 	var actual []string
 	for request := (&pb.ListOpenLegsRequest{Ledger: 2, Limit: 2}); len(actual) == 0 || request.PageToken != ""; {
