@@ -180,15 +180,16 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 		}
 		return
 	}
-	acknowledgedIndex := g.reference.acknowledgedIndex
+	// Any member that has applied an entry may have shown it to a client, on a stream.
+	visibleIndex := g.reference.index
 	g.callWithRetries(client.process, g.drawLeader, func(server *member, reply func([]byte)) {
 		barrier := func(err error) {
 			if err != nil {
 				return
 			}
 			server.runAfter(0, func() {
-				if index := server.applier.GetPosition().Index; index < acknowledgedIndex {
-					g.world.failRun("S11", "%s reads at index=%d after index=%d was acknowledged", server.name, index, acknowledgedIndex)
+				if index := server.applier.GetPosition().Index; index < visibleIndex {
+					g.world.failRun("S11", "%s reads at index=%d after a member applied index=%d", server.name, index, visibleIndex)
 				}
 				reply(server.runQuery(client.role, payload))
 			})

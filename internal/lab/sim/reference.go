@@ -33,12 +33,11 @@ type reference struct {
 	// observe receives each entry, its responses and its record of each stream.
 	observe func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte)
 
-	index             uint64
-	timeMS            int64
-	acknowledgedIndex uint64
-	entryDigests      map[uint64]uint64
-	stateDigests      map[uint64]uint64
-	leaderByTerm      map[uint64]*incarnationState
+	index        uint64
+	timeMS       int64
+	entryDigests map[uint64]uint64
+	stateDigests map[uint64]uint64
+	leaderByTerm map[uint64]*incarnationState
 	// entryTimesMS is indexed by log index.
 	entryTimesMS []int64
 }
@@ -128,7 +127,6 @@ func (r *reference) getTimeMSAt(index uint64) int64 {
 
 func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
 	w := r.group.world
-	r.acknowledgedIndex = max(r.acknowledgedIndex, m.applier.GetPosition().Index)
 	if elapsed := w.now - arrivedAt; elapsed < r.group.config.CommitDelay {
 		w.failRun("commit delay", "%s acknowledges after %s, expected at least %s", m.name, elapsed, r.group.config.CommitDelay)
 	}

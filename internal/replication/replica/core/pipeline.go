@@ -20,6 +20,8 @@ type pipeline struct {
 	// earliestDueAt stands in for the holds of the entries that were on disk.
 	earliestDueAt time.Duration
 	committed     []*raftpb.Entry
+	// receivedIndex is that of the last entry that Raft has added to committed.
+	receivedIndex uint64
 	// lastAppliedAt is when FinishTasks last reported an entry.
 	lastAppliedAt time.Duration
 }

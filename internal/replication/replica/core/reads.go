@@ -15,7 +15,9 @@ const maxPendingReads = 4096
 //
 // A confirmed read runs after the entries that have been released, not after all
 // that are committed: an entry that still waits out its commit delay has not
-// taken effect, and has been acknowledged to nobody.
+// taken effect, and has been acknowledged to nobody. It does wait for the committed
+// entries that Raft withholds, as it does until they are on this member's disk: a
+// follower may have applied and streamed those.
 type reads struct {
 	waiting, confirming, confirmed []ReadBarrier
 
@@ -23,6 +25,8 @@ type reads struct {
 	context    []byte
 	term       uint64
 	roundCount uint64
+	// commitIndex was committed when the round of the confirmed reads began.
+	commitIndex uint64
 }
 
 // AddReadBarrier admits barrier or returns ErrNotLeader or ErrOverloaded.
@@ -49,6 +53,9 @@ func (c *Core) issueReads() {
 	if len(r.waiting) == 0 || len(r.confirming) > 0 || !c.leadership.isReady || c.state.RaftState != raft.StateLeader {
 		return
 	}
+	if len(r.confirmed) > 0 && c.pipeline.receivedIndex < r.commitIndex {
+		return // Another round would keep raising commitIndex.
+	}
 	r.confirming, r.waiting = r.waiting, nil
 	r.roundCount++
 	r.context = binary.LittleEndian.AppendUint64(nil, r.roundCount)
@@ -59,11 +66,12 @@ func (c *Core) confirmReads(readState raft.ReadState) {
 	r := &c.reads
 	if bytes.Equal(readState.RequestCtx, r.context) {
 		r.confirmed, r.confirming = append(r.confirmed, r.confirming...), nil
+		r.commitIndex = readState.Index
 	}
 }
 
 func (c *Core) releaseReads() {
-	if len(c.reads.confirmed) > 0 {
+	if len(c.reads.confirmed) > 0 && c.pipeline.receivedIndex >= c.reads.commitIndex {
 		c.output.Tasks = append(c.output.Tasks, Task{kind: taskRead, reads: c.reads.confirmed})
 		c.reads.confirmed = nil
 	}

@@ -58,7 +58,10 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.holdEntries(ready.Entries)
 		c.exclusions.appendEntries(ready.Entries, c.hardState.GetCommit())
 	}
-	c.pipeline.committed = append(c.pipeline.committed, ready.CommittedEntries...)
+	if count := len(ready.CommittedEntries); count > 0 {
+		c.pipeline.committed = append(c.pipeline.committed, ready.CommittedEntries...)
+		c.pipeline.receivedIndex = ready.CommittedEntries[count-1].GetIndex()
+	}
 	for _, readState := range ready.ReadStates {
 		c.confirmReads(readState)
 	}
