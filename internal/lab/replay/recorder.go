@@ -152,9 +152,12 @@ func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
 			r.activeUntilMS = nowMS
 			r.latency.addDuration(nowMS - scheduledMS)
 			r.secondLatency.addDuration(nowMS - scheduledMS)
-			submittedMS := cycle.SubmittedAtMs - r.startMS.Load()
-			r.findingLatency.addDuration(submittedMS - scheduledMS)
-			r.settlingLatency.addDuration(nowMS - submittedMS)
+			// An outcome that a gateway derived from the ledgers has no time of submission.
+			if cycle.SubmittedAtMs != 0 {
+				submittedMS := cycle.SubmittedAtMs - r.startMS.Load()
+				r.findingLatency.addDuration(submittedMS - scheduledMS)
+				r.settlingLatency.addDuration(nowMS - submittedMS)
+			}
 			// Selecting by scheduled time keeps the cycles that finish after the steady state.
 			if scheduledMS >= int64(r.steadyFromSecond)*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
 				r.steadyLatency.addDuration(nowMS - scheduledMS)
