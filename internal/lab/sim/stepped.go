@@ -88,7 +88,9 @@ func (s *steppedGroup) commitDueMessages() {
 
 func (s *steppedGroup) applyEntry(timeMS int64, requests ...machine.Request) [][]byte {
 	r := s.group.reference
-	entry := machine.Entry{Index: r.index + 1, TimeMS: max(r.timeMS, timeMS), Requests: requests}
+	entry := machine.Entry{
+		Version: machine.NewestVersion, Index: r.index + 1, TimeMS: max(r.timeMS, timeMS), Requests: requests,
+	}
 	_, _ = s.cluster.world.entropy.Read(entry.Entropy[:]) // ChaCha8 never fails.
 	responses, records := r.executeEntry(&entry)
 	if notices := records[machine.StreamNotices]; s.ledger != 0 && notices != nil {

@@ -116,7 +116,7 @@ func (f *fixture) executeCommand(ledgerID uint32, caller machine.Role, command *
 	target.index++
 	request := machine.Request{Caller: caller,
 		Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
-	entry := &machine.Entry{Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS,
+	entry := &machine.Entry{Version: machine.NewestVersion, Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS,
 		Requests: []machine.Request{request}, NeedsResponses: true}
 	var response pb.LedgerResponse
 	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)

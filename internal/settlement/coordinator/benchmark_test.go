@@ -76,7 +76,9 @@ func BenchmarkLeader(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	shard, entry := coordinator.NewMachine(1), &machine.Entry{TimeMS: 1, NeedsResponses: true}
+	shard, entry := coordinator.NewMachine(1), &machine.Entry{
+		Version: machine.NewestVersion, TimeMS: 1, NeedsResponses: true,
+	}
 	driver := coordinator.NewDriver(settings.BuildCoordinatorConfig(), shard.BeginChanges(nil), 0)
 	var unanswered [responseDelayEntries][]*coordinator.Call
 	var machineTime, driverTime time.Duration

@@ -194,7 +194,9 @@ func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
 
 func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
 	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{SubmissionId: "cycle"})}
-	entry := &machine.Entry{Index: 1, NeedsResponses: true, Requests: []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(request)}}}
+	entry := &machine.Entry{
+		Version: machine.NewestVersion, Index: 1, NeedsResponses: true, Requests: []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(request)}},
+	}
 	response := &pb.CoordinatorResponse{}
 	if err := response.UnmarshalVT(memory.NewHistory().Apply(coordinator.NewMachine(1), entry)[0]); err != nil {
 		t.Fatal(err)

@@ -30,7 +30,7 @@ func TestApplyAllocatesNothingForEachItem(t *testing.T) {
 		}
 		deposit := &pb.TransferCommand{RequestId: fmt.Sprint(round), Payer: swap.Issuer, Payee: "alice", Amount: cycleCount}
 		entries = append(entries, &machine.Entry{
-			Index: uint64(round + 1), TimeMS: startMS, NeedsResponses: true,
+			Version: machine.NewestVersion, Index: uint64(round + 1), TimeMS: startMS, NeedsResponses: true,
 			Requests: []machine.Request{buildRequest(append(posts, deposit)), buildRequest(reserves), buildRequest(claims)},
 		})
 	}

@@ -26,7 +26,9 @@ type storedLedger struct {
 func (l *storedLedger) applyStoredTraffic(b *testing.B) {
 	requests := []machine.Request{l.drawPosts(postsPerEntry), l.drawReserves(), l.takeClaims()}
 	l.entryCount += len(requests)
-	entry := &machine.Entry{Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: requests}
+	entry := &machine.Entry{
+		Version: machine.NewestVersion, Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: requests,
+	}
 	l.store.History.BeginEntry(entry.Index, entry.TimeMS, 0)
 	l.applyTime += measureThreadTime(func() { l.Apply(entry, l.store.History) })
 	l.storeTime += measureThreadTime(func() { require.NoError(b, l.store.History.EndEntry()) })

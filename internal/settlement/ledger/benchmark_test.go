@@ -89,7 +89,9 @@ func (l *largeLedger) getTimeMS() int64 { return startMS + int64(l.entryCount/3)
 // applyRequest returns the processor time that the calling thread has spent in Apply.
 func (l *largeLedger) applyRequest(request machine.Request) time.Duration {
 	l.entryCount++
-	entry := &machine.Entry{Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: []machine.Request{request}}
+	entry := &machine.Entry{
+		Version: machine.NewestVersion, Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: []machine.Request{request},
+	}
 	return measureThreadTime(func() { l.Apply(entry, discardingHistory{}) })
 }
 

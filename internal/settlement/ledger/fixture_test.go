@@ -60,7 +60,9 @@ func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
 	return f.history.Apply(
 		f.ledger,
-		&machine.Entry{Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true},
+		&machine.Entry{
+			Version: machine.NewestVersion, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
+		},
 	)
 }
 

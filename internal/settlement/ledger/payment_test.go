@@ -80,7 +80,9 @@ func TestOnlyAnOperatorPaysForASuspendedDebtor(t *testing.T) {
 func TestRestoredLedgerRefusesPaymentsUntilResumed(t *testing.T) {
 	f := newFundedFixture(t)
 	f.index++
-	f.history.Apply(f.ledger, &machine.Entry{Index: f.index, TimeMS: f.timeMS, FollowsRestore: true})
+	f.history.Apply(f.ledger, &machine.Entry{
+		Version: machine.NewestVersion, Index: f.index, TimeMS: f.timeMS, FollowsRestore: true,
+	})
 	f.expectCode(buildPayment("pay", "x", 0), pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
 	f.requireAccepted(&pb.SetPausedCommand{RequestId: "resume", Paused: true, ResumePayments: true})
 	f.requireAccepted(buildPayment("pay", "x", 0))

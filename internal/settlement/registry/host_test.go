@@ -61,7 +61,7 @@ func newRegistration(names ...string) machine.Request {
 }
 
 func applyRequests(host *registry.Host, requests ...machine.Request) [][]byte {
-	return host.Apply(&machine.Entry{Requests: requests, NeedsResponses: true}, nil)
+	return host.Apply(&machine.Entry{Version: machine.NewestVersion, Requests: requests, NeedsResponses: true}, nil)
 }
 
 func decodeResult(t *testing.T, encoded []byte) *pb.RegistryResult {
@@ -109,7 +109,9 @@ func TestHostRoutesRequestsInOrder(t *testing.T) {
 	if string(responses[1]) != "x" || string(responses[3]) != "y" || string(primary.state) != "xy" {
 		t.Errorf("responses=%q and primary state=%q, expected x and y", responses, primary.state)
 	}
-	host.Apply(&machine.Entry{Requests: []machine.Request{newRegistration("carol")}}, nil)
+	host.Apply(&machine.Entry{
+		Version: machine.NewestVersion, Requests: []machine.Request{newRegistration("carol")},
+	}, nil)
 	expectMatches(t, findMembers(t, host, "carol", "dave"), "carol", "")
 }
 

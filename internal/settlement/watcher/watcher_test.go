@@ -28,7 +28,9 @@ func TestWatermarkRecoversFromLostRelay(t *testing.T) {
 		{name: "lagging relay", lag: 600 * time.Millisecond, expectedWatermarkMS: 4400},
 	}
 	for index, step := range steps {
-		entry := &machine.Entry{Index: uint64(index + 1), TimeMS: int64(index+1) * 1000, NeedsResponses: true}
+		entry := &machine.Entry{
+			Version: machine.NewestVersion, Index: uint64(index + 1), TimeMS: int64(index+1) * 1000, NeedsResponses: true,
+		}
 		sourceHistory.Apply(source, entry)
 		query := relayer.BuildQuery(sourceID, destination.GetWatermarkMS(sourceID), step.lag)
 		answer, err := source.Query(machine.Request{Caller: machine.RoleLedger, Payload: query})(sourceHistory.GetReader())
