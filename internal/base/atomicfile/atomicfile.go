@@ -5,7 +5,6 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -48,30 +47,4 @@ func renameDurably(oldPath, newPath string) error {
 		return err
 	}
 	return errors.Join(parent.Sync(), parent.Close())
-}
-
-// CreateDirectory creates a directory that is empty or absent. fill works in a
-// temporary one, so that a failure leaves nothing behind.
-func CreateDirectory(directory string, fill func(staging string) error) error {
-	directory, err := filepath.Abs(directory)
-	if err != nil {
-		return err
-	}
-	if entries, err := os.ReadDir(directory); len(entries) > 0 {
-		return fmt.Errorf("directory %s is not empty", directory)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(directory), 0o700); err != nil {
-		return err
-	}
-	staging, err := os.MkdirTemp(filepath.Dir(directory), "."+filepath.Base(directory)+".")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(staging)
-	if err := fill(staging); err != nil {
-		return err
-	}
-	return renameDurably(staging, directory)
 }

@@ -34,6 +34,7 @@ If it holds a cluster already, that cluster restarts with its data and settings.
 			if options.Directory = location.getPath(); filepath.Base(options.Directory) == config.ClusterFileName {
 				options.Directory = filepath.Dir(options.Directory)
 			}
+			options.HasTrueClocks = !options.EnableFaults
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			return runLocalCluster(command, options)
 		},
@@ -41,7 +42,7 @@ If it holds a cluster already, that cluster restarts with its data and settings.
 	addOverrideFlag(command, &options.Overrides)
 	flags := command.Flags()
 	flags.Uint16Var(&options.APIPort, "port", 0, "`port` of the public API (default: a free one)")
-	flags.BoolVar(&options.EnableFaults, "enable-faults", false, "accept injected faults (for tests only)")
+	flags.BoolVar(&options.EnableFaults, "enable-faults", false, "accept injected faults, and skew a new cluster's clocks (for tests)")
 	flags.BoolVar(&options.EnablePprof, "enable-pprof", false, "serve /debug/pprof on each node's metrics address")
 	return command
 }

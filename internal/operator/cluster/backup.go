@@ -60,7 +60,7 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		defer group.Close()
 		job.groups = append(job.groups, group)
 	}
-	return job.manifest, atomicfile.CreateDirectory(directory, func(staging string) error {
+	return job.manifest, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
 		if err := job.exportSnapshots(ctx, staging, maxPause); err != nil {
 			return err
 		}

@@ -36,14 +36,14 @@ type Deployment struct {
 }
 
 // Initialize writes the files of a new cluster into a directory that is empty or
-// absent. Overrides change the standard profile, which gets a second gateway.
+// absent. Overrides change the standard profile, which gets a second gateway and true clocks.
 func Initialize(directory string, deployment Deployment, overrides []string) (*config.Cluster, error) {
-	settings, err := config.NewSettings(append([]string{"gateway_count=2"}, overrides...)...)
+	settings, err := config.NewSettings(slices.Concat([]string{"gateway_count=2"}, trueClockOverrides, overrides)...)
 	if err != nil {
 		return nil, err
 	}
 	cluster := newCluster(settings)
-	return cluster, atomicfile.CreateDirectory(directory, func(staging string) error {
+	return cluster, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
 		return deployment.writeFiles(newLayout(staging), cluster)
 	})
 }

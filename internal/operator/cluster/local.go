@@ -33,6 +33,8 @@ type Options struct {
 	// Overrides are "KEY=VALUE" changes to the standard profile, or to the
 	// settings of the existing cluster.
 	Overrides []string
+	// HasTrueClocks leaves the standard profile's injected clock skew out of a new cluster.
+	HasTrueClocks bool
 	// APIPort fixes the port of the first gateway; 0 selects a free one.
 	APIPort uint16
 	// Executable is the cervane binary; the default is the running program.

@@ -16,10 +16,13 @@ import (
 
 const lockFileName = "supervisor.lock"
 
+// trueClockOverrides remove the skew that the standard profile injects. Timeouts keep their margin for real errors.
+var trueClockOverrides = []string{"max_clock_skew=0s", "clock_skew_margin=2s"}
+
 // prepareDirectory locks the directory, and writes the files of a new cluster
 // or updates those of an existing one.
 func (l *Local) prepareDirectory(layout layout) error {
-	cluster, isNew, err := loadOrDescribeCluster(layout, l.options.Overrides)
+	cluster, isNew, err := loadOrDescribeCluster(layout, l.options)
 	if err != nil {
 		return err
 	}
@@ -68,9 +71,13 @@ func writeLocalFiles(layout layout, cluster *config.Cluster, isNew bool) (err er
 	return cluster.Save(layout.clusterFile)
 }
 
-func loadOrDescribeCluster(layout layout, overrides []string) (cluster *config.Cluster, isNew bool, err error) {
+func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Cluster, isNew bool, err error) {
+	overrides := options.Overrides
 	cluster, err = config.LoadCluster(layout.clusterFile)
 	if errors.Is(err, fs.ErrNotExist) {
+		if options.HasTrueClocks {
+			overrides = slices.Concat(trueClockOverrides, overrides)
+		}
 		settings, err := config.NewSettings(overrides...)
 		return newCluster(settings), true, err
 	}

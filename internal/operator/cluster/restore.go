@@ -45,7 +45,7 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 	if err != nil {
 		return nil, err
 	}
-	return cluster, atomicfile.CreateDirectory(directory, func(staging string) error {
+	return cluster, atomicfile.CreateDirectory(directory, config.ClusterFileName, func(staging string) error {
 		layout := newLayout(staging)
 		var err error
 		if len(deployment.Hosts) > 0 {
