@@ -1224,7 +1224,9 @@ type SubmitResult struct {
 	// Set if the submission was not accepted. A refusal is an outcome, not an error.
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The outcome, or IN_DOUBT.
-	Cycle         *Cycle `protobuf:"bytes,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Cycle *Cycle `protobuf:"bytes,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// True if the shard already had a submission with this ID and content.
+	Duplicate     bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1280,13 @@ func (x *SubmitResult) GetCycle() *Cycle {
 		return x.Cycle
 	}
 	return nil
+}
+
+func (x *SubmitResult) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
 }
 
 type SubmitCyclesResponse struct {
@@ -1829,6 +1838,8 @@ type ListPaymentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payments      []*ObligationPayment   `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// On the last page: the sum of the earlier payments, which have expired from history.
+	ExpiredAmount int64 `protobuf:"varint,3,opt,name=expired_amount,json=expiredAmount,proto3" json:"expired_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1875,6 +1886,13 @@ func (x *ListPaymentsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListPaymentsResponse) GetExpiredAmount() int64 {
+	if x != nil {
+		return x.ExpiredAmount
+	}
+	return 0
 }
 
 type ListPositionsRequest struct {
@@ -2847,9 +2865,11 @@ type StreamParticipantEventsRequest struct {
 	// of such a ledger has no events and reports where it starts.
 	FromTip bool `protobuf:"varint,3,opt,name=from_tip,json=fromTip,proto3" json:"from_tip,omitempty"`
 	// Empty selects every ledger.
-	Ledgers       []uint32 `protobuf:"varint,4,rep,packed,name=ledgers,proto3" json:"ledgers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ledgers []uint32 `protobuf:"varint,4,rep,packed,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// If not 0, from_tip applies only up to this ledger, so that one that was added later starts at genesis.
+	LastFromTipLedger uint32 `protobuf:"varint,5,opt,name=last_from_tip_ledger,json=lastFromTipLedger,proto3" json:"last_from_tip_ledger,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StreamParticipantEventsRequest) Reset() {
@@ -2908,6 +2928,13 @@ func (x *StreamParticipantEventsRequest) GetLedgers() []uint32 {
 		return x.Ledgers
 	}
 	return nil
+}
+
+func (x *StreamParticipantEventsRequest) GetLastFromTipLedger() uint32 {
+	if x != nil {
+		return x.LastFromTipLedger
+	}
+	return 0
 }
 
 type StreamLedgerEventsRequest struct {
@@ -4297,10 +4324,12 @@ func (x *ConfigureParticipantRequest) GetCurrency() string {
 }
 
 type ConfigureParticipantResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The ledgers on which an earlier request with the same ID produced the account in this response.
+	DuplicateLedgers []uint32 `protobuf:"varint,5,rep,packed,name=duplicate_ledgers,json=duplicateLedgers,proto3" json:"duplicate_ledgers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfigureParticipantResponse) Reset() {
@@ -4336,6 +4365,13 @@ func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ConfigureParticipantResponse) GetDuplicateLedgers() []uint32 {
+	if x != nil {
+		return x.DuplicateLedgers
 	}
 	return nil
 }
@@ -4420,7 +4456,9 @@ func (x *PauseLedgerRequest) GetResumePayments() bool {
 }
 
 type PauseLedgerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True if an earlier request had the same ID, so that this one changed nothing.
+	Duplicate     bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4453,6 +4491,13 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *PauseLedgerResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
 }
 
 type IssueTokenRequest struct {
@@ -5111,11 +5156,12 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x12WriteBatchResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.cervane.v1.WriteResultR\aresults\"T\n" +
 	"\x13SubmitCyclesRequest\x12=\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\"v\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\"\x94\x01\n" +
 	"\fSubmitResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12'\n" +
-	"\x05cycle\x18\x03 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\"J\n" +
+	"\x05cycle\x18\x03 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\x12\x1c\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"J\n" +
 	"\x14SubmitCyclesResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.cervane.v1.SubmitResultR\aresults\"Q\n" +
 	"\x0fGetCycleRequest\x12#\n" +
@@ -5157,10 +5203,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"y\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\xa0\x01\n" +
 	"\x14ListPaymentsResponse\x129\n" +
 	"\bpayments\x18\x01 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd3\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x0eexpired_amount\x18\x03 \x01(\x03R\rexpiredAmount\"\xd3\x01\n" +
 	"\x14ListPositionsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
@@ -5237,12 +5284,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"notAfterMs\x12#\n" +
 	"\rsubmission_id\x18\x04 \x01(\tR\fsubmissionId\"8\n" +
 	"\vLegResponse\x12)\n" +
-	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\x9b\x02\n" +
+	"\x04legs\x18\x01 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\"\xcc\x02\n" +
 	"\x1eStreamParticipantEventsRequest\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12a\n" +
 	"\rafter_cursors\x18\x02 \x03(\v2<.cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntryR\fafterCursors\x12\x19\n" +
 	"\bfrom_tip\x18\x03 \x01(\bR\afromTip\x12\x18\n" +
-	"\aledgers\x18\x04 \x03(\rR\aledgers\x1a?\n" +
+	"\aledgers\x18\x04 \x03(\rR\aledgers\x12/\n" +
+	"\x14last_from_tip_ledger\x18\x05 \x01(\rR\x11lastFromTipLedger\x1a?\n" +
 	"\x11AfterCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
@@ -5348,9 +5396,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +
-	"\v_escrow_cap\"O\n" +
+	"\v_escrow_cap\"|\n" +
 	"\x1cConfigureParticipantResponse\x12/\n" +
-	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\"\xb9\x01\n" +
+	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
+	"\x11duplicate_ledgers\x18\x05 \x03(\rR\x10duplicateLedgers\"\xb9\x01\n" +
 	"\x12PauseLedgerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -5358,8 +5407,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
 	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
-	"\t_lease_ms\"\x15\n" +
-	"\x13PauseLedgerResponse\"\xb2\x01\n" +
+	"\t_lease_ms\"3\n" +
+	"\x13PauseLedgerResponse\x12\x1c\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"\xb2\x01\n" +
 	"\x11IssueTokenRequest\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +

@@ -2761,11 +2761,13 @@ type LedgerQueryResult struct {
 	EventBatches  []*LedgerEventBatch `protobuf:"bytes,10,rep,name=event_batches,json=eventBatches,proto3" json:"event_batches,omitempty"`
 	Statement     *Statement          `protobuf:"bytes,11,opt,name=statement,proto3" json:"statement,omitempty"`
 	// A journal batch with every account, the nettable amount of every pair that has one, and the pause.
-	DebtGraph             []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
-	AccountNames          []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
-	Payments              []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
-	Position              *Position            `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
-	CounterpartyPositions []*Position          `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
+	DebtGraph    []byte               `protobuf:"bytes,12,opt,name=debt_graph,json=debtGraph,proto3" json:"debt_graph,omitempty"`
+	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
+	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
+	// With the last page of payments: the sum of those that have expired from history.
+	ExpiredPaymentAmount  int64       `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
+	Position              *Position   `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	CounterpartyPositions []*Position `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2898,6 +2900,13 @@ func (x *LedgerQueryResult) GetPayments() []*ObligationPayment {
 		return x.Payments
 	}
 	return nil
+}
+
+func (x *LedgerQueryResult) GetExpiredPaymentAmount() int64 {
+	if x != nil {
+		return x.ExpiredPaymentAmount
+	}
+	return 0
 }
 
 func (x *LedgerQueryResult) GetPosition() *Position {
@@ -3580,7 +3589,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xc2\x06\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf8\x06\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3597,7 +3606,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"debt_graph\x18\f \x01(\fR\tdebtGraph\x12#\n" +
 	"\raccount_names\x18\x14 \x03(\tR\faccountNames\x129\n" +
-	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x120\n" +
+	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x124\n" +
+	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +

@@ -2553,6 +2553,13 @@ func (m *LedgerQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ExpiredPaymentAmount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredPaymentAmount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.CounterpartyPositions) > 0 {
 		for iNdEx := len(m.CounterpartyPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CounterpartyPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4311,6 +4318,9 @@ func (m *LedgerQueryResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpiredPaymentAmount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredPaymentAmount))
 	}
 	if m.CompleteFromMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteFromMs))
@@ -11141,6 +11151,25 @@ func (m *LedgerQueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredPaymentAmount", wireType)
+			}
+			m.ExpiredPaymentAmount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredPaymentAmount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CompleteFromMs", wireType)

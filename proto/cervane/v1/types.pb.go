@@ -790,7 +790,9 @@ type Position struct {
 	// Receivable minus payable, due or not.
 	Net int64 `protobuf:"varint,5,opt,name=net,proto3" json:"net,omitempty"`
 	// True if a sum reaches 2^63 - 1. Sums then stop at that value, and net is 0.
-	IsCapped      bool `protobuf:"varint,6,opt,name=is_capped,json=isCapped,proto3" json:"is_capped,omitempty"`
+	IsCapped bool `protobuf:"varint,6,opt,name=is_capped,json=isCapped,proto3" json:"is_capped,omitempty"`
+	// Set if is_capped is true.
+	Exact         *ExactPosition `protobuf:"bytes,7,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +869,142 @@ func (x *Position) GetIsCapped() bool {
 	return false
 }
 
+func (x *Position) GetExact() *ExactPosition {
+	if x != nil {
+		return x.Exact
+	}
+	return nil
+}
+
+// ExactPosition has the sums of a Position without their limit, as decimal integers of minor units.
+type ExactPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payable       *ExactDebtTotals       `protobuf:"bytes,1,opt,name=payable,proto3" json:"payable,omitempty"`
+	Receivable    *ExactDebtTotals       `protobuf:"bytes,2,opt,name=receivable,proto3" json:"receivable,omitempty"`
+	Net           string                 `protobuf:"bytes,3,opt,name=net,proto3" json:"net,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExactPosition) Reset() {
+	*x = ExactPosition{}
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExactPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExactPosition) ProtoMessage() {}
+
+func (x *ExactPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExactPosition.ProtoReflect.Descriptor instead.
+func (*ExactPosition) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExactPosition) GetPayable() *ExactDebtTotals {
+	if x != nil {
+		return x.Payable
+	}
+	return nil
+}
+
+func (x *ExactPosition) GetReceivable() *ExactDebtTotals {
+	if x != nil {
+		return x.Receivable
+	}
+	return nil
+}
+
+func (x *ExactPosition) GetNet() string {
+	if x != nil {
+		return x.Net
+	}
+	return ""
+}
+
+type ExactDebtTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Due           string                 `protobuf:"bytes,1,opt,name=due,proto3" json:"due,omitempty"`
+	NotDue        string                 `protobuf:"bytes,2,opt,name=not_due,json=notDue,proto3" json:"not_due,omitempty"`
+	Held          string                 `protobuf:"bytes,3,opt,name=held,proto3" json:"held,omitempty"`
+	Pending       string                 `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExactDebtTotals) Reset() {
+	*x = ExactDebtTotals{}
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExactDebtTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExactDebtTotals) ProtoMessage() {}
+
+func (x *ExactDebtTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExactDebtTotals.ProtoReflect.Descriptor instead.
+func (*ExactDebtTotals) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExactDebtTotals) GetDue() string {
+	if x != nil {
+		return x.Due
+	}
+	return ""
+}
+
+func (x *ExactDebtTotals) GetNotDue() string {
+	if x != nil {
+		return x.NotDue
+	}
+	return ""
+}
+
+func (x *ExactDebtTotals) GetHeld() string {
+	if x != nil {
+		return x.Held
+	}
+	return ""
+}
+
+func (x *ExactDebtTotals) GetPending() string {
+	if x != nil {
+		return x.Pending
+	}
+	return ""
+}
+
 // Account holds one participant's funds on one ledger. Its free funds are balance - reserved.
 type Account struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +1027,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1039,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[4]
+	mi := &file_cervane_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1052,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Account) GetLedger() uint32 {
@@ -996,7 +1134,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1146,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[5]
+	mi := &file_cervane_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1159,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockRecord) GetMissCount() uint32 {
@@ -1056,7 +1194,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1206,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[6]
+	mi := &file_cervane_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1219,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Allocation) GetObligationId() string {
@@ -1114,7 +1252,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1264,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[7]
+	mi := &file_cervane_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1277,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Leg) GetLedger() uint32 {
@@ -1201,7 +1339,7 @@ type SwapTerms struct {
 
 func (x *SwapTerms) Reset() {
 	*x = SwapTerms{}
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1351,7 @@ func (x *SwapTerms) String() string {
 func (*SwapTerms) ProtoMessage() {}
 
 func (x *SwapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[8]
+	mi := &file_cervane_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1364,7 @@ func (x *SwapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapTerms.ProtoReflect.Descriptor instead.
 func (*SwapTerms) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwapTerms) GetHashlock() []byte {
@@ -1311,7 +1449,7 @@ type LegStatus struct {
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1461,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[9]
+	mi := &file_cervane_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1474,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LegStatus) GetLegIndex() uint32 {
@@ -1407,7 +1545,7 @@ type CycleSubmission struct {
 
 func (x *CycleSubmission) Reset() {
 	*x = CycleSubmission{}
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1557,7 @@ func (x *CycleSubmission) String() string {
 func (*CycleSubmission) ProtoMessage() {}
 
 func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[10]
+	mi := &file_cervane_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1570,7 @@ func (x *CycleSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSubmission.ProtoReflect.Descriptor instead.
 func (*CycleSubmission) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CycleSubmission) GetSubmissionId() string {
@@ -1506,7 +1644,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1656,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_types_proto_msgTypes[11]
+	mi := &file_cervane_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1669,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cycle) GetSubmissionId() string {
@@ -1684,7 +1822,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\anot_due\x18\x02 \x01(\x03R\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\x03R\x04held\x12\x18\n" +
 	"\apending\x18\x04 \x01(\x03R\apending\x12)\n" +
-	"\x10obligation_count\x18\x05 \x01(\x04R\x0fobligationCount\"\xdf\x01\n" +
+	"\x10obligation_count\x18\x05 \x01(\x04R\x0fobligationCount\"\x90\x02\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x120\n" +
@@ -1693,7 +1831,19 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"receivable\x18\x04 \x01(\v2\x16.cervane.v1.DebtTotalsR\n" +
 	"receivable\x12\x10\n" +
 	"\x03net\x18\x05 \x01(\x03R\x03net\x12\x1b\n" +
-	"\tis_capped\x18\x06 \x01(\bR\bisCapped\"\xae\x02\n" +
+	"\tis_capped\x18\x06 \x01(\bR\bisCapped\x12/\n" +
+	"\x05exact\x18\a \x01(\v2\x19.cervane.v1.ExactPositionR\x05exact\"\x95\x01\n" +
+	"\rExactPosition\x125\n" +
+	"\apayable\x18\x01 \x01(\v2\x1b.cervane.v1.ExactDebtTotalsR\apayable\x12;\n" +
+	"\n" +
+	"receivable\x18\x02 \x01(\v2\x1b.cervane.v1.ExactDebtTotalsR\n" +
+	"receivable\x12\x10\n" +
+	"\x03net\x18\x03 \x01(\tR\x03net\"j\n" +
+	"\x0fExactDebtTotals\x12\x10\n" +
+	"\x03due\x18\x01 \x01(\tR\x03due\x12\x17\n" +
+	"\anot_due\x18\x02 \x01(\tR\x06notDue\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\tR\x04held\x12\x18\n" +
+	"\apending\x18\x04 \x01(\tR\apending\"\xae\x02\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -1852,7 +2002,7 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),          // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),    // 1: cervane.v1.ObligationState
@@ -1863,34 +2013,39 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(*Obligation)(nil),      // 6: cervane.v1.Obligation
 	(*DebtTotals)(nil),      // 7: cervane.v1.DebtTotals
 	(*Position)(nil),        // 8: cervane.v1.Position
-	(*Account)(nil),         // 9: cervane.v1.Account
-	(*LockRecord)(nil),      // 10: cervane.v1.LockRecord
-	(*Allocation)(nil),      // 11: cervane.v1.Allocation
-	(*Leg)(nil),             // 12: cervane.v1.Leg
-	(*SwapTerms)(nil),       // 13: cervane.v1.SwapTerms
-	(*LegStatus)(nil),       // 14: cervane.v1.LegStatus
-	(*CycleSubmission)(nil), // 15: cervane.v1.CycleSubmission
-	(*Cycle)(nil),           // 16: cervane.v1.Cycle
+	(*ExactPosition)(nil),   // 9: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil), // 10: cervane.v1.ExactDebtTotals
+	(*Account)(nil),         // 11: cervane.v1.Account
+	(*LockRecord)(nil),      // 12: cervane.v1.LockRecord
+	(*Allocation)(nil),      // 13: cervane.v1.Allocation
+	(*Leg)(nil),             // 14: cervane.v1.Leg
+	(*SwapTerms)(nil),       // 15: cervane.v1.SwapTerms
+	(*LegStatus)(nil),       // 16: cervane.v1.LegStatus
+	(*CycleSubmission)(nil), // 17: cervane.v1.CycleSubmission
+	(*Cycle)(nil),           // 18: cervane.v1.Cycle
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
 	7,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
 	7,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	10, // 4: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	11, // 5: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	2,  // 6: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	3,  // 7: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	12, // 8: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	4,  // 9: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	3,  // 10: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	12, // 11: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	14, // 12: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	10, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	10, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	12, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	13, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	2,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	3,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	14, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	4,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	3,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	14, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	16, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -1898,14 +2053,14 @@ func file_cervane_v1_types_proto_init() {
 	if File_cervane_v1_types_proto != nil {
 		return
 	}
-	file_cervane_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cervane_v1_types_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
