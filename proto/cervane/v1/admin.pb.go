@@ -239,6 +239,8 @@ type NodeStatus struct {
 	ResidentBytes int64   `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// Identifies the certificate and the trusted authorities that the node has loaded.
 	CredentialsFingerprint string `protobuf:"bytes,12,opt,name=credentials_fingerprint,json=credentialsFingerprint,proto3" json:"credentials_fingerprint,omitempty"`
+	// The members of the node's group that its log keeps out of every quorum.
+	BlockedMemberIds []uint64 `protobuf:"varint,17,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
 	// The KEY=VALUE pairs that the node's cluster file has for the stored settings.
 	FileSettings  []string `protobuf:"bytes,20,rep,name=file_settings,json=fileSettings,proto3" json:"file_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -357,6 +359,13 @@ func (x *NodeStatus) GetCredentialsFingerprint() string {
 		return x.CredentialsFingerprint
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetBlockedMemberIds() []uint64 {
+	if x != nil {
+		return x.BlockedMemberIds
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetFileSettings() []string {
@@ -789,7 +798,7 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	"\x16ProposeSettingsRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\x19\n" +
-	"\x17ProposeSettingsResponse\"\xc1\x03\n" +
+	"\x17ProposeSettingsResponse\"\xef\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -806,7 +815,8 @@ const file_cervane_v1_admin_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x03R\rresidentBytes\x127\n" +
-	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12#\n" +
+	"\x17credentials_fingerprint\x18\f \x01(\tR\x16credentialsFingerprint\x12,\n" +
+	"\x12blocked_member_ids\x18\x11 \x03(\x04R\x10blockedMemberIds\x12#\n" +
 	"\rfile_settings\x18\x14 \x03(\tR\ffileSettings\"\xbb\x02\n" +
 	"\n" +
 	"FaultState\x126\n" +

@@ -725,6 +725,8 @@ type MemberStatus struct {
 	DigestMismatchCount uint64 `protobuf:"varint,16,opt,name=digest_mismatch_count,json=digestMismatchCount,proto3" json:"digest_mismatch_count,omitempty"`
 	// The members that the group has excluded while they are down. A restarted member need not hear them.
 	ExcludedMemberIds []uint64 `protobuf:"varint,17,rep,packed,name=excluded_member_ids,json=excludedMemberIds,proto3" json:"excluded_member_ids,omitempty"`
+	// The members that take part in no quorum: those that are excluded, or one step from exclusion or readmission.
+	BlockedMemberIds []uint64 `protobuf:"varint,18,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
 	// The group's settings at applied_index. Absent until the group has logged them.
 	Settings      *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -880,6 +882,13 @@ func (x *MemberStatus) GetExcludedMemberIds() []uint64 {
 	return nil
 }
 
+func (x *MemberStatus) GetBlockedMemberIds() []uint64 {
+	if x != nil {
+		return x.BlockedMemberIds
+	}
+	return nil
+}
+
 func (x *MemberStatus) GetSettings() *GroupSettings {
 	if x != nil {
 		return x.Settings
@@ -913,6 +922,8 @@ type MemberReport struct {
 	IsFenced        bool   `protobuf:"varint,15,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The median of the members' wall clocks at wall_time_ns.
 	MedianWallTimeNs int64 `protobuf:"varint,16,opt,name=median_wall_time_ns,json=medianWallTimeNs,proto3" json:"median_wall_time_ns,omitempty"`
+	// Set in an answer: the members that the sender has not heard for their exclusion timeout, as in excluded_members.
+	AbsentMembers uint32 `protobuf:"varint,17,opt,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1057,6 +1068,13 @@ func (x *MemberReport) GetIsFenced() bool {
 func (x *MemberReport) GetMedianWallTimeNs() int64 {
 	if x != nil {
 		return x.MedianWallTimeNs
+	}
+	return 0
+}
+
+func (x *MemberReport) GetAbsentMembers() uint32 {
+	if x != nil {
+		return x.AbsentMembers
 	}
 	return 0
 }
@@ -1587,7 +1605,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\x8b\x05\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xb9\x05\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -1607,8 +1625,9 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x122\n" +
 	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x12.\n" +
-	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x125\n" +
-	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\x90\x05\n" +
+	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
+	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
+	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xb7\x05\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1629,7 +1648,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x0fconfirmed_index\x18\r \x01(\x04R\x0econfirmedIndex\x12)\n" +
 	"\x10excluded_members\x18\x0e \x01(\rR\x0fexcludedMembers\x12\x1b\n" +
 	"\tis_fenced\x18\x0f \x01(\bR\bisFenced\x12-\n" +
-	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12D\n" +
+	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12%\n" +
+	"\x0eabsent_members\x18\x11 \x01(\rR\rabsentMembers\x12D\n" +
 	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
