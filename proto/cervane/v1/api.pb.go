@@ -37,6 +37,8 @@ const (
 	CycleSelection_CYCLE_SELECTION_RECENT CycleSelection = 3
 	// Like RECENT, with next_page_token leading on through all retained outcomes.
 	CycleSelection_CYCLE_SELECTION_NEWEST_FIRST CycleSelection = 4
+	// Aborted cycles that have an outcome while an unreachable ledger has yet to confirm their cancellation.
+	CycleSelection_CYCLE_SELECTION_UNCONFIRMED CycleSelection = 5
 )
 
 // Enum value maps for CycleSelection.
@@ -47,6 +49,7 @@ var (
 		2: "CYCLE_SELECTION_FINISHED",
 		3: "CYCLE_SELECTION_RECENT",
 		4: "CYCLE_SELECTION_NEWEST_FIRST",
+		5: "CYCLE_SELECTION_UNCONFIRMED",
 	}
 	CycleSelection_value = map[string]int32{
 		"CYCLE_SELECTION_UNSPECIFIED":  0,
@@ -54,6 +57,7 @@ var (
 		"CYCLE_SELECTION_FINISHED":     2,
 		"CYCLE_SELECTION_RECENT":       3,
 		"CYCLE_SELECTION_NEWEST_FIRST": 4,
+		"CYCLE_SELECTION_UNCONFIRMED":  5,
 	}
 )
 
@@ -5447,13 +5451,14 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"durationMs\x12\x19\n" +
 	"\bvalue_ms\x18\x04 \x01(\x03R\avalueMs\x12\x18\n" +
 	"\apercent\x18\x05 \x01(\rR\apercent\"\x15\n" +
-	"\x13InjectFaultResponse*\xac\x01\n" +
+	"\x13InjectFaultResponse*\xcd\x01\n" +
 	"\x0eCycleSelection\x12\x1f\n" +
 	"\x1bCYCLE_SELECTION_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CYCLE_SELECTION_IN_FLIGHT\x10\x01\x12\x1c\n" +
 	"\x18CYCLE_SELECTION_FINISHED\x10\x02\x12\x1a\n" +
 	"\x16CYCLE_SELECTION_RECENT\x10\x03\x12 \n" +
-	"\x1cCYCLE_SELECTION_NEWEST_FIRST\x10\x04*t\n" +
+	"\x1cCYCLE_SELECTION_NEWEST_FIRST\x10\x04\x12\x1f\n" +
+	"\x1bCYCLE_SELECTION_UNCONFIRMED\x10\x05*t\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +

@@ -1406,10 +1406,12 @@ func (x *CyclesQuery) GetCycleId() string {
 type InFlightCyclesQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A payer of the cycle; empty for all.
-	Participant   string      `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Status        CycleStatus `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
-	Limit         uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     []byte      `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Participant string      `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Status      CycleStatus `protobuf:"varint,2,opt,name=status,proto3,enum=cervane.v1.CycleStatus" json:"status,omitempty"`
+	Limit       uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken   []byte      `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists instead the cycles of CoordinatorStatus.unconfirmed_count, without a status.
+	Unconfirmed   bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *InFlightCyclesQuery) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *InFlightCyclesQuery) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // FinishedCyclesQuery lists the retained outcomes, oldest first. A page may be short, or empty, and still have a
@@ -1880,6 +1889,8 @@ type CoordinatorStatus struct {
 	InDoubtCount  uint64 `protobuf:"varint,3,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
 	// Cycles that have an outcome while a ledger has yet to confirm their cancellation.
 	CancellingCount uint64 `protobuf:"varint,4,opt,name=cancelling_count,json=cancellingCount,proto3" json:"cancelling_count,omitempty"`
+	// The part of cancelling_count that has a leg on an unreachable ledger.
+	UnconfirmedCount uint64 `protobuf:"varint,20,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
 	// Totals since genesis.
 	SubmittedCount         uint64               `protobuf:"varint,5,opt,name=submitted_count,json=submittedCount,proto3" json:"submitted_count,omitempty"`
 	SupersededAttemptCount uint64               `protobuf:"varint,6,opt,name=superseded_attempt_count,json=supersededAttemptCount,proto3" json:"superseded_attempt_count,omitempty"`
@@ -1948,6 +1959,13 @@ func (x *CoordinatorStatus) GetInDoubtCount() uint64 {
 func (x *CoordinatorStatus) GetCancellingCount() uint64 {
 	if x != nil {
 		return x.CancellingCount
+	}
+	return 0
+}
+
+func (x *CoordinatorStatus) GetUnconfirmedCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedCount
 	}
 	return 0
 }
@@ -2458,13 +2476,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x16CoordinatorStatusQuery\"O\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
-	"\bcycle_id\x18\x02 \x01(\tR\acycleId\"\x9d\x01\n" +
+	"\bcycle_id\x18\x02 \x01(\tR\acycleId\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\x9d\x01\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\x12 \n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\"\x9d\x01\n" +
 	"\x13FinishedCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2498,12 +2517,13 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x125\n" +
 	"\x06status\x18\x05 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\x12)\n" +
-	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xf8\x03\n" +
+	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\x04R\rinFlightCount\x12$\n" +
 	"\x0ein_doubt_count\x18\x03 \x01(\x04R\finDoubtCount\x12)\n" +
-	"\x10cancelling_count\x18\x04 \x01(\x04R\x0fcancellingCount\x12'\n" +
+	"\x10cancelling_count\x18\x04 \x01(\x04R\x0fcancellingCount\x12+\n" +
+	"\x11unconfirmed_count\x18\x14 \x01(\x04R\x10unconfirmedCount\x12'\n" +
 	"\x0fsubmitted_count\x18\x05 \x01(\x04R\x0esubmittedCount\x128\n" +
 	"\x18superseded_attempt_count\x18\x06 \x01(\x04R\x16supersededAttemptCount\x124\n" +
 	"\boutcomes\x18\a \x03(\v2\x18.cervane.v1.OutcomeCountR\boutcomes\x12=\n" +

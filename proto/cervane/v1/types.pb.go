@@ -1443,6 +1443,9 @@ type LegStatus struct {
 	ReleasedAtMs int64 `protobuf:"varint,6,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
 	// Non-empty if the leg is OVERDUE: still locked 30 s after the final timeout, because these ledgers are not heard.
 	AwaitedLedgers []uint32 `protobuf:"varint,7,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
+	// With the reason PARTICIPANT_SUSPENDED: the parties that were suspended when the ledger refused the leg.
+	PayerSuspended bool `protobuf:"varint,12,opt,name=payer_suspended,json=payerSuspended,proto3" json:"payer_suspended,omitempty"`
+	PayeeSuspended bool `protobuf:"varint,13,opt,name=payee_suspended,json=payeeSuspended,proto3" json:"payee_suspended,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1524,6 +1527,20 @@ func (x *LegStatus) GetAwaitedLedgers() []uint32 {
 		return x.AwaitedLedgers
 	}
 	return nil
+}
+
+func (x *LegStatus) GetPayerSuspended() bool {
+	if x != nil {
+		return x.PayerSuspended
+	}
+	return false
+}
+
+func (x *LegStatus) GetPayeeSuspended() bool {
+	if x != nil {
+		return x.PayeeSuspended
+	}
+	return false
 }
 
 // CycleSubmission asks for one cycle to be settled.
@@ -1636,10 +1653,13 @@ type Cycle struct {
 	BlockingLegIndex *uint32  `protobuf:"varint,12,opt,name=blocking_leg_index,json=blockingLegIndex,proto3,oneof" json:"blocking_leg_index,omitempty"`
 	AwaitedLedgers   []uint32 `protobuf:"varint,13,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
 	// The legs' states on the ledgers. Filled by look-ups of one cycle, not by lists and streams.
-	LegStatuses   []*LegStatus `protobuf:"bytes,14,rep,name=leg_statuses,json=legStatuses,proto3" json:"leg_statuses,omitempty"`
-	HopCount      uint32       `protobuf:"varint,15,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LegStatuses []*LegStatus `protobuf:"bytes,14,rep,name=leg_statuses,json=legStatuses,proto3" json:"leg_statuses,omitempty"`
+	HopCount    uint32       `protobuf:"varint,15,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	// The unreachable ledgers on which a REFUSED or REFUNDED cycle may still hold an escrow. Filled by look-ups of one
+	// cycle and by CYCLE_SELECTION_UNCONFIRMED.
+	UnconfirmedLedgers []uint32 `protobuf:"varint,24,rep,packed,name=unconfirmed_ledgers,json=unconfirmedLedgers,proto3" json:"unconfirmed_ledgers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -1777,6 +1797,13 @@ func (x *Cycle) GetHopCount() uint32 {
 	return 0
 }
 
+func (x *Cycle) GetUnconfirmedLedgers() []uint32 {
+	if x != nil {
+		return x.UnconfirmedLedgers
+	}
+	return nil
+}
+
 var File_cervane_v1_types_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_types_proto_rawDesc = "" +
@@ -1883,7 +1910,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"stagger_ms\x18\a \x01(\x03R\tstaggerMs\x12$\n" +
 	"\x0elease_until_ms\x18\b \x01(\x03R\fleaseUntilMs\x12!\n" +
-	"\frefund_guard\x18\t \x01(\bR\vrefundGuard\"\x9b\x02\n" +
+	"\frefund_guard\x18\t \x01(\bR\vrefundGuard\"\xed\x02\n" +
 	"\tLegStatus\x12\x1b\n" +
 	"\tleg_index\x18\x01 \x01(\rR\blegIndex\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.cervane.v1.LegStateR\x05state\x121\n" +
@@ -1892,7 +1919,9 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\flocked_at_ms\x18\x05 \x01(\x03R\n" +
 	"lockedAtMs\x12$\n" +
 	"\x0ereleased_at_ms\x18\x06 \x01(\x03R\freleasedAtMs\x12'\n" +
-	"\x0fawaited_ledgers\x18\a \x03(\rR\x0eawaitedLedgers\"\xc9\x01\n" +
+	"\x0fawaited_ledgers\x18\a \x03(\rR\x0eawaitedLedgers\x12'\n" +
+	"\x0fpayer_suspended\x18\f \x01(\bR\x0epayerSuspended\x12'\n" +
+	"\x0fpayee_suspended\x18\r \x01(\bR\x0epayeeSuspended\"\xc9\x01\n" +
 	"\x0fCycleSubmission\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12#\n" +
@@ -1900,7 +1929,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xfb\x04\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xac\x05\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -1918,7 +1947,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x12blocking_leg_index\x18\f \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
 	"\x0fawaited_ledgers\x18\r \x03(\rR\x0eawaitedLedgers\x128\n" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x15.cervane.v1.LegStatusR\vlegStatuses\x12\x1b\n" +
-	"\thop_count\x18\x0f \x01(\rR\bhopCountB\x15\n" +
+	"\thop_count\x18\x0f \x01(\rR\bhopCount\x12/\n" +
+	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgersB\x15\n" +
 	"\x13_blocking_leg_index*\x86\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
