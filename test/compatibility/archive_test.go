@@ -2,18 +2,14 @@ package compatibility_test
 
 import (
 	"archive/zip"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-var newArchivePath = flag.String("write-archive", "", "store a cluster of this version at this `path`, for a new format version")
 
 const (
 	expectedStateFile  = "expected-state.binpb"
@@ -57,24 +53,8 @@ func buildCycle(id string) *pb.CycleSubmission {
 	}}
 }
 
-func TestWriteArchive(t *testing.T) {
-	if *newArchivePath == "" {
-		t.Skip("runs only with -write-archive")
-	}
-	directory := t.TempDir()
-	running := clustertest.StartInDirectory(t, directory, settings...)
-	operator := running.NewOperatorClient()
-	sendTraffic(t, operator)
-	state, cycles := readState(t, operator)
-	if len(cycles.Cycles) != roundCount+1 {
-		t.Fatalf("cycle_count=%d, expected %d", len(cycles.Cycles), roundCount+1)
-	}
-	// Without a clean shutdown, the latest entries are only in the Raft logs.
-	running.Kill()
-
-	for name, message := range map[string]pb.Marshaler{expectedStateFile: state, expectedCyclesFile: cycles} {
-		requireValue(0, os.WriteFile(filepath.Join(directory, name), pb.Encode(message), 0o600))(t)
-	}
+// writeArchive stores directory, without the keys and the output of a cluster, in a new file.
+func writeArchive(t *testing.T, directory, archivePath string) {
 	for _, path := range requireValue(filepath.Glob(filepath.Join(directory, "nodes/*/node.log")))(t) {
 		requireValue(0, os.Truncate(path, 0))(t)
 	}
@@ -83,7 +63,7 @@ func TestWriteArchive(t *testing.T) {
 			requireValue(0, os.RemoveAll(path))(t)
 		}
 	}
-	file := requireValue(os.OpenFile(*newArchivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
+	file := requireValue(os.OpenFile(archivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
 	writer := zip.NewWriter(file)
 	requireValue(0, writer.AddFS(os.DirFS(directory)))(t)
 	requireValue(0, writer.Close())(t)

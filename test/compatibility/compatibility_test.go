@@ -20,11 +20,7 @@ import (
 )
 
 func TestStoredClustersOpen(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.zip")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("archives=%v error=%v, expected at least one archive", paths, err)
-	}
-	for _, path := range paths {
+	for _, path := range listArchives(t, "testdata/*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := extractArchive(t, path)
 			operator := clustertest.StartInDirectory(t, directory, settings...).NewOperatorClient()
@@ -51,6 +47,14 @@ func TestStoredClustersOpen(t *testing.T) {
 			}
 		})
 	}
+}
+
+func listArchives(t *testing.T, pattern string) []string {
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("pattern=%s has archives=%v and error=%v, expected at least one archive", pattern, paths, err)
+	}
+	return paths
 }
 
 // extractArchive returns a cluster directory. An archive holds no keys, so it gets a new authority.

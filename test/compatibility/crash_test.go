@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
@@ -25,6 +26,25 @@ func TestClusterKilledUnderLoadOpensWhole(t *testing.T) {
 	operator := clustertest.StartInDirectory(t, directory,
 		"ledger_count=3", "finder_count=1", "history_retention=876000h").NewOperatorClient()
 	ctx := t.Context()
+	waitUntilIdle(t, operator)
+
+	// The last entries hold a suspended debtor's cancellation, which today's rules would refuse.
+	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "defaulter", Id: "defaulted"}
+	if cancelled := requireValue(operator.GetObligation(ctx, request))(t); cancelled.Cancelled != 500 {
+		t.Errorf("obligation={%v}, expected cancelled=500", cancelled)
+	}
+
+	report := auditHistory(t, operator, crashTimeMS)
+	counts := report.Counts
+	if err := report.GetError(); err != nil || counts.PostedObligations != crashPostedCount ||
+		counts.ValuePosted != crashValuePosted || counts.LockedLegs != counts.ClaimedLegs+counts.RefundedLegs {
+		t.Errorf("audit error=%v and counts=%+v, expected %d obligations of value=%d and no open escrow",
+			err, counts, crashPostedCount, crashValuePosted)
+	}
+}
+
+func waitUntilIdle(t *testing.T, operator *client.Client) {
+	ctx := t.Context()
 	clustertest.WaitUntil(t, func() error {
 		status := requireValue(operator.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{}))(t)
 		legs := requireValue(operator.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{}))(t).Legs
@@ -33,20 +53,11 @@ func TestClusterKilledUnderLoadOpensWhole(t *testing.T) {
 		}
 		return nil
 	})
+}
 
-	// The last entries hold a suspended debtor's cancellation, which today's rules would refuse.
-	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "defaulter", Id: "defaulted"}
-	if cancelled := requireValue(operator.GetObligation(ctx, request))(t); cancelled.Cancelled != 500 {
-		t.Errorf("obligation={%v}, expected cancelled=500", cancelled)
-	}
-
+// auditHistory audits three ledgers from genesis, which were down from outageStartMS until this test.
+func auditHistory(t *testing.T, operator *client.Client, outageStartMS int64) *audit.Report {
 	auditor := audit.New(audit.Config{LedgerCount: 3, Detached: true})
-	auditor.ObserveOutage(audit.Outage{StartMS: crashTimeMS, EndMS: time.Now().UnixMilli(), Description: "archived"})
-	report := requireValue(live.Follow(ctx, operator, auditor, live.Options{}).Finish(ctx))(t).Report
-	counts := report.Counts
-	if err := report.GetError(); err != nil || counts.PostedObligations != crashPostedCount ||
-		counts.ValuePosted != crashValuePosted || counts.LockedLegs != counts.ClaimedLegs+counts.RefundedLegs {
-		t.Errorf("audit error=%v and counts=%+v, expected %d obligations of value=%d and no open escrow",
-			err, counts, crashPostedCount, crashValuePosted)
-	}
+	auditor.ObserveOutage(audit.Outage{StartMS: outageStartMS, EndMS: time.Now().UnixMilli(), Description: "archived"})
+	return requireValue(live.Follow(t.Context(), operator, auditor, live.Options{}).Finish(t.Context()))(t).Report
 }

@@ -1,0 +1,109 @@
+package compatibility_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/operator/cluster"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The archives of format 2 were written by commit 1bb8e3e.
+func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
+	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			directory := extractArchive(t, path)
+			recorded := loadRecording(t, directory)
+			writeFixedTokenKeys(t, directory)
+			running := clustertest.StartInDirectory(t, directory, releaseSettings...)
+			operator := running.NewOperatorClient()
+			recorded.requireSameAnswers(t, operator)
+			recorded.requireTokenVerdicts(t, operator)
+			recorded.repeatWrites(t, operator)
+			requireValue(postLoadCycles(t.Context(), operator, recorded.LoadCount+1))(t)
+			waitUntilIdle(t, operator)
+			recorded.requireResumedStreams(t, operator)
+			report := auditHistory(t, operator, recorded.CrashTimeMS)
+			counts := report.Counts
+			if err := report.GetError(); err != nil || counts.LockedLegs != counts.ClaimedLegs+counts.RefundedLegs {
+				t.Errorf("audit error=%v and counts=%+v, expected no open escrow", err, counts)
+			}
+
+			// The second start reads entries of both versions.
+			running.Kill()
+			recorded.requireSameAnswers(t, clustertest.StartInDirectory(t, directory, releaseSettings...).NewOperatorClient())
+		})
+	}
+}
+
+func TestReleaseBackupRestoresWhole(t *testing.T) {
+	for _, path := range listArchives(t, "testdata/releases/*-backup.zip") {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkBackup(t, path) })
+	}
+}
+
+func checkBackup(t *testing.T, path string) {
+	archived, directory := extractArchive(t, path), filepath.Join(t.TempDir(), "restored")
+	recorded := loadRecording(t, archived)
+	backup := requireValue(cluster.OpenBackup(filepath.Join(archived, "backup")))(t)
+	requireValue(backup.Restore(t.Context(), directory, cluster.Deployment{}))(t)
+	operator := clustertest.StartInDirectory(t, directory, releaseSettings...).NewOperatorClient()
+	for ledger := range uint32(loadLedgerCount) {
+		requireValue(operator.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}))(t)
+	}
+	recorded.repeatWrites(t, operator)
+	recorded.requireSameAnswers(t, operator)
+	requireValue(postLoadCycles(t.Context(), operator, 0))(t)
+	clustertest.WaitUntil(t, func() error {
+		request := &pb.GetObligationRequest{Ledger: 1, Debtor: formatLoadMember(0), Id: "load-0"}
+		if o := requireValue(operator.GetObligation(t.Context(), request))(t); o.Settled != o.Amount {
+			return fmt.Errorf("obligation={%v}, expected it settled", o)
+		}
+		return nil
+	})
+}
+
+// repeatWrites requires that every acknowledged write is a duplicate.
+func (r *recording) repeatWrites(t *testing.T, operator *client.Client) {
+	for _, prefix := range r.Prefixes {
+		repeatScript(t, operator, prefix)
+	}
+	var numbers []int
+	for number := range r.LoadCount {
+		numbers = append(numbers, number)
+	}
+	if len(numbers) == 0 {
+		return
+	}
+	for _, result := range requireValue(postLoadCycles(t.Context(), operator, numbers...))(t).Results {
+		if !result.Duplicate || result.Error != nil {
+			t.Errorf("repeated post has result={%v}, expected a duplicate", result)
+		}
+	}
+}
+
+// requireResumedStreams resumes each ledger's stream at its stored cursor. The
+// events must show that escrows were open at the crash.
+func (r *recording) requireResumedStreams(t *testing.T, operator *client.Client) {
+	const maxClockSkewMS = 3000
+	var escrowAtCrash int64
+	for index, lastCursor := range readCursors(t, operator) {
+		batches := readEvents(t, operator, uint32(index+1), r.Cursors[index], lastCursor)
+		laterIndex := slices.IndexFunc(batches, func(batch *pb.LedgerEventBatch) bool {
+			return batch.TimeMs > r.CrashTimeMS+maxClockSkewMS
+		})
+		if laterIndex < 0 || batches[0].PreviousCursor > r.Cursors[index] {
+			t.Fatalf("ledger=%d has batches=%v, expected a continuation of cursor=%d", index+1, batches, r.Cursors[index])
+		}
+		if laterIndex > 0 {
+			escrowAtCrash += batches[laterIndex-1].EscrowTotal
+		}
+	}
+	if escrowAtCrash == 0 {
+		t.Error("escrow_total=0 at the crash, expected open escrows")
+	}
+}
