@@ -62,6 +62,11 @@ func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
 
 // findTokens includes every token that this gateway has seen.
 func (g *Gateway) findTokens(ctx context.Context, query *pb.TokensQuery) ([]*pb.TokenRecord, *pb.Error) {
+	release, admissionError := g.members.host.limits.admitQuery(ctx, query)
+	if admissionError != nil {
+		return nil, g.members.host.convertError(admissionError)
+	}
+	defer release()
 	if err := g.recordTokens(ctx); err != nil {
 		return nil, err
 	}

@@ -140,7 +140,6 @@ func (s *state) captureSnapshot() (encode func() []byte) {
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
 	header.Tokens, header.TokensPurgedAtMs = s.tokens.listRecords(), s.tokens.purgedAtMS
 	return func() []byte {
-		sortTokens(header.Tokens)
 		encoded, member := pb.Encode(header), &pb.MemberName{}
 		for memberNumber, keyNumber := range keyNumbers {
 			member.Name, member.LookalikeKey = names.GetString(int32(memberNumber)), keys.GetString(keyNumber)

@@ -1,62 +1,92 @@
 package registry
 
 import (
-	"maps"
-	"slices"
-	"strings"
+	"cmp"
+
+	"github.com/google/btree"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// tokenPurgeIntervalMS separates the passes that drop expired tokens.
-const tokenPurgeIntervalMS = 3_600_000
+const (
+	// tokenPurgeIntervalMS separates the passes that drop expired tokens.
+	tokenPurgeIntervalMS = 3_600_000
+	tokenTreeDegree      = 32
+)
 
-// tokenTable holds the tokens that a gateway has issued or seen, by ID. Its values are replaced, never modified.
+// tokenTable holds the tokens that a gateway has issued or seen. Its records are replaced, never modified.
 type tokenTable struct {
-	byID       map[string]*pb.TokenRecord
-	purgedAtMS int64
+	// Both trees hold every record. They are nil until the first call of recordTokens.
+	byID, bySubject *btree.BTreeG[*pb.TokenRecord]
+	purgedAtMS      int64
+}
+
+func hasLowerID(left, right *pb.TokenRecord) bool { return left.TokenId < right.TokenId }
+
+func hasLowerSubjectAndID(left, right *pb.TokenRecord) bool {
+	return cmp.Or(cmp.Compare(left.Subject, right.Subject), cmp.Compare(left.TokenId, right.TokenId)) < 0
 }
 
 // recordTokens keeps the latest expiry of each token, which a renewal extends.
 func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	if t.byID == nil {
-		t.byID = map[string]*pb.TokenRecord{}
+		t.byID, t.bySubject = btree.NewG(tokenTreeDegree, hasLowerID), btree.NewG(tokenTreeDegree, hasLowerSubjectAndID)
 	}
 	if timeMS >= t.purgedAtMS+tokenPurgeIntervalMS {
 		t.purgedAtMS = timeMS
-		maps.DeleteFunc(t.byID, func(_ string, record *pb.TokenRecord) bool { return record.ExpiresAtMs < timeMS })
+		for _, record := range t.listRecords() {
+			if record.ExpiresAtMs < timeMS {
+				t.byID.Delete(record)
+				t.bySubject.Delete(record)
+			}
+		}
 	}
 	for _, record := range records {
-		if record.ExpiresAtMs > t.byID[record.TokenId].GetExpiresAtMs() {
-			t.byID[record.TokenId] = record
+		previous, _ := t.byID.Get(record)
+		if record.ExpiresAtMs > previous.GetExpiresAtMs() {
+			t.byID.ReplaceOrInsert(record)
+			t.bySubject.ReplaceOrInsert(record)
 		}
 	}
 }
 
-// listRecords returns the records in no particular order.
-func (t *tokenTable) listRecords() []*pb.TokenRecord {
-	return slices.Collect(maps.Values(t.byID))
-}
-
-func sortTokens(records []*pb.TokenRecord) []*pb.TokenRecord {
-	slices.SortFunc(records, func(left, right *pb.TokenRecord) int { return strings.Compare(left.TokenId, right.TokenId) })
+// listRecords returns the records in ID order.
+func (t *tokenTable) listRecords() (records []*pb.TokenRecord) {
+	if t.byID != nil {
+		t.byID.Ascend(func(record *pb.TokenRecord) bool {
+			records = append(records, record)
+			return true
+		})
+	}
 	return records
 }
 
-// findTokens returns one page of the records that match query, in ID order.
-func (t *tokenTable) findTokens(query *pb.TokensQuery) []*pb.TokenRecord {
-	if query.TokenId != "" {
-		if record := t.byID[query.TokenId]; record != nil {
-			return []*pb.TokenRecord{record}
-		}
+// findTokens returns one page of the records that match query, in ID order. With
+// query.Subject, it reads no other subject's records.
+func (t *tokenTable) findTokens(query *pb.TokensQuery) (matches []*pb.TokenRecord) {
+	if t.byID == nil {
 		return nil
 	}
-	var matches []*pb.TokenRecord
-	for id, record := range t.byID {
-		if id > query.AfterTokenId && record.ExpiresAtMs > query.ValidAtMs &&
-			(query.Subject == "" || record.Subject == query.Subject) {
+	if query.TokenId != "" {
+		record, isFound := t.byID.Get(&pb.TokenRecord{TokenId: query.TokenId})
+		if isFound {
 			matches = append(matches, record)
 		}
+		return matches
 	}
-	return sortTokens(matches)[:min(len(matches), pb.GetPageSize(query.Limit))]
+	tree, pageSize := t.byID, pb.GetPageSize(query.Limit)
+	if query.Subject != "" {
+		tree = t.bySubject
+	}
+	start := &pb.TokenRecord{Subject: query.Subject, TokenId: query.AfterTokenId}
+	tree.AscendGreaterOrEqual(start, func(record *pb.TokenRecord) bool {
+		if query.Subject != "" && record.Subject != query.Subject {
+			return false
+		}
+		if record.TokenId != query.AfterTokenId && record.ExpiresAtMs > query.ValidAtMs {
+			matches = append(matches, record)
+		}
+		return len(matches) < pageSize
+	})
+	return matches
 }
