@@ -10,7 +10,8 @@ import (
 
 // KeepTokenRenewed replaces the client's token whenever half of its remaining
 // validity has passed. Streams of the Follow methods move to the new token by
-// themselves. onRenewal, which may be nil, receives each new token. The call
+// themselves. onRenewal, which may be nil, receives each new token; a program
+// saves it there, because the token that it started with expires. The call
 // returns nil once the token cannot be renewed further, and otherwise when ctx
 // ends or the token is refused.
 func (c *Client) KeepTokenRenewed(ctx context.Context, onRenewal func(token string)) error {

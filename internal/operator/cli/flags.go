@@ -93,12 +93,17 @@ func (f *connectionFlags) connectClient() (*client.Client, error) {
 	return client.New(clientConfig)
 }
 
+// getConfiguredToken returns "" if neither the flag nor the environment has a token.
+func (f *connectionFlags) getConfiguredToken() string {
+	return strings.TrimSpace(cmp.Or(f.token, os.Getenv("CERVANE_TOKEN")))
+}
+
 // resolveClientConfig prefers a flag to an environment variable. With a cluster
 // file and no token, the command acts as an operator.
 func (f *connectionFlags) resolveClientConfig() (client.Config, error) {
 	resolved := client.Config{
 		CAFile: cmp.Or(f.caFile, os.Getenv("CERVANE_CA_FILE")),
-		Token:  strings.TrimSpace(cmp.Or(f.token, os.Getenv("CERVANE_TOKEN"))),
+		Token:  loadRenewedToken(f.getConfiguredToken()),
 	}
 	addresses := f.addresses
 	if f.path == "" {

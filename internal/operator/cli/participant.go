@@ -131,12 +131,7 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 		}
 		logger.Info("agent started", "participant", s.arguments[0])
 		agent := client.NewAgent(s.api, client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
-		go func() {
-			// The agent ends by itself when its token does.
-			if err := s.api.KeepTokenRenewed(s.ctx, nil); err != nil && s.ctx.Err() == nil {
-				logger.Warn("the token cannot be renewed", "error", err)
-			}
-		}()
+		go keepRenewalsSaved(s.ctx, s.api, connection.getConfiguredToken(), logger)
 		return s.ignoreInterrupt(agent.Run(s.ctx))
 	})
 	return command

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,8 @@ const (
 	memberCallTimeout  = 5 * time.Second
 )
 
+const tokenRolePrefix = "TOKEN_ROLE_"
+
 func newTokenCommand() *cobra.Command {
 	return newGroupCommand("token", "Issue, renew, list and revoke bearer tokens",
 		newTokenIssueCommand(), newTokenRenewCommand(), newTokenListCommand(), newTokenRevokeCommand())
@@ -31,53 +34,95 @@ func newTokenCommand() *cobra.Command {
 // tokenScopes are also the names of the flags that select them.
 var tokenScopes = []auth.Scope{auth.ScopeParticipant, auth.ScopeOperator, auth.ScopeAuditor}
 
+// tokenRequest holds the flags of "token issue".
+type tokenRequest struct {
+	scope                   auth.Scope
+	subject                 string
+	lifetime, renewalPeriod time.Duration
+}
+
 func newTokenIssueCommand() *cobra.Command {
-	var (
-		subject                 string
-		lifetime, renewalPeriod time.Duration
-	)
 	command := &cobra.Command{
 		Use:   "issue {--participant ID | --operator NAME | --auditor NAME}",
-		Short: "Sign a token with the cluster's key",
+		Short: "Issue a token, with the cluster's key or with an operator's token",
 		Long: `Print a token for the public API. A new participant becomes a member of the network.
-The cluster need not be running: the name and the token are then registered at their first use.
+
+With the cluster's files, the token is signed here, and the cluster need not be running: the name and the token are
+then registered at their first use. Without them, or with --address or --token, a gateway signs it for an operator.
 
 A participant's token covers only its own accounts, debts and legs. An auditor's reads everything and changes nothing.
 The token's ID, which "token revoke" needs, goes to standard error.`,
 		Example: "  export CERVANE_TOKEN=$(cervane token issue --participant alice --lifetime 720h)",
 		Args:    cobra.NoArgs,
 	}
-	flag, flags := addClusterFlag(command), command.Flags()
-	flags.StringVar(&subject, "participant", "", "the participant's `ID`")
-	flags.StringVar(&subject, "operator", "", "the operator's `name`")
-	flags.StringVar(&subject, "auditor", "", "the auditor's `name`")
-	flags.DurationVar(&lifetime, "lifetime", 24*time.Hour, "validity period")
-	flags.DurationVar(&renewalPeriod, "renewable-for", 0,
+	request, connection, flags := &tokenRequest{}, addConnectionFlags(command), command.Flags()
+	flags.StringVar(&request.subject, "participant", "", "the participant's `ID`")
+	flags.StringVar(&request.subject, "operator", "", "the operator's `name`")
+	flags.StringVar(&request.subject, "auditor", "", "the auditor's `name`")
+	flags.DurationVar(&request.lifetime, "lifetime", 24*time.Hour, "validity period")
+	flags.DurationVar(&request.renewalPeriod, "renewable-for", 0,
 		"how long the holder can keep the token valid (default: 366 days for a participant, else 0s)")
 	command.MarkFlagsOneRequired("participant", "operator", "auditor")
 	command.MarkFlagsMutuallyExclusive("participant", "operator", "auditor")
-	command.RunE = flag.withAccess(func(command *cobra.Command, _ []string, access *cluster.Access) error {
-		scope := tokenScopes[slices.IndexFunc(tokenScopes, func(scope auth.Scope) bool { return flags.Changed(string(scope)) })]
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		isSelected := func(scope auth.Scope) bool { return flags.Changed(string(scope)) }
+		request.scope = tokenScopes[slices.IndexFunc(tokenScopes, isSelected)]
 		validate := swap.ValidateID
-		if scope == auth.ScopeParticipant {
+		if request.scope == auth.ScopeParticipant {
 			validate = swap.ValidateParticipant
 		}
-		if err := validate("--"+string(scope), subject); err != nil {
+		if err := validate("--"+string(request.scope), request.subject); err != nil {
 			return err
 		}
 		if !flags.Changed("renewable-for") {
-			renewalPeriod = auth.GetDefaultRenewalPeriod(scope)
+			request.renewalPeriod = auth.GetDefaultRenewalPeriod(request.scope)
 		}
-		token, claims, err := access.GetTokenIssuer().IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
-		if err == nil {
-			err = registerToken(command, access, token, claims)
+		if connection.isSignedByGateway() {
+			return connection.withSession(request.issueThroughGateway)(command, arguments)
 		}
-		if err != nil {
-			return err
-		}
-		return printToken(command, token, claims)
-	})
+		return connection.withAccess(request.issueWithKey)(command, arguments)
+	}
 	return command
+}
+
+// isSignedByGateway prefers the cluster's key to the environment, which often holds a participant's token.
+func (f *connectionFlags) isSignedByGateway() bool {
+	_, clusterError := os.Stat(f.getPath())
+	return f.addresses != "" || f.token != "" || clusterError != nil && os.Getenv("CERVANE_ADDRESS") != ""
+}
+
+func (r *tokenRequest) issueWithKey(command *cobra.Command, _ []string, access *cluster.Access) error {
+	token, claims, err := access.GetTokenIssuer().IssueRenewableToken(r.scope, r.subject, r.lifetime, r.renewalPeriod)
+	if err == nil {
+		err = registerToken(command, access, token, claims)
+	}
+	if err != nil {
+		return err
+	}
+	return printToken(command, token, claims)
+}
+
+func (r *tokenRequest) issueThroughGateway(s *session) error {
+	// The API would replace 0 with its default.
+	if r.lifetime < time.Second {
+		return fmt.Errorf("--lifetime=%s, expected at least 1s", r.lifetime)
+	}
+	issued, err := s.api.IssueToken(s.ctx, &pb.IssueTokenRequest{
+		Role:    pb.TokenRole(pb.TokenRole_value[tokenRolePrefix+strings.ToUpper(string(r.scope))]),
+		Subject: r.subject, LifetimeMs: r.lifetime.Milliseconds(), RenewableMs: new(r.renewalPeriod.Milliseconds()),
+	})
+	if err != nil {
+		return err
+	}
+	return printIssuedToken(s.command, issued)
+}
+
+func printIssuedToken(command *cobra.Command, issued *pb.IssueTokenResponse) error {
+	identity := issued.Identity
+	return printToken(command, issued.Token, auth.Claims{
+		TokenID: identity.TokenId, Scope: auth.Scope(formatRole(identity.Role)), Subject: identity.Subject,
+		ExpiresAt: time.UnixMilli(identity.ExpiresAtMs).UTC(), RenewableUntilMS: identity.RenewableUntilMs,
+	})
 }
 
 func printToken(command *cobra.Command, token string, claims auth.Claims) error {
@@ -122,7 +167,7 @@ func registerToken(command *cobra.Command, access *cluster.Access, token string,
 }
 
 func formatRole(role pb.TokenRole) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "TOKEN_ROLE_"))
+	return strings.ToLower(strings.TrimPrefix(role.String(), tokenRolePrefix))
 }
 
 func newTokenRenewCommand() *cobra.Command {
@@ -136,10 +181,7 @@ func newTokenRenewCommand() *cobra.Command {
 		if identity.RenewableUntilMs == 0 {
 			return fmt.Errorf("token_id=%s is not renewable; an operator can issue another", identity.TokenId)
 		}
-		return printToken(command, renewed.Token, auth.Claims{
-			TokenID: identity.TokenId, Scope: auth.Scope(formatRole(identity.Role)), Subject: identity.Subject,
-			ExpiresAt: time.UnixMilli(identity.ExpiresAtMs).UTC(), RenewableUntilMS: identity.RenewableUntilMs,
-		})
+		return printIssuedToken(command, renewed)
 	})
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -180,8 +181,7 @@ type verificationKey struct {
 
 // LoadTokenVerifier reads the public key from a credentials directory.
 func LoadTokenVerifier(directory string) (*TokenVerifier, error) {
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired())
-	verifier := &TokenVerifier{directory: directory, parser: parser}
+	verifier := &TokenVerifier{directory: directory, parser: newTokenParser()}
 	return verifier, verifier.reloadKey()
 }
 
@@ -209,9 +209,23 @@ func (v *TokenVerifier) GetKeyContext() context.Context { return v.key.Load().ct
 // VerifyToken checks the signature and the expiry, but not revocation. It costs
 // about 60 µs, so a server caches the result until Claims.ExpiresAt.
 func (v *TokenVerifier) VerifyToken(token string) (Claims, error) {
+	return v.parseToken(v.parser, token)
+}
+
+// VerifySignature is VerifyToken that also accepts an expired token, whose renewals may still be valid.
+func (v *TokenVerifier) VerifySignature(token string) (Claims, error) {
+	return v.parseToken(newTokenParser(jwt.WithLeeway(math.MaxInt64)), token)
+}
+
+func newTokenParser(options ...jwt.ParserOption) *jwt.Parser {
+	methods := jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()})
+	return jwt.NewParser(append(options, methods, jwt.WithExpirationRequired())...)
+}
+
+func (v *TokenVerifier) parseToken(parser *jwt.Parser, token string) (Claims, error) {
 	var claims jwtClaims
 	getKey := func(*jwt.Token) (any, error) { return v.key.Load().publicKey, nil }
-	if _, err := v.parser.ParseWithClaims(token, &claims, getKey); err != nil {
+	if _, err := parser.ParseWithClaims(token, &claims, getKey); err != nil {
 		return Claims{}, err
 	}
 	return claims.convertToClaims(), nil

@@ -88,11 +88,14 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 
 // RenewToken implements ClearingService.
 func (g *Gateway) RenewToken(ctx context.Context, _ *pb.RenewTokenRequest) (*pb.IssueTokenResponse, error) {
-	token, claims, err := g.config.TokenIssuer.RenewToken(getCaller(ctx).claims)
+	previous := getCaller(ctx).claims
+	token, claims, err := g.config.TokenIssuer.RenewToken(previous)
 	if err != nil {
 		return nil, pb.NewError(codeInternal, "sign the token: %v", err)
 	}
-	g.tokens.noteToken(claims)
+	if claims.ExpiresAt.After(previous.ExpiresAt) {
+		g.tokens.noteToken(claims)
+	}
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 
@@ -133,7 +136,7 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 	switch given := request.Token + request.TokenId + request.Participant; given {
 	case "":
 	case request.Token:
-		claims, err := g.config.TokenVerifier.VerifyToken(given)
+		claims, err := g.config.TokenVerifier.VerifySignature(given)
 		if err != nil {
 			return "", pb.NewError(codeInvalidArgument, "token: %v", err)
 		}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cervane/cervane/client"
+	"github.com/cervane/cervane/internal/base/atomicfile"
+)
+
+// getRenewalPath returns the file that holds the latest renewal of configuredToken.
+func getRenewalPath(configuredToken string) (string, error) {
+	directory, err := os.UserConfigDir()
+	name := fmt.Sprintf("%x", sha256.Sum256([]byte(configuredToken)))
+	return filepath.Join(directory, "cervane", "renewed-tokens", name), err
+}
+
+// loadRenewedToken returns the renewal of configuredToken that an agent has saved, or else configuredToken.
+func loadRenewedToken(configuredToken string) string {
+	path, err := getRenewalPath(configuredToken)
+	if err != nil || configuredToken == "" {
+		return configuredToken
+	}
+	// The agent reports a directory that it cannot use; any other command needs none.
+	renewedToken, _ := os.ReadFile(path)
+	return cmp.Or(string(renewedToken), configuredToken)
+}
+
+// keepRenewalsSaved renews the token of api until ctx ends, and saves each renewal for loadRenewedToken.
+func keepRenewalsSaved(ctx context.Context, api *client.Client, configuredToken string, logger *slog.Logger) {
+	err := api.KeepTokenRenewed(ctx, func(renewedToken string) {
+		path, err := getRenewalPath(configuredToken)
+		if err == nil {
+			err = atomicfile.Write(path, []byte(renewedToken))
+		}
+		if err != nil {
+			logger.Error("the renewed token is not saved, so a later restart needs a new token", "error", err)
+		}
+	})
+	// The agent ends by itself when its token does.
+	if err != nil && ctx.Err() == nil {
+		logger.Warn("the token cannot be renewed", "error", err)
+	}
+}

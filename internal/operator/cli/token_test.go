@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+)
+
+// remoteUser runs commands on a machine of its own, which has no cluster file.
+type remoteUser struct {
+	home        string
+	environment []string
+}
+
+func newRemoteUser(t *testing.T, cluster *clustertest.Cluster, token string) *remoteUser {
+	config, err := cluster.NewClientConfig()
+	require.NoError(t, err)
+	home := t.TempDir()
+	return &remoteUser{home: home, environment: []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + home, "CERVANE_ADDRESS=" + config.Addresses[0],
+		"CERVANE_CA_FILE=" + config.CAFile, "CERVANE_TOKEN=" + token,
+	}}
+}
+
+func (u *remoteUser) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "cervane", arguments...)
+	command.Dir, command.Env = u.home, u.environment
+	return command
+}
+
+func (u *remoteUser) getOutput(t *testing.T, arguments ...string) string {
+	t.Helper()
+	var errorOutput bytes.Buffer
+	command := u.newCommand(t.Context(), arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("cervane %q returned %v: %s", arguments, err, &errorOutput)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func (u *remoteUser) checkFailure(t *testing.T, expectedText string, arguments ...string) error {
+	output, err := u.newCommand(t.Context(), arguments...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), expectedText) {
+		return fmt.Errorf("cervane %q printed %q, expected a failure with %q", arguments, output, expectedText)
+	}
+	return nil
+}
+
+func TestExpiredTextRestartsAgentAndRevokesSuccessor(t *testing.T) {
+	cluster := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	config, err := cluster.NewClientConfig()
+	require.NoError(t, err)
+	operator := newRemoteUser(t, cluster, config.Token)
+	operator.getOutput(t, "account", "deposit", "alice", "--ledger", "1", "--amount", "1")
+	original := operator.getOutput(t, "token", "issue", "--participant", "alice", "--lifetime", "10s")
+	member, withoutRenewal := newRemoteUser(t, cluster, original), newRemoteUser(t, cluster, original)
+	require.NoError(t, withoutRenewal.checkFailure(t, "operator's token", "token", "issue", "--operator", "alice"))
+
+	agentCtx, killAgent := context.WithCancel(t.Context())
+	defer killAgent()
+	agent := member.newCommand(agentCtx, "participant", "agent", "alice")
+	require.NoError(t, agent.Start())
+	clustertest.WaitUntil(t, func() error { return withoutRenewal.checkFailure(t, "expired", "token", "list") })
+	killAgent()
+	_ = agent.Wait() // It reports the signal.
+
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
+	defer cancel()
+	restarted := member.newCommand(ctx, "participant", "agent", "alice")
+	logReader, err := restarted.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, restarted.Start())
+	log := bufio.NewReader(logReader)
+	if line, _ := log.ReadString('\n'); !strings.Contains(line, "agent started") {
+		t.Fatalf("the restarted agent printed %q, expected it to start", line)
+	}
+
+	require.NoError(t, operator.checkFailure(t, "signature is invalid", "token", "revoke", original+"AAAA"))
+	operator.getOutput(t, "token", "revoke", original)
+	remainingLog, _ := io.ReadAll(log)
+	if err := restarted.Wait(); err == nil || !strings.Contains(string(remainingLog), "revoked") {
+		t.Errorf("the agent ended with %v and printed %q, expected a revoked token", err, remainingLog)
+	}
+}
