@@ -41,7 +41,7 @@ func newNetCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for legs.csv and report.json")
 	command.Flags().StringVar(&options.AccountsFile, "accounts", "", "CSV `file` of balances (default: each debtor holds its gross debts)")
-	flags = addFileFlags(command)
+	flags = addObligationFileFlags(command)
 	addOverrideFlag(command, &overrides)
 	// Marking fails only for an unknown flag.
 	_ = command.MarkFlagRequired("output")
@@ -64,6 +64,7 @@ func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory s
 		}
 		fmt.Fprintf(writer, "Cash used\t%s %s\n", figures.CashUsed, figures.Currency)
 	}
+	writeSkippedRows(writer, report.SkippedRows)
 	writeUnusedColumns(writer, report.UnusedColumns)
 	fmt.Fprintf(writer, "Output\t%s\n", outputDirectory)
 }

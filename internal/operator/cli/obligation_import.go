@@ -37,12 +37,13 @@ type importSummary struct {
 	RowCount         int `json:"row_count"`
 	RepeatedRowCount int `json:"repeated_row_count"`
 	// Totals holds the sum of those rows for each currency, as a decimal.
-	Totals             map[string]string `json:"totals"`
-	PostedCount        int               `json:"posted_count"`
-	AlreadyPostedCount int               `json:"already_posted_count"`
-	ErrorCount         int               `json:"error_count"`
-	Errors             []importError     `json:"errors"`
-	UnusedColumns      []string          `json:"unused_columns"`
+	Totals             map[string]string    `json:"totals"`
+	PostedCount        int                  `json:"posted_count"`
+	AlreadyPostedCount int                  `json:"already_posted_count"`
+	ErrorCount         int                  `json:"error_count"`
+	Errors             []importError        `json:"errors"`
+	UnusedColumns      []string             `json:"unused_columns"`
+	SkippedRows        []dayfile.SkippedRow `json:"skipped_rows"`
 }
 
 type importError struct {
@@ -61,18 +62,21 @@ func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Post the debts in a CSV file",
 		Long: `Post every row of a CSV file with the columns id, debtor, creditor, ledger and amount.
+With a participant's token, the debtor column is optional.
 A currency column must match the ledger. The columns value_date, reference and counterparty_id are stored with the debt.
 
 The whole file is checked first: if a row is invalid, each such row is listed and nothing is posted.
 Posting is idempotent, so an import that was interrupted can simply be repeated.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addFileFlags(command)
+	flags := addObligationFileFlags(command)
 	var dryRun bool
+	var debtor string
+	command.Flags().StringVar(&debtor, "debtor", "", "the `ID` of every row's debtor (default: the token's participant)")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and print its totals, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
 		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
-		obligations, err := job.loadFile(flags)
+		obligations, err := job.loadFile(flags, debtor)
 		if err != nil {
 			return err
 		}
@@ -95,7 +99,7 @@ type importJob struct {
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
-func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
+func (j *importJob) loadFile(flags *fileFlags, debtor string) ([]dayfile.Obligation, error) {
 	options, err := flags.getReadOptions()
 	if err != nil {
 		return nil, err
@@ -104,7 +108,12 @@ func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.OnRowError, options.HasAttributes = j.summary.addError, true
+	options.OnRowError, options.HasAttributes, options.Debtor = j.summary.addError, true, debtor
+	if identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
+		if options.Debtor = identity.Subject; debtor != "" && debtor != identity.Subject {
+			return nil, fmt.Errorf("--debtor %q: the token can post only the debts of %q", debtor, identity.Subject)
+		}
+	}
 	// Look-alikes that format 1 stored remain members. A participant can neither
 	// look them up nor create one, so the gateway decides for each of its rows.
 	options.IsMember = func(name string) bool {
@@ -112,7 +121,8 @@ func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
 	}
 	reader := j.getFileFormat().NewReader(options)
 	book, err := reader.LoadObligations(j.path)
-	if j.summary.UnusedColumns = reader.UnusedColumns; err != nil || j.summary.ErrorCount > 0 {
+	j.summary.UnusedColumns, j.summary.SkippedRows = reader.UnusedColumns, reader.SkippedRows
+	if err != nil || j.summary.ErrorCount > 0 {
 		return nil, explainFileError(err)
 	}
 	totals := map[string]*money.Total{}
@@ -120,12 +130,6 @@ func (j *importJob) loadFile(flags *fileFlags) ([]dayfile.Obligation, error) {
 		totals[ledger.Currency] = &money.Total{}
 	}
 	for _, obligation := range book.Obligations {
-		if identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT && obligation.Debtor != identity.Subject {
-			j.summary.addError(&dayfile.RowError{
-				File: j.path, Row: obligation.Row, Column: "debtor", Value: obligation.Debtor,
-				Cause: fmt.Errorf("the token can post only the debts of %q", identity.Subject),
-			})
-		}
 		totals[j.getCurrency(obligation.Ledger)].Add(obligation.Amount)
 	}
 	for _, ledger := range j.network.Ledgers {
@@ -237,6 +241,7 @@ func (j *importJob) printSummary() error {
 		if unlistedCount := summary.ErrorCount - len(summary.Errors); unlistedCount > 0 {
 			fmt.Fprintf(j.command.ErrOrStderr(), "and %d more rows\n", unlistedCount)
 		}
+		writeSkippedRows(writer, summary.SkippedRows)
 		writeUnusedColumns(writer, summary.UnusedColumns)
 		if summary.RowCount == 0 && summary.ErrorCount > 0 {
 			return

@@ -28,6 +28,10 @@ func (r *Reader) LoadAccounts(path string) ([]Account, error) {
 	rowNumbers := map[accountKey]int{}
 	totals := make([]int64, len(r.format.DecimalPlaces))
 	parse := func(r *row) (account Account) {
+		// A spreadsheet also sums the ledger column, so a totals row can be complete. A firm of that name has debts.
+		if name := r.getCell("participant"); r.source.names[name] == "" && wholeTotalsLabel.MatchString(name) {
+			r.rejectColumn("", errUnskippedTotalsRow)
+		}
 		account.Participant = r.getParticipant("participant")
 		account.Ledger = r.getLedger()
 		decimalPlaces := r.source.format.GetDecimalPlaces(account.Ledger)

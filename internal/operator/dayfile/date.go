@@ -5,94 +5,182 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
-// dateOrder is the assumption under which a date such as 01/02/2027 is read.
-type dateOrder int
+// DateOrder is a set of orders in which the fields of a date such as 01/02/27 may be written.
+type DateOrder uint8
 
+// The date orders.
 const (
-	orderExplicit dateOrder = iota
-	orderDayFirst
-	orderMonthFirst
+	OrderDayFirst DateOrder = 1 << iota
+	OrderMonthFirst
+	OrderYearFirst
 )
 
-type dateReading struct {
-	// date is midnight UTC of the calendar date.
-	date  time.Time
-	order dateOrder
+// ErrAmbiguousDate is the cause for a date with several readings that neither the file nor an option decides.
+var ErrAmbiguousDate = errors.New("the date is ambiguous")
+
+var errInvalidDate = errors.New("expected a date such as 2027-01-31")
+
+const (
+	// maxShortYear is the last two-digit year that POSIX reads in this century. A later one is refused.
+	maxShortYear = 68
+	// maxSerialAgeYears detects the 1904 date system, whose serial numbers read as 4 years too early.
+	maxSerialAgeYears = 3
+	serialEpochDays   = 1462 // From the 1900 date system to that of 1904.
+)
+
+// explicitLayouts have one reading. They apply after each run of datePunctuation has become one space.
+var explicitLayouts = []string{
+	"2006 1 2", "20060102", "2 Jan 2006", "2 January 2006", "2 Jan 06", "Jan 2 2006", "January 2 2006", "02Jan2006",
+	"2006 Jan 2",
 }
 
-// dateLayouts applies after each run of datePunctuation has become one space.
-var dateLayouts = [][]string{
-	orderExplicit: {
-		"2006 1 2", "20060102", "2 Jan 2006", "2 January 2006", "2 Jan 06", "Jan 2 2006", "January 2 2006", "02Jan2006",
-	},
-	orderDayFirst:   {"2 1 2006", "2 1 06"},
-	orderMonthFirst: {"1 2 2006", "1 2 06"},
-}
+// fieldIndexes holds the indexes of the year, the month and the day under each order.
+var fieldIndexes = []struct {
+	order            DateOrder
+	year, month, day int
+}{{OrderDayFirst, 2, 1, 0}, {OrderMonthFirst, 2, 0, 1}, {OrderYearFirst, 0, 1, 2}}
 
 var (
-	datePunctuation = regexp.MustCompile(`[-/., ]+`)
+	datePunctuation = regexp.MustCompile(`[-/., \x{a0}]+`)
 	// dateExtras matches a weekday before a date, and a time of day after it.
 	dateExtras    = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? |,?[T ]\d{1,2}:\d\d.*$`)
 	ordinalSuffix = regexp.MustCompile(`(\d)(st|nd|rd|th)\b`)
+	numericDate   = regexp.MustCompile(`^(\d\d?)([-/. ]) ?(\d\d?)[-/. ] ?(\d{4}|\d\d?)\.?$`)
+	// serialDate matches a spreadsheet's count of days, whose fraction is a time of day.
+	serialDate = regexp.MustCompile(`^(\d{5})([.,]\d+)?$`)
 )
 
-// parseDate returns the distinct readings of text, which are none if it is no date.
-func parseDate(text string) (readings []dateReading) {
-	if date, err := time.Parse(time.DateOnly, text); err == nil {
-		return []dateReading{{date: date}}
-	} else if text == "" {
-		return nil
-	}
-	text = ordinalSuffix.ReplaceAllString(dateExtras.ReplaceAllString(text, ""), "$1")
-	normalized := datePunctuation.ReplaceAllString(text, " ")
-	for order, layouts := range dateLayouts {
-		if dateOrder(order) == orderMonthFirst && strings.Contains(text, ".") {
-			continue // No locale writes MM.DD.YYYY.
-		}
-		for _, layout := range layouts {
-			if date, err := time.Parse(layout, normalized); err == nil {
-				readings = append(readings, dateReading{date, dateOrder(order)})
-				break
-			}
-		}
-	}
-	if len(readings) == 2 && readings[0].date.Equal(readings[1].date) {
-		return []dateReading{{date: readings[0].date}}
-	}
-	return readings
+// dateShape is the spelling of a numeric date. Dates of different shapes may come from
+// different sources, so one proves nothing about the order of another.
+type dateShape struct {
+	separator   string
+	hasLongYear bool
 }
 
-// getValueDate returns YYYY-MM-DD, or "" for a debt that is due whichever way its cell is read.
+// dateCell is a parsed cell. It has no readings if it is no date.
+type dateCell struct {
+	readings []dateReading
+	shape    dateShape
+}
+
+type dateReading struct {
+	// text is YYYY-MM-DD. Its day may be past the end of its month, so that 31/02/27 is not taken for 2031-02-27.
+	text string
+	// order is 0 if the cell names its order itself.
+	order DateOrder
+}
+
+// getOrders returns the orders under which the cell has a reading.
+func (c dateCell) getOrders() (orders DateOrder) {
+	for _, reading := range c.readings {
+		orders |= reading.order
+	}
+	if c.shape.separator == "." && orders != OrderMonthFirst {
+		return orders &^ OrderMonthFirst // No locale writes MM.DD.YYYY.
+	}
+	return orders
+}
+
+func parseDate(text string, today time.Time) (cell dateCell) {
+	if _, err := time.Parse(time.DateOnly, text); err == nil {
+		return dateCell{readings: []dateReading{{text: text}}}
+	} else if text == "" {
+		return cell
+	}
+	if match := serialDate.FindStringSubmatch(text); match != nil {
+		return parseSerialDate(match[1], today)
+	}
+	text = ordinalSuffix.ReplaceAllString(dateExtras.ReplaceAllString(text, ""), "$1")
+	if match := numericDate.FindStringSubmatch(text); match != nil {
+		return parseNumericDate([3]string{match[1], match[3], match[4]}, match[2])
+	}
+	normalized := strings.TrimSpace(datePunctuation.ReplaceAllString(text, " "))
+	for _, layout := range explicitLayouts {
+		if date, err := time.Parse(layout, normalized); err == nil {
+			return dateCell{readings: []dateReading{{text: date.Format(time.DateOnly)}}}
+		}
+	}
+	return cell
+}
+
+func parseSerialDate(digits string, today time.Time) dateCell {
+	dayCount, _ := strconv.Atoi(digits)
+	date := time.Date(1899, time.December, 30+dayCount, 0, 0, 0, 0, time.UTC)
+	readings := []dateReading{{text: date.Format(time.DateOnly)}}
+	if date.Before(today.AddDate(-maxSerialAgeYears, 0, 0)) {
+		readings = append(readings, dateReading{text: date.AddDate(0, 0, serialEpochDays).Format(time.DateOnly)})
+	}
+	return dateCell{readings: readings}
+}
+
+func parseNumericDate(fields [3]string, separator string) dateCell {
+	cell := dateCell{shape: dateShape{separator: separator, hasLongYear: len(fields[2]) == 4}}
+	var values [3]int
+	for index, field := range fields {
+		values[index], _ = strconv.Atoi(field)
+	}
+	for _, indexes := range fieldIndexes {
+		year, month, day := values[indexes.year], values[indexes.month], values[indexes.day]
+		if len(fields[indexes.year]) == 2 && year <= maxShortYear {
+			year += 2000
+		} else if len(fields[indexes.year]) != 4 {
+			continue
+		}
+		if month >= 1 && month <= 12 && day >= 1 && day <= 31 {
+			cell.readings = append(cell.readings, dateReading{fmt.Sprintf("%04d-%02d-%02d", year, month, day), indexes.order})
+		}
+	}
+	return cell
+}
+
+// listDates returns the distinct dates that text can mean, given the options and the other rows.
+func (t *table) listDates(text string) (dates []string) {
+	cell := parseDate(text, t.options.Now)
+	orders := t.options.DateOrder
+	if orders == 0 {
+		orders = cell.getOrders()
+		// Rows that contradict each other decide nothing.
+		if len(cell.readings) > 1 && orders != 0 && t.getSurvey().dateOrders[cell.shape] != 0 {
+			orders = t.getSurvey().dateOrders[cell.shape]
+		}
+	}
+	for _, reading := range cell.readings {
+		if (reading.order == 0 || reading.order&orders != 0) && !slices.Contains(dates, reading.text) {
+			dates = append(dates, reading.text)
+		}
+	}
+	return dates
+}
+
+// getValueDate returns YYYY-MM-DD or "". Without ReadOptions.HasAttributes, it only checks that the debt is due.
 func (r *row) getValueDate() string {
-	cell := r.getCell("value_date")
+	cell, options := r.getCell("value_date"), &r.source.options
 	if cell == "" {
 		return ""
 	}
-	readings := parseDate(cell)
-	if len(readings) == 2 {
-		if orders := r.table.getSurvey().dateOrders; len(orders) == 1 {
-			readings = slices.DeleteFunc(readings, func(reading dateReading) bool { return !orders[reading.order] })
-		}
+	dates, today := r.table.listDates(cell), options.Now.Format(time.DateOnly)
+	isFuture := func(date string) bool { return date > today }
+	isValid := func(date string) bool {
+		_, err := time.Parse(time.DateOnly, date)
+		return err == nil
 	}
-	year, month, day := r.source.options.Now.Date()
-	today := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
-	isFuture := func(reading dateReading) bool { return reading.date.After(today) }
 	switch {
-	case len(readings) == 0:
-		r.rejectColumn("value_date", errors.New("expected a date such as 2027-01-31"))
-	case len(readings) == 2 && slices.ContainsFunc(readings, isFuture):
-		r.rejectColumn("value_date", fmt.Errorf("the date is ambiguous; write %s or %s",
-			readings[0].date.Format(time.DateOnly), readings[1].date.Format(time.DateOnly)))
-	case isFuture(readings[0]) && !r.source.options.HasAttributes:
-		r.rejectColumn("value_date", fmt.Errorf(
-			"the date is after today (%s), but this command nets every debt at once",
-			today.Format(time.DateOnly)))
-	case len(readings) == 1:
-		return readings[0].date.Format(time.DateOnly)
+	case !slices.ContainsFunc(dates, isValid) && options.DateOrder != 0:
+		r.rejectColumn("value_date", fmt.Errorf("%w, or one in the order of --date-order", errInvalidDate))
+	case !slices.ContainsFunc(dates, isValid):
+		r.rejectColumn("value_date", errInvalidDate)
+	case len(dates) > 1 && (options.HasAttributes || slices.ContainsFunc(dates, isFuture)):
+		r.rejectColumn("value_date", fmt.Errorf("%w; write %s", ErrAmbiguousDate, strings.Join(dates, " or ")))
+	case options.HasAttributes:
+		return strings.Clone(dates[0])
+	case isFuture(dates[0]):
+		r.rejectColumn("value_date",
+			fmt.Errorf("the date is after today (%s) in UTC, but this command nets every debt at once", today))
 	}
 	return ""
 }

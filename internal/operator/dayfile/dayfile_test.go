@@ -121,6 +121,7 @@ func TestLoadAccounts(t *testing.T) {
 	}
 	for rows, expected := range map[string]string{
 		"A,1,1\nA,1,2\n":                   "row 2 already lists this account",
+		"A,1,1\nB,1,2\nTotal,2,3\n":        "row 4: is a totals row",
 		"A,1,-1\n":                         `column balance, value "-1"`,
 		"A,2,4611686018427387904\nB,2,1\n": "exceed its supply",
 	} {

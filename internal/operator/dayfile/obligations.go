@@ -24,22 +24,48 @@ func (r *Reader) getObligationSchema() schema {
 	if r.options.HasAttributes {
 		layout.columns = append(layout.columns, "reference", "counterparty_id")
 	}
+	isOptional := map[string]bool{
+		"id":     r.options.IsOffline,
+		"debtor": r.options.Debtor != "",
+		"ledger": r.options.IsOffline || r.options.Ledger != 0 || len(r.options.CurrencyLedgers) > 0,
+	}
 	layout.requiredColumns = slices.DeleteFunc(layout.requiredColumns, func(column string) bool {
-		return (r.options.IsOffline && column == "id") ||
-			((r.options.IsOffline || r.options.Ledger != 0) && column == "ledger")
+		return isOptional[column]
 	})
 	return layout
 }
 
+// checkDefaultDebtor refuses to give every row ReadOptions.Debtor if an unused column names it for only some of them.
+func (t *table) checkDefaultDebtor() error {
+	_, isMapped := t.schema.headerNames["debtor"]
+	if isMapped || t.options.Debtor == "" || t.getCellIndex("debtor") >= 0 || !slices.Contains(t.schema.columns, "debtor") {
+		return nil
+	}
+	for _, cellIndex := range t.listUnusedIndexes() {
+		if column := t.getSurvey().columns[cellIndex]; column.debtorCount > 0 && column.debtorCount < column.valueCount {
+			return fmt.Errorf("%s: the column %q holds %q and other values, so it may name the debtors; "+
+				"pass --column debtor=HEADER, or --column debtor= if every row is a debt of %[3]q",
+				t.fileName, t.header[cellIndex], t.options.Debtor)
+		}
+	}
+	return nil
+}
+
 func parseObligation(r *row) Obligation {
-	obligation := Obligation{Row: r.number}
+	r.rejectNonDebt()
+	obligation := Obligation{Row: r.number, Debtor: r.source.options.Debtor}
 	if r.hasColumn("id") {
 		// A cell shares its memory with its whole line.
 		obligation.ID = strings.Clone(r.getName("id", swap.ValidateNewID))
 	} else {
 		obligation.ID = "row-" + strconv.Itoa(r.number)
 	}
-	obligation.Debtor = r.getParticipant("debtor")
+	if r.hasColumn("debtor") {
+		obligation.Debtor = r.getParticipant("debtor")
+	}
+	if expected := r.source.options.Debtor; expected != "" && obligation.Debtor != expected {
+		r.rejectColumn("debtor", fmt.Errorf("the import can post only the debts of %q", expected))
+	}
 	obligation.Creditor = r.getCounterparty("creditor", obligation.Debtor)
 	obligation.Ledger = r.getLedger()
 	obligation.Amount = r.getMoney(obligation.Ledger, 1, swap.MaxAmount)
@@ -52,7 +78,9 @@ func parseObligation(r *row) Obligation {
 
 // parseAttributes applies the checks of a ledger, so that an invalid row stops the import before it begins.
 func parseAttributes(r *row, valueDate string) *Attributes {
-	attributes := Attributes{valueDate, strings.Clone(r.getCell("reference")), strings.Clone(r.getCell("counterparty_id"))}
+	// A ledger stores a reference as one line.
+	reference := strings.Join(strings.FieldsFunc(r.getCell("reference"), isLineBreakOrTab), " ")
+	attributes := Attributes{valueDate, strings.Clone(reference), strings.Clone(r.getCell("counterparty_id"))}
 	if attributes == (Attributes{}) {
 		return nil
 	}
@@ -67,6 +95,8 @@ func parseAttributes(r *row, valueDate string) *Attributes {
 	}
 	return &attributes
 }
+
+func isLineBreakOrTab(character rune) bool { return strings.ContainsRune("\r\n\v\t", character) }
 
 // Book is a whole obligations file.
 type Book struct {

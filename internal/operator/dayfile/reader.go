@@ -20,6 +20,14 @@ type ReadOptions struct {
 	HeaderNames map[string]string
 	// Ledger, if not 0, is the ledger of every row.
 	Ledger uint32
+	// CurrencyLedgers holds, by currency code in upper case, the ledger of a row that names none.
+	CurrencyLedgers map[string]uint32
+	// Debtor, if not empty, is the debtor of every row, and makes that column optional.
+	Debtor string
+	// DateOrder, if not 0, decides how a date such as 01/02/27 is read.
+	DateOrder DateOrder
+	// SkippedCauses lists ErrTotalsRow or ErrCreditNote. Such rows go to Reader.SkippedRows and are no errors.
+	SkippedCauses []error
 	// DecimalMark, if known, decides how a number such as 1,234 is read.
 	DecimalMark money.DecimalMark
 	// IsOffline makes the columns id and ledger optional. An ID is then "row-N",
@@ -27,7 +35,7 @@ type ReadOptions struct {
 	IsOffline bool
 	// HasAttributes fills Obligation.Attributes, and so accepts a value date in the future.
 	HasAttributes bool
-	// Now decides which value dates are in the future. The default is the present, in the local time zone.
+	// Now decides which value dates are in the future, by its date in UTC as on a ledger. The default is the present.
 	Now time.Time
 	// IsMember, if not nil, permits names that look alike if it is true for both.
 	IsMember func(name string) bool
@@ -39,6 +47,7 @@ type ReadOptions struct {
 type Reader struct {
 	// UnusedColumns names the columns, of the files read so far, that had no effect.
 	UnusedColumns []string
+	SkippedRows   []SkippedRow
 
 	format  Format
 	options ReadOptions
@@ -51,8 +60,9 @@ func (f Format) NewReader(options ReadOptions) *Reader {
 	if options.Now.IsZero() {
 		options.Now = time.Now()
 	}
+	options.Now = options.Now.UTC()
 	return &Reader{
-		UnusedColumns: []string{}, format: f, options: options,
+		UnusedColumns: []string{}, SkippedRows: []SkippedRow{}, format: f, options: options,
 		names: map[string]string{}, firstNames: map[string]string{},
 	}
 }
@@ -87,11 +97,7 @@ func (r *Reader) reportRowError(rowError *RowError) error {
 func scanRows[T any](source *Reader, path string, layout schema, parse func(*row) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		var zero T
-		if ledger, count := source.options.Ledger, len(source.format.DecimalPlaces); int64(ledger) > int64(count) {
-			yield(zero, fmt.Errorf("--ledger %d: expected 1 to %d", ledger, count))
-			return
-		}
-		input, err := openTable(path, layout, source.options)
+		input, err := source.openTable(path, layout)
 		if err != nil {
 			yield(zero, err)
 			return
@@ -103,10 +109,13 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 			}
 			current.err = nil
 			current.checkCellCount()
-			if value := parse(&current); current.err != nil {
-				err = source.reportRowError(current.explainError())
-			} else if !yield(value, nil) {
-				return
+			value := parse(&current)
+			if current.err == nil {
+				if !yield(value, nil) {
+					return
+				}
+			} else if rowError := current.explainError(); !current.skipRow(rowError) {
+				err = source.reportRowError(rowError)
 			}
 		}
 		if !errors.Is(err, io.EOF) {

@@ -1,7 +1,6 @@
 package dayfile
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -66,8 +65,14 @@ func TestLoadObligationsReadsAmountsByColumn(t *testing.T) {
 		},
 		{
 			name:     "numeric neighbour",
-			content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7,\n",
-			expected: []int64{5_00, 7_00},
+			content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7000,3500\n",
+			expected: []int64{5_00, 7000_00},
+		},
+		{
+			name:     "neighbour that a stated mark separates",
+			content:  commaHeader + ",terms\n1,a,b,1,100,30\n",
+			mark:     money.MarkPoint,
+			expected: []int64{100_00},
 		},
 		{name: "matching currency", content: commaHeader + ",Ccy\n1,a,b,2,100000,jpy\n", expected: []int64{100000}},
 	}
@@ -111,44 +116,6 @@ func TestLoadObligationsRefusesWhatItWouldMisread(t *testing.T) {
 	} {
 		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
 		requireErrorContaining(t, err, expected)
-	}
-}
-
-func TestLoadObligationsChecksValueDates(t *testing.T) {
-	const future, ambiguous = "is after today (2027-03-10)", "ambiguous; write 2027-04-02 or 2027-02-04"
-	testCases := []struct{ date, otherDate, expectedError string }{
-		{date: "2027-03-10"},
-		{date: "2027/3/10"},
-		{date: "20270310"},
-		{date: "10.03.2027"},
-		{date: "10-MAR-27"},
-		{
-			date: "March 10th, 2027",
-		},
-		{date: "Wed, 10 Mar 2027"},
-		{date: "2027-03-10T08:00:00Z"},
-		{date: "1/2/2027 9:30 AM"},
-		{date: "02/04/2027", otherDate: "01/31/2027"},
-		{date: "02/04/2027", otherDate: "31/01/2027", expectedError: future},
-		{date: "02/04/2027", expectedError: ambiguous},
-		{date: "02.04.27", expectedError: future},
-		{date: "11 Mar 2027", expectedError: future},
-		{date: "2027-02-30", expectedError: "expected a date"},
-		{date: "46456", expectedError: "expected a date"},
-	}
-	for _, testCase := range testCases {
-		content := fmt.Sprintf(
-			"%s,value_date\n1,a,b,1,5,%q\n2,a,b,1,5,%s\n",
-			commaHeader,
-			testCase.date,
-			testCase.otherDate,
-		)
-		_, err := mixedFormat.NewReader(ReadOptions{Now: testNow}).LoadObligations(writeFile(t, content))
-		if testCase.expectedError != "" {
-			requireErrorContaining(t, err, testCase.expectedError)
-		} else if err != nil {
-			t.Errorf("value_date=%q: %v, expected no error", testCase.date, err)
-		}
 	}
 }
 

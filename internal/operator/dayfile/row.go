@@ -3,9 +3,6 @@ package dayfile
 import (
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/cervane/cervane/internal/base/money"
@@ -38,66 +35,6 @@ func (r *row) rejectColumn(column string, cause error) {
 			Cause:  cause,
 		}
 	}
-}
-
-var totalsLabel = regexp.MustCompile(`(?i)^((grand |sub-? ?)?totals?|sum|summe|gesamt)\b`)
-
-// explainError returns the row's error, or says that it is a totals row.
-func (r *row) explainError() *RowError {
-	number := r.getCell(r.table.schema.numberColumn)
-	hasOnlyNumber := strings.ContainsAny(number, "0123456789") &&
-		!slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number })
-	isIncomplete := slices.ContainsFunc(
-		r.table.schema.requiredColumns,
-		func(name string) bool { return r.getCell(name) == "" },
-	)
-	// A label in a party's column may be a firm's name, such as "Total SA", so one of the parties must be missing.
-	hasBothParties := r.getCell("debtor") != "" && r.getCell("creditor") != ""
-	if isIncomplete && !hasBothParties && (hasOnlyNumber || slices.ContainsFunc(r.cells, totalsLabel.MatchString)) {
-		return &RowError{
-			File:  r.err.File,
-			Row:   r.number,
-			Cause: errors.New("is a totals row; delete it from the file"),
-		}
-	}
-	return r.err
-}
-
-// checkCellCount refuses a row in which an unquoted separator may have shifted the cells.
-func (r *row) checkCellCount() {
-	t := r.table
-	numberIndex := t.getCellIndex(t.schema.numberColumn)
-	if len(r.cells) > len(t.header) {
-		// Trailing separators are harmless unless a value may have moved into the next column.
-		lastIndex := numberIndex
-		for _, column := range t.schema.requiredColumns {
-			lastIndex = max(lastIndex, t.getCellIndex(column))
-		}
-		mayBeShifted := r.isSplitNumber(numberIndex) || (lastIndex != numberIndex && r.cells[lastIndex+1] != "")
-		if mayBeShifted || slices.ContainsFunc(r.cells[len(t.header):], isNotEmpty) {
-			r.rejectColumn(
-				"",
-				fmt.Errorf("has %d cells, expected the header's %d; quote a value that contains the separator %q",
-					len(r.cells), len(t.header), t.separator),
-			)
-		}
-	} else if !slices.Contains(t.cellIndexes, numberIndex+1) && r.isSplitNumber(numberIndex) && t.getSurvey().hasShortRows {
-		r.rejectColumn(t.schema.numberColumn, fmt.Errorf(
-			"the number may continue in the next cell, %q, because rows differ in length; quote it, or give each row %d cells",
-			r.cells[numberIndex+1],
-			len(t.header),
-		))
-	}
-}
-
-// isSplitNumber reports whether the cell at index, the separator and the next cell form one number.
-func (r *row) isSplitNumber(index int) bool {
-	if r.table.separator != ',' || index < 0 || index+1 >= len(r.cells) || r.cells[index] == "" ||
-		r.cells[index+1] == "" {
-		return false
-	}
-	_, err := money.ParseWithMark(r.cells[index]+","+r.cells[index+1], 0, money.MarkUnknown)
-	return !errors.Is(err, money.ErrSyntax)
 }
 
 func (r *row) getRequiredCell(column string) string {
@@ -174,35 +111,6 @@ func (r *row) getMoney(ledger uint32, minimum, maximum int64) int64 {
 		return minimum
 	}
 	return number
-}
-
-// getLedger returns the row's ledger, which must have the row's currency.
-func (r *row) getLedger() uint32 {
-	format, options, currency := r.source.format, r.source.options, r.getCell("currency")
-	ledger := options.Ledger
-	if r.getCell("ledger") != "" || (ledger == 0 && (r.hasColumn("ledger") || !options.IsOffline)) {
-		ledger = uint32(r.getInteger("ledger", 1, int64(len(format.DecimalPlaces))))
-		if options.Ledger != 0 && ledger != options.Ledger {
-			r.rejectColumn("ledger", fmt.Errorf("differs from --ledger %d", options.Ledger))
-		}
-	} else if ledger == 0 {
-		index := slices.IndexFunc(
-			format.Currencies,
-			func(code string) bool { return strings.EqualFold(code, currency) },
-		)
-		ledger = uint32(max(index, 0) + 1)
-	}
-	if currency != "" && swap.ValidateCurrency(currency, ledger, format.Currencies[ledger-1]) != nil {
-		cause := fmt.Errorf("ledger %d is in %s", ledger, format.Currencies[ledger-1])
-		if options.IsOffline {
-			cause = fmt.Errorf(
-				"%w; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT",
-				cause,
-			)
-		}
-		r.rejectColumn("currency", cause)
-	}
-	return ledger
 }
 
 func (r *row) getAtMS() int64 {

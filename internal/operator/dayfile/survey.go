@@ -10,19 +10,27 @@ import (
 type survey struct {
 	// marks holds the decimal marks that the number column proves.
 	marks map[money.DecimalMark]bool
-	// dateOrders holds the orders that the value dates prove.
-	dateOrders map[dateOrder]bool
+	// dateOrders holds, for each shape, the orders under which every value date of that shape has a reading.
+	dateOrders map[dateShape]DateOrder
 	// hasShortRows is true if a row has fewer cells than the header.
 	hasShortRows bool
-	// hasValues is indexed like the header.
-	hasValues []bool
+	neighbor     neighborSurvey
+	// columns is indexed like the header. It counts only the cells of unused columns.
+	columns []columnSurvey
+}
+
+type columnSurvey struct {
+	// debtorCount counts the cells that equal ReadOptions.Debtor.
+	valueCount, currencyCount, debtorCount int
 }
 
 // surveyRows stops at a syntax error, which the main pass reports.
-func (t *table) surveyRows() survey {
-	result := survey{
-		marks: map[money.DecimalMark]bool{}, dateOrders: map[dateOrder]bool{}, hasValues: make([]bool, len(t.header)),
+func (t *table) surveyRows() *survey {
+	result := &survey{
+		marks: map[money.DecimalMark]bool{}, dateOrders: map[dateShape]DateOrder{},
+		columns: make([]columnSurvey, len(t.header)),
 	}
+	unusedIndexes := t.listUnusedIndexes()
 	for records := t.newRecordReader(); ; {
 		cells, _, err := records.readRecord()
 		if err != nil {
@@ -31,23 +39,41 @@ func (t *table) surveyRows() survey {
 		if mark := money.DetectMark(t.getCell(cells, t.schema.numberColumn)); mark != money.MarkUnknown {
 			result.marks[mark] = true
 		}
-		if readings := parseDate(
-			t.getCell(cells, "value_date"),
-		); len(readings) == 1 &&
-			readings[0].order != orderExplicit {
-			result.dateOrders[readings[0].order] = true
-		}
+		result.addDate(parseDate(t.getCell(cells, "value_date"), t.options.Now))
 		result.hasShortRows = result.hasShortRows || len(cells) < len(t.header)
-		for index, cell := range cells[:min(len(cells), len(t.header))] {
-			result.hasValues[index] = result.hasValues[index] || cell != ""
+		result.neighbor.addRow(t, cells)
+		for _, index := range unusedIndexes {
+			if index < len(cells) && cells[index] != "" {
+				result.columns[index].addValue(t, cells[index])
+			}
 		}
+	}
+}
+
+func (s *survey) addDate(cell dateCell) {
+	orders := cell.getOrders()
+	if orders == 0 {
+		return
+	}
+	if earlierOrders, found := s.dateOrders[cell.shape]; found {
+		orders &= earlierOrders
+	}
+	s.dateOrders[cell.shape] = orders
+}
+
+func (s *columnSurvey) addValue(t *table, value string) {
+	s.valueCount++
+	if value == t.options.Debtor {
+		s.debtorCount++
+	} else if t.format.isCurrency(value) {
+		s.currencyCount++
 	}
 }
 
 // inferDecimalMark returns the mark under which to read text, a number with two readings.
 func (t *table) inferDecimalMark(text string, decimalPlaces int) money.DecimalMark {
-	if t.decimalMark != money.MarkUnknown {
-		return t.decimalMark
+	if t.options.DecimalMark != money.MarkUnknown {
+		return t.options.DecimalMark
 	}
 	switch marks := t.getSurvey().marks; {
 	case len(marks) > 1:

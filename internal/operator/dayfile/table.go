@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/cervane/cervane/internal/base/money"
 )
 
 const (
@@ -50,13 +48,23 @@ type table struct {
 	// headerRow is the number of lines that precede body.
 	headerRow int
 	body      []byte
-	// getSurvey reads every row on its first call. Only ambiguous cells need it.
-	getSurvey func() survey
-	// decimalMark is ReadOptions.DecimalMark.
-	decimalMark money.DecimalMark
+	// getSurvey reads every row on its first call. Only ambiguous cells and unused columns need it.
+	getSurvey func() *survey
+	format    Format
+	options   *ReadOptions
+	// numberIndex is the number column's index in a record, or -1.
+	// lastRequiredIndex is the greatest index of that column and the required ones.
+	numberIndex, lastRequiredIndex int
+	maxDecimalPlaces               int
+	// headerCurrency is the code in a header name such as "Amount (JPY)", or "".
+	headerCurrency     string
+	isCurrencyInferred bool
 }
 
-func openTable(path string, layout schema, options ReadOptions) (*table, error) {
+func (r *Reader) openTable(path string, layout schema) (*table, error) {
+	if err := r.checkLedgerOptions(); err != nil {
+		return nil, err
+	}
 	for _, column := range slices.Sorted(maps.Keys(layout.headerNames)) {
 		if !slices.Contains(layout.columns, column) {
 			return nil, fmt.Errorf("--column %s: expected one of %s", column, strings.Join(layout.columns, ", "))
@@ -76,9 +84,20 @@ func openTable(path string, layout schema, options ReadOptions) (*table, error) 
 			path,
 		)
 	}
-	input := &table{fileName: path, schema: layout, decimalMark: options.DecimalMark}
+	input := &table{
+		fileName: path, schema: layout, format: r.format, options: &r.options,
+		maxDecimalPlaces: slices.Max(append([]int{0}, r.format.DecimalPlaces...)),
+	}
 	input.getSurvey = sync.OnceValue(input.surveyRows)
-	return input, input.findHeader(text)
+	if err := input.findHeader(text); err != nil {
+		return nil, err
+	}
+	input.numberIndex = input.getCellIndex(layout.numberColumn)
+	input.lastRequiredIndex = input.numberIndex
+	for _, column := range layout.requiredColumns {
+		input.lastRequiredIndex = max(input.lastRequiredIndex, input.getCellIndex(column))
+	}
+	return input, errors.Join(input.inferCurrency(), input.checkDefaultDebtor())
 }
 
 // findHeader finds the first line that names every required or mapped column.
@@ -195,14 +214,22 @@ func (t *table) getCell(cells []string, column string) string {
 	return ""
 }
 
+// listUnusedIndexes returns the indexes of the header's cells that name no column of the schema.
+func (t *table) listUnusedIndexes() (cellIndexes []int) {
+	for cellIndex := range t.header {
+		if !slices.Contains(t.cellIndexes, cellIndex) {
+			cellIndexes = append(cellIndexes, cellIndex)
+		}
+	}
+	return cellIndexes
+}
+
 // listUnusedColumns includes a column without a name only if it has a value.
 func (t *table) listUnusedColumns() (names []string) {
-	for cellIndex, name := range t.header {
-		switch name = strings.TrimSpace(name); {
-		case slices.Contains(t.cellIndexes, cellIndex):
-		case name != "":
+	for _, cellIndex := range t.listUnusedIndexes() {
+		if name := strings.TrimSpace(t.header[cellIndex]); name != "" {
 			names = append(names, name)
-		case t.getSurvey().hasValues[cellIndex]:
+		} else if t.getSurvey().columns[cellIndex].valueCount > 0 {
 			names = append(names, fmt.Sprintf("unnamed column %d", cellIndex+1))
 		}
 	}

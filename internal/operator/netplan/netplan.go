@@ -43,6 +43,7 @@ type run struct {
 	book          *offline.Book
 	tally         *tally
 	unusedColumns []string
+	skippedRows   []dayfile.SkippedRow
 	// Cycles reach the goroutine that tallies and writes them in batches.
 	batch   *cycleBatch
 	batches chan *cycleBatch
@@ -75,7 +76,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	r.tally.selectHopLimitedBounds(r.book)
 	report := r.tally.buildReport(r.book.ListParticipants())
-	report.UnusedColumns = r.unusedColumns
+	report.UnusedColumns, report.SkippedRows = r.unusedColumns, r.skippedRows
 	report.PlanningSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()
 	return report, dayfile.WriteJSON(filepath.Join(options.OutputDirectory, dayfile.ReportFile), report)
 }
@@ -103,7 +104,8 @@ func (r *run) loadFiles() error {
 		debtor, creditor := r.book.AddObligation(row.Ledger, row.ID, row.Debtor, row.Creditor, row.Amount)
 		r.tally.addObligation(row.Ledger, debtor, creditor, row.Amount)
 	}
-	r.tally.repeatedRowCount, r.unusedColumns = book.RepeatedRowCount, reader.UnusedColumns
+	r.tally.repeatedRowCount = book.RepeatedRowCount
+	r.unusedColumns, r.skippedRows = reader.UnusedColumns, reader.SkippedRows
 	return nil
 }
 

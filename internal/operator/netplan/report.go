@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/offline"
+	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -21,7 +22,8 @@ type Report struct {
 	LegCount                  int     `json:"leg_count"`
 	PlanningSeconds           float64 `json:"planning_seconds"`
 	// UnusedColumns names the columns of the input files that had no effect.
-	UnusedColumns []string `json:"unused_columns"`
+	UnusedColumns []string             `json:"unused_columns"`
+	SkippedRows   []dayfile.SkippedRow `json:"skipped_rows"`
 	// The figures at the top level are in the currency of ledger 1.
 	CurrencyReport
 	OtherCurrencies []CurrencyReport `json:"other_currencies,omitempty"`

@@ -1,0 +1,92 @@
+package dayfile
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The causes for rows that are no debts. ReadOptions.SkippedCauses can list them.
+var (
+	ErrTotalsRow  = errors.New("is a totals row")
+	ErrCreditNote = errors.New("is a credit note")
+)
+
+var errUnskippedTotalsRow = fmt.Errorf("%w; delete it from the file", ErrTotalsRow)
+
+// SkippedRow is a row that ReadOptions.SkippedCauses has excluded.
+type SkippedRow struct {
+	Row int `json:"row"`
+	// Kind is "totals row" or "credit note".
+	Kind string `json:"kind"`
+	// Text holds the row's values.
+	Text string `json:"text"`
+}
+
+const totalsWords = `((grand |sub-? ?)?totals?|sum|(gesamt|zwischen)?summe|gesamt)`
+
+var (
+	totalsLabel = regexp.MustCompile(`(?i)^` + totalsWords + `\b`)
+	// strictTotalsLabel matches "Acme Total" and "Total for Acme", but not a firm such as "Total SA".
+	strictTotalsLabel = regexp.MustCompile(`(?i)(^| )` + totalsWords + `:?$|^` + totalsWords + ` for `)
+	wholeTotalsLabel  = regexp.MustCompile(`(?i)^` + totalsWords + `:?$`)
+	// negativeAmount matches the notations of accounting exports: -5, (5), 5- and 5 CR.
+	negativeAmount  = regexp.MustCompile(`(?i)^([-−] ?\d[\d.,'’\pZ]*|\(\d[\d.,'’\pZ]*\)|\d[\d.,'’\pZ]*(-|CR))$`)
+	creditNoteLabel = regexp.MustCompile(`(?i)^(credit[ _-]?(note|memo)|gutschrift)$`)
+)
+
+// explainError returns the row's error, or says that it is a totals row.
+func (r *row) explainError() *RowError {
+	if !r.isTotalsRow() {
+		return r.err
+	}
+	return &RowError{File: r.err.File, Row: r.number, Cause: errUnskippedTotalsRow}
+}
+
+// isTotalsRow classifies an invalid row.
+func (r *row) isTotalsRow() bool {
+	if id := r.getCell("id"); id != "" && !totalsLabel.MatchString(id) && !strictTotalsLabel.MatchString(id) {
+		return false
+	}
+	if !slices.ContainsFunc(r.table.schema.requiredColumns, func(name string) bool { return r.getCell(name) == "" }) {
+		return false
+	}
+	number, currency := r.getCell(r.table.schema.numberColumn), r.getCell("currency")
+	hasOnlyNumber := strings.ContainsAny(number, "0123456789") &&
+		!slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number && cell != currency })
+	hasBothParties := r.getCell("creditor") != "" && (r.getCell("debtor") != "" || !r.hasColumn("debtor"))
+	return hasOnlyNumber || slices.ContainsFunc(r.cells, strictTotalsLabel.MatchString) ||
+		(!hasBothParties && slices.ContainsFunc(r.cells, totalsLabel.MatchString))
+}
+
+// rejectNonDebt rejects a row of an obligations file that is a total or a credit note, even if it is complete.
+func (r *row) rejectNonDebt() {
+	id, amount := r.getCell("id"), r.getCell("amount")
+	// The tests of single characters keep the patterns off the path of ordinary rows.
+	if id != "" && strings.ContainsRune("GSTZgstz", rune(id[0])) && wholeTotalsLabel.MatchString(id) {
+		r.rejectColumn("", errUnskippedTotalsRow)
+	}
+	if strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
+		r.rejectColumn("amount", fmt.Errorf("%w; expected a positive amount", ErrCreditNote))
+	}
+	// Some exports give a credit note a positive amount and a document type.
+	if slices.Contains(r.source.options.SkippedCauses, ErrCreditNote) && slices.ContainsFunc(r.cells, creditNoteLabel.MatchString) {
+		r.rejectColumn("", ErrCreditNote)
+	}
+}
+
+// skipRow lists the row and returns true if the options exclude rows with rowError.
+func (r *row) skipRow(rowError *RowError) bool {
+	for _, cause := range r.source.options.SkippedCauses {
+		if errors.Is(rowError, cause) {
+			values := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
+			r.source.SkippedRows = append(r.source.SkippedRows, SkippedRow{
+				Row: r.number, Kind: strings.TrimPrefix(cause.Error(), "is a "), Text: strings.Join(values, " | "),
+			})
+			return true
+		}
+	}
+	return false
+}
