@@ -159,6 +159,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Abandon
 	//	*LedgerCommand_PayObligation
 	//	*LedgerCommand_HoldObligation
+	//	*LedgerCommand_AnnounceLedger
+	//	*LedgerCommand_InheritControls
 	//	*LedgerCommand_Reserve
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
@@ -297,6 +299,24 @@ func (x *LedgerCommand) GetHoldObligation() *HoldObligationCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetAnnounceLedger() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_AnnounceLedger); ok {
+			return x.AnnounceLedger
+		}
+	}
+	return 0
+}
+
+func (x *LedgerCommand) GetInheritControls() *InheritControlsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_InheritControls); ok {
+			return x.InheritControls
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetReserve() *ReserveCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Reserve); ok {
@@ -396,6 +416,15 @@ type LedgerCommand_HoldObligation struct {
 	HoldObligation *HoldObligationCommand `protobuf:"bytes,15,opt,name=hold_obligation,json=holdObligation,proto3,oneof"`
 }
 
+type LedgerCommand_AnnounceLedger struct {
+	// The number of an added ledger. From then on, a change for all ledgers must include it.
+	AnnounceLedger uint32 `protobuf:"varint,50,opt,name=announce_ledger,json=announceLedger,proto3,oneof"`
+}
+
+type LedgerCommand_InheritControls struct {
+	InheritControls *InheritControlsCommand `protobuf:"bytes,51,opt,name=inherit_controls,json=inheritControls,proto3,oneof"`
+}
+
 type LedgerCommand_Reserve struct {
 	// From a coordinator. A gateway may send lock and claim for a participant.
 	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,proto3,oneof"`
@@ -442,6 +471,10 @@ func (*LedgerCommand_Abandon) isLedgerCommand_Kind() {}
 func (*LedgerCommand_PayObligation) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_HoldObligation) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_InheritControls) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Reserve) isLedgerCommand_Kind() {}
 
@@ -1060,12 +1093,14 @@ func (x *TransferCommand) GetAmount() int64 {
 
 // ConfigureAccountCommand opens the account if needed and changes the settings that are present.
 type ConfigureAccountCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Participant   string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	SelfLocking   *bool                  `protobuf:"varint,3,opt,name=self_locking,json=selfLocking,proto3,oneof" json:"self_locking,omitempty"`
-	Suspended     *bool                  `protobuf:"varint,4,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
-	EscrowCap     *int64                 `protobuf:"varint,5,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestId   string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	SelfLocking *bool                  `protobuf:"varint,3,opt,name=self_locking,json=selfLocking,proto3,oneof" json:"self_locking,omitempty"`
+	Suspended   *bool                  `protobuf:"varint,4,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	EscrowCap   *int64                 `protobuf:"varint,5,opt,name=escrow_cap,json=escrowCap,proto3,oneof" json:"escrow_cap,omitempty"`
+	// For a change on all ledgers, the number of ledgers that the gateway serves; else 0.
+	LedgerCount   uint32 `protobuf:"varint,50,opt,name=ledger_count,json=ledgerCount,proto3" json:"ledger_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1170,66 @@ func (x *ConfigureAccountCommand) GetEscrowCap() int64 {
 	return 0
 }
 
+func (x *ConfigureAccountCommand) GetLedgerCount() uint32 {
+	if x != nil {
+		return x.LedgerCount
+	}
+	return 0
+}
+
+// InheritControlsCommand opens accounts with their controls. It has no effect unless the ledger awaits them.
+type InheritControlsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritControlsCommand) Reset() {
+	*x = InheritControlsCommand{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritControlsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritControlsCommand) ProtoMessage() {}
+
+func (x *InheritControlsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritControlsCommand.ProtoReflect.Descriptor instead.
+func (*InheritControlsCommand) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *InheritControlsCommand) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *InheritControlsCommand) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type SetPausedCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1148,7 +1243,7 @@ type SetPausedCommand struct {
 
 func (x *SetPausedCommand) Reset() {
 	*x = SetPausedCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1255,7 @@ func (x *SetPausedCommand) String() string {
 func (*SetPausedCommand) ProtoMessage() {}
 
 func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1268,7 @@ func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPausedCommand.ProtoReflect.Descriptor instead.
 func (*SetPausedCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetPausedCommand) GetRequestId() string {
@@ -1214,7 +1309,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1321,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1334,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokedToken) GetTokenId() string {
@@ -1271,7 +1366,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1378,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1391,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbandonCommand) GetSubmissionId() string {
@@ -1335,7 +1430,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1442,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1455,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1406,7 +1501,7 @@ type ReserveCommand struct {
 
 func (x *ReserveCommand) Reset() {
 	*x = ReserveCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1513,7 @@ func (x *ReserveCommand) String() string {
 func (*ReserveCommand) ProtoMessage() {}
 
 func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1526,7 @@ func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCommand.ProtoReflect.Descriptor instead.
 func (*ReserveCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReserveCommand) GetTerms() *SwapTerms {
@@ -1483,7 +1578,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1590,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1603,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1555,7 +1650,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1662,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1675,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1623,7 +1718,7 @@ type CancelSwapCommand struct {
 
 func (x *CancelSwapCommand) Reset() {
 	*x = CancelSwapCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1730,7 @@ func (x *CancelSwapCommand) String() string {
 func (*CancelSwapCommand) ProtoMessage() {}
 
 func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1743,7 @@ func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSwapCommand.ProtoReflect.Descriptor instead.
 func (*CancelSwapCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelSwapCommand) GetTerms() *SwapTerms {
@@ -1688,7 +1783,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1795,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1808,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1774,7 +1869,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1881,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1894,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2012,7 +2107,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2119,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2132,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type OpenStateQuery struct {
@@ -2050,7 +2145,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2157,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2170,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2097,7 +2192,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2204,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2217,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2164,7 +2259,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2271,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2284,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2245,7 +2340,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2352,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2365,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2300,7 +2395,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2407,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2420,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2368,7 +2463,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2475,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2488,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2431,7 +2526,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2538,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2551,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2497,7 +2592,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2604,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2617,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2570,7 +2665,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2677,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2690,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2619,7 +2714,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2726,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2739,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2689,7 +2784,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2796,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2809,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -2776,7 +2871,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2883,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2896,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -2958,13 +3053,15 @@ type LedgerStatus struct {
 	EventCursor uint64 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
 	// True from a restore until an operator resumes the ledger: it refuses deposits, withdrawals and transfers too.
 	PaymentsSuspended bool `protobuf:"varint,30,opt,name=payments_suspended,json=paymentsSuspended,proto3" json:"payments_suspended,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True while an added ledger opens no account, because it has yet to inherit the members' controls.
+	AwaitsControls bool `protobuf:"varint,50,opt,name=awaits_controls,json=awaitsControls,proto3" json:"awaits_controls,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3073,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3086,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3139,6 +3236,13 @@ func (x *LedgerStatus) GetPaymentsSuspended() bool {
 	return false
 }
 
+func (x *LedgerStatus) GetAwaitsControls() bool {
+	if x != nil {
+		return x.AwaitsControls
+	}
+	return false
+}
+
 // SubmissionRecord is everything that one ledger knows about a submission.
 type SubmissionRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3152,7 +3256,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3268,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3281,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3216,7 +3320,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3332,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3345,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3295,7 +3399,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3411,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3424,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3379,7 +3483,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xec\a\n" +
+	"writeCount\"\xe8\b\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3391,7 +3495,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\frevoke_token\x18\a \x01(\v2\x18.cervane.v1.RevokedTokenH\x00R\vrevokeToken\x126\n" +
 	"\aabandon\x18\b \x01(\v2\x1a.cervane.v1.AbandonCommandH\x00R\aabandon\x12I\n" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
-	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x126\n" +
+	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
+	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
+	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x126\n" +
 	"\areserve\x18\t \x01(\v2\x1a.cervane.v1.ReserveCommandH\x00R\areserve\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
@@ -3457,7 +3563,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\xf7\x01\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\x9a\x02\n" +
 	"\x17ConfigureAccountCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -3465,11 +3571,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fself_locking\x18\x03 \x01(\bH\x00R\vselfLocking\x88\x01\x01\x12!\n" +
 	"\tsuspended\x18\x04 \x01(\bH\x01R\tsuspended\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"escrow_cap\x18\x05 \x01(\x03H\x02R\tescrowCap\x88\x01\x01B\x0f\n" +
+	"escrow_cap\x18\x05 \x01(\x03H\x02R\tescrowCap\x88\x01\x01\x12!\n" +
+	"\fledger_count\x182 \x01(\rR\vledgerCountB\x0f\n" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +
-	"\v_escrow_cap\"\x9f\x01\n" +
+	"\v_escrow_cap\"b\n" +
+	"\x16InheritControlsCommand\x12/\n" +
+	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x9f\x01\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -3610,7 +3720,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12(\n" +
-	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\xdc\a\n" +
+	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3633,7 +3743,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\rwatermarks_ms\x18\x12 \x03(\v2*.cervane.v1.LedgerStatus.WatermarksMsEntryR\fwatermarksMs\x12?\n" +
 	"\x0erevoked_tokens\x18\x13 \x03(\v2\x18.cervane.v1.RevokedTokenR\rrevokedTokens\x12!\n" +
 	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
-	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x1a?\n" +
+	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
+	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x01\n" +
@@ -3672,7 +3783,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3685,46 +3796,47 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*HoldObligationCommand)(nil),   // 8: cervane.v1.HoldObligationCommand
 	(*TransferCommand)(nil),         // 9: cervane.v1.TransferCommand
 	(*ConfigureAccountCommand)(nil), // 10: cervane.v1.ConfigureAccountCommand
-	(*SetPausedCommand)(nil),        // 11: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 12: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 13: cervane.v1.AbandonCommand
-	(*RetainCommand)(nil),           // 14: cervane.v1.RetainCommand
-	(*ReserveCommand)(nil),          // 15: cervane.v1.ReserveCommand
-	(*LockCommand)(nil),             // 16: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 17: cervane.v1.ClaimCommand
-	(*CancelSwapCommand)(nil),       // 18: cervane.v1.CancelSwapCommand
-	(*RelayCommand)(nil),            // 19: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 20: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 21: cervane.v1.LedgerStatusQuery
-	(*OpenStateQuery)(nil),          // 22: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 23: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 24: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 25: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 26: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 27: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 28: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 29: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 30: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 31: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 32: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 33: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 34: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 35: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 36: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 37: cervane.v1.LegRecord
-	nil,                             // 38: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 39: cervane.v1.Error
-	(*Obligation)(nil),              // 40: cervane.v1.Obligation
-	(*Account)(nil),                 // 41: cervane.v1.Account
-	(*LegStatus)(nil),               // 42: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 43: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 44: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 45: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 46: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 47: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 48: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 49: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 50: cervane.v1.Position
+	(*InheritControlsCommand)(nil),  // 11: cervane.v1.InheritControlsCommand
+	(*SetPausedCommand)(nil),        // 12: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),            // 13: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),          // 14: cervane.v1.AbandonCommand
+	(*RetainCommand)(nil),           // 15: cervane.v1.RetainCommand
+	(*ReserveCommand)(nil),          // 16: cervane.v1.ReserveCommand
+	(*LockCommand)(nil),             // 17: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 18: cervane.v1.ClaimCommand
+	(*CancelSwapCommand)(nil),       // 19: cervane.v1.CancelSwapCommand
+	(*RelayCommand)(nil),            // 20: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
+	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
+	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
+	(*SubmissionsQuery)(nil),        // 26: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 27: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 28: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 29: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 30: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 31: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 32: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 33: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 34: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 35: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 36: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 37: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 38: cervane.v1.LegRecord
+	nil,                             // 39: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 40: cervane.v1.Error
+	(*Obligation)(nil),              // 41: cervane.v1.Obligation
+	(*Account)(nil),                 // 42: cervane.v1.Account
+	(*LegStatus)(nil),               // 43: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 44: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 45: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 46: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 47: cervane.v1.Leg
+	(*LedgerEventBatch)(nil),        // 48: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 49: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 50: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 51: cervane.v1.Position
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3734,66 +3846,68 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	6,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
 	9,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
 	10, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	11, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	12, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	13, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	12, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	13, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	14, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	15, // 12: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
-	16, // 13: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	17, // 14: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	18, // 15: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	19, // 16: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	14, // 17: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	39, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	40, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	41, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	42, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	43, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	44, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	39, // 24: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	43, // 25: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	45, // 26: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	46, // 27: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	45, // 28: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	43, // 29: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	21, // 30: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	23, // 31: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	24, // 32: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	25, // 33: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	26, // 34: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	27, // 35: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	22, // 36: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	28, // 37: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	29, // 38: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	30, // 39: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	31, // 40: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	32, // 41: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	44, // 42: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	39, // 43: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	34, // 44: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	41, // 45: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	40, // 46: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	35, // 47: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	19, // 48: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	47, // 49: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	48, // 50: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	49, // 51: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	50, // 52: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	50, // 53: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	38, // 54: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	12, // 55: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	36, // 56: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	43, // 57: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	45, // 58: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	37, // 59: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	46, // 60: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	42, // 61: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	16, // 13: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
+	17, // 14: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	18, // 15: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	19, // 16: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
+	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	15, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	40, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	41, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	42, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	43, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	44, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	45, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	40, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	42, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	44, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	46, // 28: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	47, // 29: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	46, // 30: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	44, // 31: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	22, // 32: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	24, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	25, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	26, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	27, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	28, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	23, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	29, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	30, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	31, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	32, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	33, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	45, // 44: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	40, // 45: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	35, // 46: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	42, // 47: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	41, // 48: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	36, // 49: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 50: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	48, // 51: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	49, // 52: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	50, // 53: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	51, // 54: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	51, // 55: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	39, // 56: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 57: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	37, // 58: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	44, // 59: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	46, // 60: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	38, // 61: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	47, // 62: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	43, // 63: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3814,6 +3928,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Abandon)(nil),
 		(*LedgerCommand_PayObligation)(nil),
 		(*LedgerCommand_HoldObligation)(nil),
+		(*LedgerCommand_AnnounceLedger)(nil),
+		(*LedgerCommand_InheritControls)(nil),
 		(*LedgerCommand_Reserve)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
@@ -3822,8 +3938,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Retain)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -3843,7 +3959,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,9 +122,14 @@ type LedgerSnapshotHeader struct {
 	// The latest RetainCommand.first_timeout_ms of each shard, indexed by shard - 1.
 	RetainedFirstTimeoutsMs []int64 `protobuf:"varint,40,rep,packed,name=retained_first_timeouts_ms,json=retainedFirstTimeoutsMs,proto3" json:"retained_first_timeouts_ms,omitempty"`
 	// The longest interval from a swap's first command to its first timeout.
-	MaxLeadMs     int64 `protobuf:"varint,41,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxLeadMs int64 `protobuf:"varint,41,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
+	// The highest LedgerCommand.announce_ledger. It applies only in the cluster with cluster_id.
+	AnnouncedLedgerCount uint32 `protobuf:"varint,50,opt,name=announced_ledger_count,json=announcedLedgerCount,proto3" json:"announced_ledger_count,omitempty"`
+	// True after the first InheritControlsCommand, and after the last one.
+	HasBegunInheritance    bool `protobuf:"varint,51,opt,name=has_begun_inheritance,json=hasBegunInheritance,proto3" json:"has_begun_inheritance,omitempty"`
+	HasFinishedInheritance bool `protobuf:"varint,52,opt,name=has_finished_inheritance,json=hasFinishedInheritance,proto3" json:"has_finished_inheritance,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -211,6 +216,27 @@ func (x *LedgerSnapshotHeader) GetMaxLeadMs() int64 {
 		return x.MaxLeadMs
 	}
 	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetAnnouncedLedgerCount() uint32 {
+	if x != nil {
+		return x.AnnouncedLedgerCount
+	}
+	return 0
+}
+
+func (x *LedgerSnapshotHeader) GetHasBegunInheritance() bool {
+	if x != nil {
+		return x.HasBegunInheritance
+	}
+	return false
+}
+
+func (x *LedgerSnapshotHeader) GetHasFinishedInheritance() bool {
+	if x != nil {
+		return x.HasFinishedInheritance
+	}
+	return false
 }
 
 type PeerSnapshot struct {
@@ -447,7 +473,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xe4\x02\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\x88\x04\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -458,7 +484,10 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12;\n" +
 	"\x1aretained_first_timeouts_ms\x18( \x03(\x03R\x17retainedFirstTimeoutsMs\x12\x1e\n" +
-	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\"c\n" +
+	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\x124\n" +
+	"\x16announced_ledger_count\x182 \x01(\rR\x14announcedLedgerCount\x122\n" +
+	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
+	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\"c\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +

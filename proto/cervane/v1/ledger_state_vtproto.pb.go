@@ -143,6 +143,37 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFinishedInheritance {
+		i--
+		if m.HasFinishedInheritance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.HasBegunInheritance {
+		i--
+		if m.HasBegunInheritance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.AnnouncedLedgerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedLedgerCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MaxLeadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeadMs))
 		i--
@@ -486,6 +517,15 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 	}
 	if m.MaxLeadMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxLeadMs))
+	}
+	if m.AnnouncedLedgerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedLedgerCount))
+	}
+	if m.HasBegunInheritance {
+		n += 3
+	}
+	if m.HasFinishedInheritance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1099,6 +1139,65 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedLedgerCount", wireType)
+			}
+			m.AnnouncedLedgerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedLedgerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBegunInheritance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBegunInheritance = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFinishedInheritance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFinishedInheritance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

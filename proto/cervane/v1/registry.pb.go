@@ -28,7 +28,11 @@ type MemberName struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Equal for names that look alike; empty if it equals name. The gateway computes it, so that replicas with
 	// different Unicode tables still reach the same state.
-	LookalikeKey  string `protobuf:"bytes,2,opt,name=lookalike_key,json=lookalikeKey,proto3" json:"lookalike_key,omitempty"`
+	LookalikeKey string `protobuf:"bytes,2,opt,name=lookalike_key,json=lookalikeKey,proto3" json:"lookalike_key,omitempty"`
+	// Further keys, with each confusable character replaced. Names look alike if they share any key.
+	ConfusableKeys []string `protobuf:"bytes,3,rep,name=confusable_keys,json=confusableKeys,proto3" json:"confusable_keys,omitempty"`
+	// Set only in a snapshot.
+	IsRemoved     bool `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +81,20 @@ func (x *MemberName) GetLookalikeKey() string {
 	return ""
 }
 
+func (x *MemberName) GetConfusableKeys() []string {
+	if x != nil {
+		return x.ConfusableKeys
+	}
+	return nil
+}
+
+func (x *MemberName) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 type RegistryCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -84,6 +102,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_RegisterMembers
 	//	*RegistryCommand_ImportMembers
 	//	*RegistryCommand_FinishImport
+	//	*RegistryCommand_RemoveMember
 	//	*RegistryCommand_RecordTokens
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -154,6 +173,15 @@ func (x *RegistryCommand) GetFinishImport() string {
 	return ""
 }
 
+func (x *RegistryCommand) GetRemoveMember() string {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_RemoveMember); ok {
+			return x.RemoveMember
+		}
+	}
+	return ""
+}
+
 func (x *RegistryCommand) GetRecordTokens() *TokenRecords {
 	if x != nil {
 		if x, ok := x.Kind.(*RegistryCommand_RecordTokens); ok {
@@ -173,13 +201,19 @@ type RegistryCommand_RegisterMembers struct {
 }
 
 type RegistryCommand_ImportMembers struct {
-	// Registers names that already have an account on a ledger, look-alikes included.
+	// Registers names that already have an account on a ledger, look-alikes included, and adds their confusable_keys.
+	// A removed name stays removed.
 	ImportMembers *MemberNames `protobuf:"bytes,2,opt,name=import_members,json=importMembers,proto3,oneof"`
 }
 
 type RegistryCommand_FinishImport struct {
 	// Records that the names of every ledger of the cluster with this ID are imported.
 	FinishImport string `protobuf:"bytes,3,opt,name=finish_import,json=finishImport,proto3,oneof"`
+}
+
+type RegistryCommand_RemoveMember struct {
+	// Removes the member with exactly this name. Answered with one match: the name, or empty if it never was a member.
+	RemoveMember string `protobuf:"bytes,4,opt,name=remove_member,json=removeMember,proto3,oneof"`
 }
 
 type RegistryCommand_RecordTokens struct {
@@ -191,6 +225,8 @@ func (*RegistryCommand_RegisterMembers) isRegistryCommand_Kind() {}
 func (*RegistryCommand_ImportMembers) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_FinishImport) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_RemoveMember) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
 
@@ -542,9 +578,14 @@ type RegistryResult struct {
 	// Set if the whole request was rejected.
 	Error *Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// For each name: the name itself if it is a member, else the member that it looks like, else empty.
-	Matches     []string `protobuf:"bytes,2,rep,name=matches,proto3" json:"matches,omitempty"`
-	Members     []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	MemberCount uint32   `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Matches []string `protobuf:"bytes,2,rep,name=matches,proto3" json:"matches,omitempty"`
+	// One entry for each index, empty for a removed member.
+	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// The number of indexes, which includes removed_count.
+	MemberCount  uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	RemovedCount uint32 `protobuf:"varint,6,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	// Rises with each removal, which invalidates the gateways' caches.
+	RemovalSequence uint64 `protobuf:"varint,7,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string         `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -610,6 +651,20 @@ func (x *RegistryResult) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *RegistryResult) GetRemovedCount() uint32 {
+	if x != nil {
+		return x.RemovedCount
+	}
+	return 0
+}
+
+func (x *RegistryResult) GetRemovalSequence() uint64 {
+	if x != nil {
+		return x.RemovalSequence
+	}
+	return 0
+}
+
 func (x *RegistryResult) GetImportedClusterId() string {
 	if x != nil {
 		return x.ImportedClusterId
@@ -633,6 +688,7 @@ type RegistrySnapshot struct {
 	// In ID order.
 	Tokens           []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	TokensPurgedAtMs int64          `protobuf:"varint,21,opt,name=tokens_purged_at_ms,json=tokensPurgedAtMs,proto3" json:"tokens_purged_at_ms,omitempty"`
+	RemovalSequence  uint64         `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -702,20 +758,31 @@ func (x *RegistrySnapshot) GetTokensPurgedAtMs() int64 {
 	return 0
 }
 
+func (x *RegistrySnapshot) GetRemovalSequence() uint64 {
+	if x != nil {
+		return x.RemovalSequence
+	}
+	return 0
+}
+
 var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/registry.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"E\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\x8d\x01\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\"\x89\x02\n" +
+	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\x12'\n" +
+	"\x0fconfusable_keys\x18\x03 \x03(\tR\x0econfusableKeys\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xb0\x02\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
-	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12?\n" +
+	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12%\n" +
+	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12?\n" +
 	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokensB\x06\n" +
 	"\x04kind\";\n" +
 	"\vMemberNames\x12,\n" +
@@ -739,20 +806,23 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokensB\x06\n" +
-	"\x04kind\"\xf1\x01\n" +
+	"\x04kind\"\xc1\x02\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12!\n" +
-	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12.\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12#\n" +
+	"\rremoved_count\x18\x06 \x01(\rR\fremovedCount\x12)\n" +
+	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
-	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xfb\x01\n" +
+	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xa6\x02\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.cervane.v1.MemberNameR\amembers\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x12-\n" +
-	"\x13tokens_purged_at_ms\x18\x15 \x01(\x03R\x10tokensPurgedAtMsB\x9f\x01\n" +
+	"\x13tokens_purged_at_ms\x18\x15 \x01(\x03R\x10tokensPurgedAtMs\x12)\n" +
+	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequenceB\x9f\x01\n" +
 	"\x0ecom.cervane.v1B\rRegistryProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -811,6 +881,7 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_RegisterMembers)(nil),
 		(*RegistryCommand_ImportMembers)(nil),
 		(*RegistryCommand_FinishImport)(nil),
+		(*RegistryCommand_RemoveMember)(nil),
 		(*RegistryCommand_RecordTokens)(nil),
 	}
 	file_cervane_v1_registry_proto_msgTypes[6].OneofWrappers = []any{

@@ -48,6 +48,25 @@ func (m *MemberName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.ConfusableKeys) > 0 {
+		for iNdEx := len(m.ConfusableKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConfusableKeys[iNdEx])
+			copy(dAtA[i:], m.ConfusableKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfusableKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.LookalikeKey) > 0 {
 		i -= len(m.LookalikeKey)
 		copy(dAtA[i:], m.LookalikeKey)
@@ -157,6 +176,20 @@ func (m *RegistryCommand_FinishImport) MarshalToSizedBufferVT(dAtA []byte) (int,
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FinishImport)))
 	i--
 	dAtA[i] = 0x1a
+	return len(dAtA) - i, nil
+}
+func (m *RegistryCommand_RemoveMember) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RegistryCommand_RemoveMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.RemoveMember)
+	copy(dAtA[i:], m.RemoveMember)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemoveMember)))
+	i--
+	dAtA[i] = 0x22
 	return len(dAtA) - i, nil
 }
 func (m *RegistryCommand_RecordTokens) MarshalToVT(dAtA []byte) (int, error) {
@@ -536,6 +569,16 @@ func (m *RegistryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.RemovalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSequence))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.RemovedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ImportedClusterId) > 0 {
 		i -= len(m.ImportedClusterId)
 		copy(dAtA[i:], m.ImportedClusterId)
@@ -630,6 +673,11 @@ func (m *RegistrySnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.RemovalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -670,6 +718,15 @@ func (m *MemberName) SizeVT() (n int) {
 	l = len(m.LookalikeKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ConfusableKeys) > 0 {
+		for _, s := range m.ConfusableKeys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsRemoved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -719,6 +776,16 @@ func (m *RegistryCommand_FinishImport) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.FinishImport)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *RegistryCommand_RemoveMember) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.RemoveMember)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -897,6 +964,12 @@ func (m *RegistryResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RemovedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedCount))
+	}
+	if m.RemovalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSequence))
+	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
 			l = e.SizeVT()
@@ -925,6 +998,9 @@ func (m *RegistrySnapshot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RemovalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSequence))
 	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
@@ -1032,6 +1108,58 @@ func (m *MemberName) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LookalikeKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfusableKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfusableKeys = append(m.ConfusableKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1196,6 +1324,38 @@ func (m *RegistryCommand) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Kind = &RegistryCommand_FinishImport{FinishImport: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMember", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &RegistryCommand_RemoveMember{RemoveMember: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
@@ -2133,6 +2293,44 @@ func (m *RegistryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportedClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedCount", wireType)
+			}
+			m.RemovedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalSequence", wireType)
+			}
+			m.RemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
@@ -2303,6 +2501,25 @@ func (m *RegistrySnapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalSequence", wireType)
+			}
+			m.RemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
