@@ -91,7 +91,8 @@ func (e *Encoder) AddAccount(account *Account) {
 	buffer, start := e.startRecord(KindAccount)
 	buffer = append(appendUint(buffer, account.Number),
 		selectFlag(account.SelfLocking, flagSelfLocking)|selectFlag(account.Suspended, flagSuspended)|
-			selectFlag(account.HasLockRecord, flagLockRecord)|selectFlag(account.Unresponsive, flagUnresponsive))
+			selectFlag(account.HasLockRecord, flagLockRecord)|selectFlag(account.Unresponsive, flagUnresponsive)|
+			selectFlag(account.IsResumed, flagResumed))
 	buffer = appendUint(appendUint(buffer, account.Balance), account.Reserved)
 	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
 	if account.HasLockRecord {

@@ -119,6 +119,7 @@ func (r *Reader) DecodeAccount(account *Account) {
 		Number: r.Payer, Balance: d.readAmount(), Reserved: d.readAmount(), Escrowed: d.readAmount(),
 		EscrowCap: d.readAmount(), SelfLocking: flags&flagSelfLocking != 0, Suspended: flags&flagSuspended != 0,
 		HasLockRecord: flags&flagLockRecord != 0, Unresponsive: flags&flagUnresponsive != 0,
+		IsResumed: flags&flagResumed != 0,
 	}
 	if account.HasLockRecord {
 		account.MissCount, account.MissedAtMS = uint32(d.readUint()), d.readAmount()

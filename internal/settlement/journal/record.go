@@ -138,6 +138,8 @@ type Account struct {
 	HasLockRecord, Unresponsive            bool
 	MissCount                              uint32
 	MissedAtMS                             int64
+	// IsResumed marks the record of an operator's resumption, which also ends the exclusions that only finders know.
+	IsResumed bool
 }
 
 // schedule holds the terms that consecutive legs usually share.
@@ -186,6 +188,7 @@ const (
 	flagSuspended
 	flagLockRecord
 	flagUnresponsive
+	flagResumed
 
 	actionMask, flagChangeExtra = 0x7f, 1 << 7
 )

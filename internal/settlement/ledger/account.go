@@ -122,10 +122,13 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 		target.escrowCap = *command.EscrowCap
 	}
 	target.isUnresponsive = false
-	if command.Suspended != nil && !*command.Suspended {
+	isResumed := command.Suspended != nil && !*command.Suspended
+	if isResumed {
 		l.clearMissedLocks(target)
 	}
 	l.scheduleRecheck(number)
-	l.emitAccount(number)
+	described := target.buildJournalAccount(number)
+	described.IsResumed = isResumed && l.version >= 3
+	l.journal.AddAccount(&described)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}
 }

@@ -29,6 +29,8 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 		return l.rejectChange(command.Debtor, command.Id)
 	case l.getAccount(target.debtor).suspended && (command.Operator == "" || command.Amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
+	case command.Amount < target.amount && l.isDisputed(target, command.Operator):
+		return rejectDisputed(command.Debtor, command.Id)
 	case command.Amount < target.pending+target.settled:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
 			"amount=%d is below pending=%d plus settled=%d of id=%q",
@@ -56,11 +58,25 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 	if l.getAccount(target.debtor).suspended && command.Operator == "" {
 		return l.rejectSuspended(command.Debtor)
 	}
+	if l.isDisputed(target, command.Operator) {
+		return rejectDisputed(command.Debtor, command.Id)
+	}
 	nettableChange := l.changeObligation(index, func() { target.flags |= flagCancelRequested })
 	l.emitObligation(index, obligationChange{
 		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange, operator: command.Operator,
 	})
 	return l.reportObligation(index)
+}
+
+// isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.
+// operator is empty if the debtor asks for it.
+func (l *Ledger) isDisputed(target *obligation, operator string) bool {
+	return l.version >= 3 && target.hasFlag(flagHeldByCreditor) && operator == ""
+}
+
+func rejectDisputed(debtor, id string) *pb.LedgerResult {
+	return newRejection(pb.ErrorCode_ERROR_CODE_DISPUTED,
+		"the creditor holds id=%q of debtor=%q, so only an operator may cancel, lower or postpone it", id, debtor)
 }
 
 func (l *Ledger) rejectSuspended(debtor string) *pb.LedgerResult {

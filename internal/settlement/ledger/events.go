@@ -25,18 +25,18 @@ func (l *Ledger) emitPaused() { l.journal.AddPaused(l.paused) }
 
 // fillJournalObligation overwrites target, whose strings then alias the ledger's memory.
 func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *obligation) {
-	text := l.obligations.texts.Get(source.text)
-	target.ID, target.Attributes = source.getID(text), source.getAttributes(text)
-	target.IsHeldByDebtor, target.IsHeldByCreditor = source.hasFlag(
-		flagHeldByDebtor,
-	), source.hasFlag(
-		flagHeldByCreditor,
-	)
-	target.PreviousPaymentCursor = source.lastPaymentCursor
-	target.Amount, target.Pending, target.Settled = source.amount, source.pending, source.settled
-	target.IsClosed, target.CancelRequested = source.hasFlag(flagClosed), source.hasFlag(flagCancelRequested)
-	target.Sequence, target.Cancelled = source.sequence, source.cancelled
-	target.PostedAmount, target.PostedAtMS = source.postedAmount, source.postedAtMS
+	source.fillRecord(target, l.obligations.texts.Get(source.text))
+}
+
+// fillRecord overwrites target, whose strings then alias text.
+func (o *obligation) fillRecord(target *journal.Obligation, text []byte) {
+	target.ID, target.Attributes = o.getID(text), o.getAttributes(text)
+	target.IsHeldByDebtor, target.IsHeldByCreditor = o.hasFlag(flagHeldByDebtor), o.hasFlag(flagHeldByCreditor)
+	target.PreviousPaymentCursor = o.lastPaymentCursor
+	target.Amount, target.Pending, target.Settled = o.amount, o.pending, o.settled
+	target.IsClosed, target.CancelRequested = o.hasFlag(flagClosed), o.hasFlag(flagCancelRequested)
+	target.Sequence, target.Cancelled = o.sequence, o.cancelled
+	target.PostedAmount, target.PostedAtMS = o.postedAmount, o.postedAtMS
 }
 
 // obligationChange holds what a record reports besides the obligation's new state.

@@ -58,6 +58,8 @@ type Ledger struct {
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
+	// version names the rules of the current entry.
+	version uint8
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte
@@ -105,7 +107,7 @@ func newEmpty(config Config) *Ledger {
 
 // Apply fires the timeouts up to the entry's time, then executes its requests.
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
-	l.history, l.cursor = history, entry.Index
+	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	if entry.FollowsRestore {
 		l.suspendPayments()

@@ -86,10 +86,11 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 
 // readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
 func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
-	accounts, pairs, isPaused := l.accounts.captureView(), l.pairs.records.Capture(), l.paused
+	state, pairs, isPaused := l.captureOpenState(), l.pairs.records.Capture(), l.paused
+	accounts := state.accounts
 	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.obligations.openCount)}
 	return func(history machine.HistoryReader) error {
-		defer accounts.records.Release()
+		defer state.releaseViews()
 		defer pairs.Release()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
@@ -102,6 +103,7 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 			encoder.AddAccount(&described)
 		}
 		addNettablePairs(&encoder, pairs)
+		state.addIneligibleObligations(&encoder)
 		encoder.AddPaused(isPaused)
 		result.DebtGraph = encoder.GetBatch()
 		return nil
@@ -111,11 +113,19 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
 	for index := range pairs.GetLength() {
 		if source := pairs.Get(index); source.nettableCount > 0 {
-			encoder.AddPair(
-				uint32(source.accounts[sideDebtor]),
-				uint32(source.accounts[sideCreditor]),
-				source.getNettableAmount(),
-			)
+			debtor, creditor := uint32(source.accounts[sideDebtor]), uint32(source.accounts[sideCreditor])
+			encoder.AddPair(debtor, creditor, source.getNettableAmount())
+		}
+	}
+}
+
+// addIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts.
+func (s *openState) addIneligibleObligations(encoder *journal.Encoder) {
+	for source := range s.obligations.listFrom(0, hintFilter{}) {
+		if !source.isEligible() {
+			change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
+			source.fillRecord(&change.Obligation, s.getText(source))
+			encoder.AddObligation(&change)
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 	OpenCause_OPEN_CAUSE_UNSPECIFIED OpenCause = 0
 	// Cycles in flight cover the whole unsettled amount.
 	OpenCause_OPEN_CAUSE_IN_FLIGHT OpenCause = 1
-	// A fundable cycle exists and waits for the finder.
+	// A fundable cycle exists and waits for the finder or for its ledgers. It pays the oldest debts of a pair first.
 	OpenCause_OPEN_CAUSE_SCHEDULED OpenCause = 2
 	// No chain of debts in this currency leads from the creditor back to the debtor.
 	OpenCause_OPEN_CAUSE_NO_CYCLE OpenCause = 3
@@ -46,6 +46,9 @@ const (
 	// The obligation itself is not eligible. A gateway gives these without asking a finder.
 	OpenCause_OPEN_CAUSE_ON_HOLD OpenCause = 11
 	OpenCause_OPEN_CAUSE_NOT_DUE OpenCause = 12
+	// A cycle exists only through another debt, which the blocking participant holds, or owes from a later date.
+	OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD OpenCause = 13
+	OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE OpenCause = 14
 )
 
 // Enum value maps for OpenCause.
@@ -64,6 +67,8 @@ var (
 		10: "OPEN_CAUSE_LEDGER_UNAVAILABLE",
 		11: "OPEN_CAUSE_ON_HOLD",
 		12: "OPEN_CAUSE_NOT_DUE",
+		13: "OPEN_CAUSE_CHAIN_ON_HOLD",
+		14: "OPEN_CAUSE_CHAIN_NOT_DUE",
 	}
 	OpenCause_value = map[string]int32{
 		"OPEN_CAUSE_UNSPECIFIED":                0,
@@ -79,6 +84,8 @@ var (
 		"OPEN_CAUSE_LEDGER_UNAVAILABLE":         10,
 		"OPEN_CAUSE_ON_HOLD":                    11,
 		"OPEN_CAUSE_NOT_DUE":                    12,
+		"OPEN_CAUSE_CHAIN_ON_HOLD":              13,
+		"OPEN_CAUSE_CHAIN_NOT_DUE":              14,
 	}
 )
 
@@ -462,7 +469,7 @@ type ObligationExplanation struct {
 	HopCount uint32 `protobuf:"varint,5,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	// That cycle, beginning with the obligation's own hop, if it has at most 8 hops.
 	Cycle []*ExplainedHop `protobuf:"bytes,6,rep,name=cycle,proto3" json:"cycle,omitempty"`
-	// The obligation's amount that is neither settled nor in flight.
+	// The obligation's amount that is neither settled nor reserved by a cycle.
 	Remainder     int64  `protobuf:"varint,7,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	Creditor      string `protobuf:"bytes,8,opt,name=creditor,proto3" json:"creditor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -681,7 +688,7 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x1c\n" +
 	"\tremainder\x18\x04 \x01(\x03R\tremainder\x12'\n" +
-	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds*\x92\x03\n" +
+	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds*\xce\x03\n" +
 	"\tOpenCause\x12\x1a\n" +
 	"\x16OPEN_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPEN_CAUSE_IN_FLIGHT\x10\x01\x12\x18\n" +
@@ -696,7 +703,9 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x1dOPEN_CAUSE_LEDGER_UNAVAILABLE\x10\n" +
 	"\x12\x16\n" +
 	"\x12OPEN_CAUSE_ON_HOLD\x10\v\x12\x16\n" +
-	"\x12OPEN_CAUSE_NOT_DUE\x10\f2\xb4\x01\n" +
+	"\x12OPEN_CAUSE_NOT_DUE\x10\f\x12\x1c\n" +
+	"\x18OPEN_CAUSE_CHAIN_ON_HOLD\x10\r\x12\x1c\n" +
+	"\x18OPEN_CAUSE_CHAIN_NOT_DUE\x10\x0e2\xb4\x01\n" +
 	"\rFinderService\x12I\n" +
 	"\tGetStatus\x12\".cervane.v1.GetFinderStatusRequest\x1a\x18.cervane.v1.FinderStatus\x12X\n" +
 	"\x11ExplainObligation\x12 .cervane.v1.FinderExplainRequest\x1a!.cervane.v1.ObligationExplanationB\x9d\x01\n" +

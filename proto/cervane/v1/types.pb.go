@@ -61,6 +61,8 @@ const (
 	ErrorCode_ERROR_CODE_INTERNAL          ErrorCode = 23
 	// The ledger was restored from a backup, and moves no money until an operator resumes it.
 	ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED ErrorCode = 24
+	// The creditor holds the obligation, so only an operator may write off any of it.
+	ErrorCode_ERROR_CODE_DISPUTED ErrorCode = 25
 )
 
 // Enum value maps for ErrorCode.
@@ -91,6 +93,7 @@ var (
 		22: "ERROR_CODE_CURRENCY_MISMATCH",
 		23: "ERROR_CODE_INTERNAL",
 		24: "ERROR_CODE_PAYMENTS_SUSPENDED",
+		25: "ERROR_CODE_DISPUTED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":        0,
@@ -118,6 +121,7 @@ var (
 		"ERROR_CODE_CURRENCY_MISMATCH":  22,
 		"ERROR_CODE_INTERNAL":           23,
 		"ERROR_CODE_PAYMENTS_SUSPENDED": 24,
+		"ERROR_CODE_DISPUTED":           25,
 	}
 )
 
@@ -1949,7 +1953,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x15.cervane.v1.LegStatusR\vlegStatuses\x12\x1b\n" +
 	"\thop_count\x18\x0f \x01(\rR\bhopCount\x12/\n" +
 	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgersB\x15\n" +
-	"\x13_blocking_leg_index*\x86\x06\n" +
+	"\x13_blocking_leg_index*\x9f\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1d\n" +
@@ -1976,7 +1980,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x19ERROR_CODE_CURSOR_EXPIRED\x10\x15\x12 \n" +
 	"\x1cERROR_CODE_CURRENCY_MISMATCH\x10\x16\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\x17\x12!\n" +
-	"\x1dERROR_CODE_PAYMENTS_SUSPENDED\x10\x18*\x8c\x01\n" +
+	"\x1dERROR_CODE_PAYMENTS_SUSPENDED\x10\x18\x12\x17\n" +
+	"\x13ERROR_CODE_DISPUTED\x10\x19*\x8c\x01\n" +
 	"\x0fObligationState\x12 \n" +
 	"\x1cOBLIGATION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OBLIGATION_STATE_OPEN\x10\x01\x12\x1c\n" +
