@@ -148,7 +148,7 @@ func (p *PendingSnapshot) Commit(writeState func(writer io.Writer) error) error 
 		disk.ReleaseAll(candidate.files)
 	}
 	if err != nil {
-		return fmt.Errorf("commit snapshot at index=%d: %w", p.metadata.GetIndex(), err)
+		return fmt.Errorf("commit snapshot at index=%d: %w", p.metadata.GetIndex(), disk.ConvertWriteError(err))
 	}
 	p.store.Log.AllowCompaction(p.metadata.GetIndex())
 	return nil

@@ -61,7 +61,7 @@ func (r *stateReader) Read(buffer []byte) (int, error) {
 			r.err = nil
 			return 0, io.EOF
 		}
-		if r.err == nil {
+		if r.err = disk.ConvertMediaError(r.err); r.err == nil {
 			r.err = r.readBlock()
 		}
 	}

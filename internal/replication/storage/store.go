@@ -42,6 +42,7 @@ const (
 
 	defaultSegmentBytes  = 16 << 20
 	defaultMemtableBytes = 8 << 20
+	defaultBufferBytes   = 2 << 20
 	// recordSegmentFactor makes the files of streams, which are retained far
 	// longer than the log and stay open, larger than log segments.
 	recordSegmentFactor = 8
@@ -57,14 +58,19 @@ type Options struct {
 	// Group and Member are recorded in a new directory and must match in an existing one.
 	Group  string
 	Member uint64
-	// Synchronous makes the store start no goroutines, so that a simulation or a
-	// crash test repeats exactly. It is off in production because each flush and
+	// Synchronous makes the store start no goroutines, so that a crash
+	// test repeats exactly. It is off in production because each flush and
 	// merge then stalls Apply (journal/history-layout.md).
 	Synchronous bool
-	// SegmentBytes is the size of a log segment, and MemtableBytes that of the
-	// history's write buffer. 0 selects the default; tests use small values.
+	// Schedule, unless nil, replaces the store's goroutines for a simulation. It must call work later, on the
+	// one goroutine that uses the store. The store runs the work earlier if it has to wait for it.
+	Schedule func(work func())
+	// SegmentBytes is the size of a log segment, and MemtableBytes that of the history's write buffer.
+	// BufferBytes is the interval of a file's writebacks, and the least size of a stream's tail in memory.
+	// 0 selects the default; tests use small values.
 	SegmentBytes  int
 	MemtableBytes int
+	BufferBytes   int
 }
 
 // Store is an open data directory.
@@ -130,14 +136,18 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.files, err = disk.OpenFileSet(filesDirectory, listStoredFiles(manifest)); err != nil {
+	bufferBytes := cmp.Or(options.BufferBytes, defaultBufferBytes)
+	s.files, err = disk.OpenFileSet(filesDirectory, listStoredFiles(manifest), int64(bufferBytes))
+	if err != nil {
 		return err
 	}
 	segmentBytes := int64(cmp.Or(options.SegmentBytes, defaultSegmentBytes))
 	s.History = history.New(s.files, history.Options{
 		MemtableBytes: cmp.Or(options.MemtableBytes, defaultMemtableBytes),
 		SegmentBytes:  recordSegmentFactor * segmentBytes,
+		TailBytes:     bufferBytes,
 		Synchronous:   options.Synchronous,
+		Schedule:      options.Schedule,
 	})
 	if hasSnapshot {
 		if err := s.recoverSnapshot(manifest); err != nil {

@@ -63,7 +63,7 @@ func (s *Store) ImportSnapshot(reader io.Reader) (*StagedSnapshot, error) {
 	}
 	if err != nil {
 		disk.ReleaseAll(imported.files)
-		return nil, fmt.Errorf("import snapshot: %w", err)
+		return nil, fmt.Errorf("import snapshot: %w", disk.ConvertWriteError(err))
 	}
 	return &StagedSnapshot{Metadata: imported.metadata, snapshot: imported, checkpoint: checkpoint}, nil
 }
@@ -87,7 +87,7 @@ func (s *Store) InstallSnapshot(staged *StagedSnapshot) error {
 	staged.snapshot, staged.checkpoint = nil, nil
 	isPublished, err := s.publishSnapshot(installed)
 	if err != nil {
-		return fmt.Errorf("install snapshot at index=%d: %w", index, err)
+		return fmt.Errorf("install snapshot at index=%d: %w", index, disk.ConvertWriteError(err))
 	}
 	if !isPublished {
 		return fmt.Errorf("install snapshot: index=%d, expected at least %d", index, s.GetSnapshotMetadata().GetIndex())

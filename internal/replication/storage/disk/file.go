@@ -4,18 +4,14 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	readBufferBytes = 256 << 10
-	// writebackBytes limits the dirty pages of a large file, whose sync would
-	// otherwise delay the log's syncs on the same device.
-	writebackBytes = 2 << 20
-)
+const readBufferBytes = 256 << 10
 
 // File is a member of a FileSet. One goroutine may append while others read.
 type File struct {
@@ -23,14 +19,18 @@ type File struct {
 	number         uint64
 	handle         vfs.File
 	size           atomic.Int64
-	syncedSize     atomic.Int64
 	referenceCount atomic.Int32
+
+	// syncMutex serializes writebacks and syncs, and guards the fields below. The kernel reports a failed
+	// writeback to one call only and marks the pages clean, so syncError must fail every later sync.
+	syncMutex  sync.Mutex
+	syncedSize int64
+	syncError  error
 }
 
 func newFile(set *FileSet, number uint64, handle vfs.File, size int64) *File {
-	file := &File{set: set, number: number, handle: handle}
+	file := &File{set: set, number: number, handle: handle, syncedSize: size}
 	file.size.Store(size)
-	file.syncedSize.Store(size)
 	file.referenceCount.Store(1)
 	return file
 }
@@ -102,25 +102,26 @@ func (f *File) AppendWithWriteback(frames []byte) error {
 
 // IsWritebackDue reports whether WriteBack should follow the Append that began at previousSize.
 func (f *File) IsWritebackDue(previousSize int64) bool {
-	return previousSize/writebackBytes != f.GetSize()/writebackBytes
+	return previousSize/f.set.writebackBytes != f.GetSize()/f.set.writebackBytes
 }
 
 // WriteBack waits for the earlier writebacks, and starts one of the file's other dirty pages. It gives no durability.
 func (f *File) WriteBack() error {
-	_, err := f.handle.SyncTo(f.GetSize())
-	return f.WrapError(err)
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	if f.syncError == nil {
+		_, f.syncError = f.handle.SyncTo(f.GetSize())
+	}
+	return f.WrapError(f.syncError)
 }
 
 func (f *File) syncData() error {
-	size := f.GetSize()
-	if f.syncedSize.Load() == size {
-		return nil
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	if size := f.GetSize(); f.syncError == nil && f.syncedSize != size {
+		f.syncedSize, f.syncError = size, f.handle.Sync()
 	}
-	if err := f.handle.Sync(); err != nil {
-		return f.WrapError(err)
-	}
-	f.syncedSize.Store(size)
-	return nil
+	return f.WrapError(f.syncError)
 }
 
 // WrapError adds the path of the file to a non-nil err.

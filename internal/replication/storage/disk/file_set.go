@@ -14,6 +14,7 @@ import (
 // nothing. A file is removed when its last reference is released.
 type FileSet struct {
 	directory         Directory
+	writebackBytes    int64
 	lastNumber        atomic.Uint64
 	isRemovalDisabled atomic.Bool
 }
@@ -22,9 +23,10 @@ func formatFileName(number uint64) string {
 	return fmt.Sprintf("%010d.data", number)
 }
 
-// OpenFileSet removes every file in directory except those in kept.
-func OpenFileSet(directory Directory, kept []*pb.StoredFile) (*FileSet, error) {
-	set := &FileSet{directory: directory}
+// OpenFileSet removes every file in directory except those in kept. writebackBytes limits the
+// dirty pages of a large file, whose sync would otherwise delay the log's syncs on the same device.
+func OpenFileSet(directory Directory, kept []*pb.StoredFile, writebackBytes int64) (*FileSet, error) {
+	set := &FileSet{directory: directory, writebackBytes: writebackBytes}
 	keptNames := make(map[string]bool)
 	for _, stored := range kept {
 		keptNames[formatFileName(stored.GetNumber())] = true

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -105,15 +104,6 @@ func convertReadError(err error) error {
 		return NewCorruptionError("data is truncated")
 	}
 	return ConvertMediaError(err)
-}
-
-// ConvertMediaError adds ErrCorrupt to an error with which the device or the
-// file system reports damaged blocks. Every later read would fail the same way.
-func ConvertMediaError(err error) error {
-	if (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)) && !errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%w: %w", err, ErrCorrupt)
-	}
-	return err
 }
 
 // ReadAt reads size bytes at offset into the storage of buffer.

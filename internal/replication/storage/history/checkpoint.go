@@ -48,7 +48,7 @@ func (h *History) Restore(checkpoint *Checkpoint) {
 	for streamID := range h.streams {
 		h.finishRecordBlock(&h.writers[streamID], &h.streams[streamID])
 	}
-	h.workers.Wait()
+	h.workers.waitUntilIdle()
 	h.isMergeAborted.Store(false)
 	disk.RetainAll(checkpoint.ListFiles())
 	h.entry, h.writers = checkpoint.position, [machine.StreamCount]streamWriter{}

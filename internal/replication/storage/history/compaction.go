@@ -20,38 +20,10 @@ const (
 
 var errMergeAborted = errors.New("merge was aborted")
 
-// flush is the background write of one memtable or block of records.
-type flush struct {
-	done chan struct{}
-}
-
-func (f *flush) isDone() bool {
-	select {
-	case <-f.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func (f *flush) waitUntilDone() {
-	if f != nil {
-		<-f.done
-	}
-}
-
-func (h *History) runWorker(work func()) {
-	if h.options.Synchronous {
-		work()
-	} else {
-		h.workers.Go(work)
-	}
-}
-
 // startFlush replaces the active memtable and writes it to a table, after the
 // preceding flush. A non-nil checkpoint receives the tables at that moment,
 // which reflect exactly the entries applied so far.
-func (h *History) startFlush(checkpoint *Checkpoint) *flush {
+func (h *History) startFlush(checkpoint *Checkpoint) *worker {
 	h.mutex.Lock()
 	frozen := h.getActiveMemtable().versions
 	h.memtables = append(h.memtables, newMemtable(len(h.getActiveMemtable().slots)*9/8))
@@ -62,16 +34,13 @@ func (h *History) startFlush(checkpoint *Checkpoint) *flush {
 }
 
 // runFlush runs write in the background, after previous, unless the history has failed.
-func (h *History) runFlush(previous *flush, write func() error) *flush {
-	started := &flush{done: make(chan struct{})}
-	h.runWorker(func() {
-		defer close(started.done)
+func (h *History) runFlush(previous *worker, write func() error) *worker {
+	return h.workers.startWork(func() {
 		previous.waitUntilDone()
 		if h.getFailure() == nil {
 			_ = h.recordFailure(write())
 		}
 	})
-	return started
 }
 
 func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Checkpoint) error {
@@ -102,7 +71,7 @@ func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Ch
 	h.mutex.Unlock()
 	releaseTables(expired)
 	if needsMerger {
-		h.runWorker(h.mergeUntilDone)
+		h.workers.startWork(h.mergeUntilDone)
 	}
 	return nil
 }
@@ -171,7 +140,7 @@ func (h *History) pauseMerge(hasBacklogLocked func() bool) error {
 	h.mutex.RLock()
 	hasBacklog := hasBacklogLocked()
 	h.mutex.RUnlock()
-	if !hasBacklog && !h.options.Synchronous {
+	if !hasBacklog && h.workers.schedule == nil {
 		time.Sleep(mergePause)
 	}
 	return nil

@@ -27,8 +27,12 @@ type Options struct {
 	MemtableBytes int
 	// SegmentBytes is the size at which a stream starts a new file.
 	SegmentBytes int64
+	// TailBytes of each stream, at least, stay in memory. It also scales the blocks of records.
+	TailBytes int
 	// Synchronous flushes and merges on the applying goroutine.
 	Synchronous bool
+	// Schedule is that of storage.Options.
+	Schedule func(work func())
 }
 
 // position identifies an applied entry.
@@ -53,9 +57,9 @@ type History struct {
 	// These fields belong to the applying goroutine.
 	entry     position
 	writers   [machine.StreamCount]streamWriter
-	lastFlush *flush
+	lastFlush *worker
 
-	workers        sync.WaitGroup
+	workers        workerGroup
 	isMergeAborted atomic.Bool
 
 	// mutex guards the fields below. It is never held during I/O.
@@ -77,6 +81,10 @@ type History struct {
 // New returns an empty history that keeps its data in files.
 func New(files *disk.FileSet, options Options) *History {
 	history := &History{options: options, files: files, advanced: make(chan struct{})}
+	history.workers.schedule = options.Schedule
+	if options.Synchronous {
+		history.workers.schedule = func(work func()) { work() }
+	}
 	history.Restore(new(Checkpoint))
 	return history
 }
@@ -123,7 +131,7 @@ func (h *History) EndEntry() error {
 	}
 	h.mutex.Lock()
 	for streamIndex := range h.streams {
-		h.writers[streamIndex].publishRecord(&h.streams[streamIndex])
+		h.writers[streamIndex].publishRecord(&h.streams[streamIndex], h.options.TailBytes)
 	}
 	h.moveToLocked(h.entry)
 	isMemtableFull := h.getActiveMemtable().sizeBytes >= h.options.MemtableBytes
@@ -165,11 +173,12 @@ func (h *History) getActiveMemtable() *memtable {
 
 // recordFailure keeps err if it is the first error, and returns it.
 func (h *History) recordFailure(err error) error {
-	if err != nil {
-		first := err
-		h.failure.CompareAndSwap(nil, &first)
+	if err == nil {
+		return nil
 	}
-	return err
+	first := disk.ConvertWriteError(err)
+	h.failure.CompareAndSwap(nil, &first)
+	return first
 }
 
 func (h *History) getFailure() error {

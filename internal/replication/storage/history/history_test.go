@@ -14,11 +14,14 @@ import (
 
 var requireNoError = require.NoError
 
+const minTailBytes = 2 << 20
+
 func createHistory(t testing.TB, fileSystem vfs.FS, path string, options Options) *History {
 	directory, err := disk.CreateDirectory(fileSystem, path)
 	requireNoError(t, err)
-	files, err := disk.OpenFileSet(directory, nil)
+	files, err := disk.OpenFileSet(directory, nil, minTailBytes)
 	requireNoError(t, err)
+	options.TailBytes = minTailBytes
 	history := New(files, options)
 	t.Cleanup(history.Close)
 	return history
@@ -78,7 +81,7 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 }
 
 func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
-	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 2000})
+	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 2000, Synchronous: true})
 	const lastCursor, recordBytes = 600, minTailBytes / 100
 	for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
 		history.BeginEntry(cursor, 10*int64(cursor), 0)

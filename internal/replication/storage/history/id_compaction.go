@@ -22,7 +22,7 @@ const (
 )
 
 // startIDFlush is startFlush for the used IDs.
-func (h *History) startIDFlush(checkpoint *Checkpoint) *flush {
+func (h *History) startIDFlush(checkpoint *Checkpoint) *worker {
 	ids := &h.ids
 	frozen, horizonMS := h.getActiveIDMemtable(), h.entry.idHorizonMS
 	replacement := &idMemtable{entries: make([]idEntry, 0, len(frozen.entries)+maxPendingIDs)}
@@ -71,7 +71,7 @@ func (h *History) flushIDs(frozen *idMemtable, horizonMS int64, checkpoint *Chec
 	h.mutex.Unlock()
 	releaseIDRuns(expired)
 	if needsMerger {
-		h.runWorker(h.mergeIDsUntilDone)
+		h.workers.startWork(h.mergeIDsUntilDone)
 	}
 	return nil
 }

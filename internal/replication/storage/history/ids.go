@@ -17,7 +17,7 @@ const maxPendingIDs = 64
 // second log-structured merge tree, with fixed-width entries (journal/used-ids.md).
 type idStore struct {
 	// These three fields belong to the applying goroutine. History.mutex guards the others.
-	lastFlush  *flush
+	lastFlush  *worker
 	prefetcher compact.Prefetcher
 	// pending holds the latest puts, which are inserted together so that their cache misses overlap.
 	pending []idEntry

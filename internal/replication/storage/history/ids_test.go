@@ -29,11 +29,13 @@ func openIDHistory(t *testing.T, idCapacity int, isSynchronous bool) (*History, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	files, err := disk.OpenFileSet(directory, nil)
+	files, err := disk.OpenFileSet(directory, nil, minTailBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	history := New(files, Options{MemtableBytes: idCapacity * idMemtableFactor, Synchronous: isSynchronous})
+	history := New(files, Options{
+		MemtableBytes: idCapacity * idMemtableFactor, TailBytes: minTailBytes, Synchronous: isSynchronous,
+	})
 	t.Cleanup(history.Close)
 	history.BeginEntry(1, 1, 0)
 	return history, readCount

@@ -39,7 +39,8 @@ func (h *History) copyRecords(
 				return err
 			}
 			writer.unpublished = &next
-			if writer.publishRecord(target); len(writer.items) >= recordBlockBytes {
+			writer.publishRecord(target, h.options.TailBytes)
+			if len(writer.items) >= h.getRecordBlockBytes() {
 				if err := h.writeRecordBlock(writer, target); err != nil {
 					return err
 				}

@@ -10,13 +10,12 @@ import (
 )
 
 const (
-	// recordBlockBytes is the unit of compression and of the cursor index.
-	recordBlockBytes = 64 << 10
-	// maxRecordBlockBytes can collect during the write of the preceding block, before an entry waits for it.
-	maxRecordBlockBytes = 4 << 20
-	// The tail holds the records of tailDurationMS, within these sizes, so
-	// subscribers that keep up never read a file.
-	minTailBytes   = 2 << 20
+	// A block of records, the unit of compression and of the cursor index, is Options.TailBytes / blocksPerTail.
+	blocksPerTail = 32
+	// maxPendingBlocks can collect during the write of the preceding block, before an entry waits for it.
+	maxPendingBlocks = 64
+	// The tail holds the records of tailDurationMS, from Options.TailBytes to
+	// maxTailBytes, so subscribers that keep up never read a file.
 	maxTailBytes   = 32 << 20
 	tailDurationMS = 500
 	// cachedSegmentBytes at the end of a stream stay in the page cache, and later writes reuse
@@ -82,7 +81,7 @@ type streamWriter struct {
 }
 
 // publishRecord adds the current entry's record, if any, to target.
-func (w *streamWriter) publishRecord(target *stream) {
+func (w *streamWriter) publishRecord(target *stream, minTailBytes int) {
 	if w.unpublished == nil {
 		return
 	}
@@ -99,18 +98,20 @@ func (w *streamWriter) publishRecord(target *stream) {
 	}
 }
 
+func (h *History) getRecordBlockBytes() int { return h.options.TailBytes / blocksPerTail }
+
 // maintainStream deletes an expired segment, and starts the write of a full block.
 // Only the applying goroutine changes a stream, so it reads one without the lock.
 func (h *History) maintainStream(streamID machine.Stream) {
 	writer, target := &h.writers[streamID], &h.streams[streamID]
-	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxRecordBlockBytes {
+	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxPendingBlocks*h.getRecordBlockBytes() {
 		return
 	}
 	h.finishRecordBlock(writer, target)
 	if len(target.segments) > 0 && target.segments[0].newestTimeMS < h.entry.horizonMS {
 		h.deleteOldestSegment(writer, target)
 	}
-	if len(writer.items) >= recordBlockBytes {
+	if len(writer.items) >= h.getRecordBlockBytes() {
 		h.startRecordBlock(writer)
 	}
 	if h.options.Synchronous {
@@ -128,7 +129,7 @@ func (h *History) deleteOldestSegment(writer *streamWriter, target *stream) {
 	target.segments = slices.Delete(target.segments, 0, 1)
 	h.mutex.Unlock()
 	// Removing a large file takes tens of milliseconds.
-	h.runWorker(expired.file.Release)
+	h.workers.startWork(expired.file.Release)
 }
 
 // readRecordsAfter returns the records after cursor in the first block that has any.

@@ -7,7 +7,7 @@ type blockBuffers struct{ items, frame []byte }
 // blockWrite compresses and appends one block of records, beside the next entries.
 // The applying goroutine reads its fields only after it is done.
 type blockWrite struct {
-	*flush
+	*worker
 	blockBuffers
 	// file is nil at first if the block starts a segment.
 	file         *disk.File
@@ -39,7 +39,7 @@ func (h *History) startRecordBlock(writer *streamWriter) {
 		write.file, write.isNewSegment = nil, true
 	}
 	writer.pending, writer.items, writer.spare = write, writer.spare.items[:0], blockBuffers{}
-	write.flush = h.runFlush(nil, func() error { return h.appendRecordBlock(write) })
+	write.worker = h.runFlush(nil, func() error { return h.appendRecordBlock(write) })
 }
 
 func (h *History) appendRecordBlock(write *blockWrite) (err error) {
@@ -93,9 +93,8 @@ func (h *History) startWriteback(file *disk.File, offset int64) {
 		evictedEnd = size
 	}
 	file.Retain()
-	h.runWorker(func() {
+	h.workers.startWork(func() {
 		defer file.Release()
-		// The kernel reports a failed writeback once, so a later sync would succeed.
 		_ = h.recordFailure(file.WriteBack())
 		// Consecutive ranges overlap, because a page at the edge of one may be large.
 		file.EvictRange(offset-cachedSegmentBytes-cachedSegmentBytes/4, evictedEnd)

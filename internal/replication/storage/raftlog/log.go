@@ -72,8 +72,9 @@ func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	}
 	var written extent
 	if len(entries) > 0 || batch.HardState.Term != l.hardState.Term || batch.HardState.Vote != l.hardState.Vote {
-		if written, l.writeError = l.writeBatch(batch); l.writeError != nil {
-			return l.writeError
+		var err error
+		if written, err = l.writeBatch(batch); err != nil {
+			return l.recordWriteError(err)
 		}
 	}
 	l.mutex.Lock()
@@ -82,6 +83,12 @@ func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	l.index.addBatch(batch, written)
 	l.index.cacheLastEntries(entries)
 	return nil
+}
+
+// recordWriteError makes a non-nil err fail every later write, and returns it.
+func (l *Log) recordWriteError(err error) error {
+	l.writeError = disk.ConvertWriteError(err)
+	return l.writeError
 }
 
 func (l *Log) getActiveSegment() *segment {
@@ -141,7 +148,7 @@ func (l *Log) AllowCompaction(index uint64) {
 func (l *Log) Compact(index uint64) error {
 	surplusNames, err := l.discardSegments(index)
 	// Removing a file can take tens of milliseconds, for which writes must not wait.
-	return errors.Join(err, l.removeFiles(surplusNames))
+	return errors.Join(err, disk.ConvertWriteError(l.removeFiles(surplusNames)))
 }
 
 func (l *Log) removeFiles(names []string) (err error) {
@@ -167,8 +174,8 @@ func (l *Log) discardSegments(index uint64) (surplusNames []string, err error) {
 	for obsoleteCount < len(l.segments)-1 && l.segments[obsoleteCount].maxIndex <= index {
 		obsoleteCount++
 	}
-	surplusNames, l.writeError = l.recycleSegments(obsoleteCount)
-	return surplusNames, l.writeError
+	surplusNames, err = l.recycleSegments(obsoleteCount)
+	return surplusNames, l.recordWriteError(err)
 }
 
 // Reset discards every entry, so that the log continues a durable snapshot at
@@ -184,11 +191,11 @@ func (l *Log) Reset(index, term uint64) error {
 	l.hardState.Commit = index
 	l.adoptSnapshot(index, term)
 	l.mutex.Unlock()
-	if l.writeError = l.startSegment(0); l.writeError == nil {
-		surplusNames, err := l.recycleSegments(len(l.segments) - 1)
-		l.writeError = errors.Join(err, l.removeFiles(surplusNames))
+	if err := l.startSegment(0); err != nil {
+		return l.recordWriteError(err)
 	}
-	return l.writeError
+	surplusNames, err := l.recycleSegments(len(l.segments) - 1)
+	return l.recordWriteError(errors.Join(err, l.removeFiles(surplusNames)))
 }
 
 // adoptSnapshot raises the hard state to what a snapshot proves: its entry is

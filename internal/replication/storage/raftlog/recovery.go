@@ -38,8 +38,9 @@ func (l *Log) recoverState(snapshotIndex, snapshotTerm uint64) error {
 	if len(sequences) == 0 && snapshotIndex > 0 {
 		return disk.NewCorruptionError("no segment exists beside the snapshot at index=%d", snapshotIndex)
 	}
+	var lastBatch []byte
 	for _, sequence := range sequences {
-		if err := l.replaySegment(sequence); err != nil {
+		if lastBatch, err = l.replaySegment(sequence); err != nil {
 			return fmt.Errorf("segment %d: %w", sequence, err)
 		}
 	}
@@ -57,10 +58,10 @@ func (l *Log) recoverState(snapshotIndex, snapshotTerm uint64) error {
 	case !isJoined || len(l.segments) == 0:
 		return l.Reset(snapshotIndex, snapshotTerm)
 	}
-	// Writing continues in a new segment, whose header excludes a torn batch for good.
-	if err := l.getActiveSegment().file.SyncData(); err != nil {
+	if err := l.getActiveSegment().rewriteLastBatch(lastBatch); err != nil {
 		return err
 	}
+	// Writing continues in a new segment, whose header excludes a torn batch for good.
 	return l.startSegment(l.getActiveSegment().size)
 }
 
@@ -88,36 +89,38 @@ func listLastSequences(directory disk.Directory) ([]uint64, error) {
 	return sequences, err
 }
 
-func (l *Log) replaySegment(sequence uint64) error {
+// replaySegment returns the bytes of the last valid batch, if there is one.
+func (l *Log) replaySegment(sequence uint64) (lastBatch []byte, err error) {
 	var previousSize int64
 	if len(l.segments) > 0 {
 		previousSize = l.getActiveSegment().size
 	}
 	file, err := l.directory.OpenReadWrite(formatSegmentName(sequence))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	replayed := &segment{sequence: sequence, file: file}
 	l.segments = append(l.segments, replayed)
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	contents := make([]byte, info.Size())
 	if _, err := io.ReadFull(file, contents); err != nil {
-		return err
+		return nil, err
 	}
 	reader, header := bytes.NewReader(contents), new(pb.StoredLogHeader)
 	if err := segmentFormat.ReadMessage(reader, header); err != nil {
-		return err
+		return nil, err
 	}
 	switch {
 	case header.Sequence != sequence || len(header.Salt) != saltBytes || header.HardState == nil:
-		return disk.NewCorruptionError("invalid header with sequence=%d", header.Sequence)
+		return nil, disk.NewCorruptionError("invalid header with sequence=%d", header.Sequence)
 	case header.PreviousSize == 0:
 		l.index = entryIndex{}
 	case previousSize != 0 && previousSize != header.PreviousSize:
-		return disk.NewCorruptionError("preceding segment has valid_size=%d, expected %d", previousSize, header.PreviousSize)
+		return nil, disk.NewCorruptionError("preceding segment has valid_size=%d, expected %d",
+			previousSize, header.PreviousSize)
 	}
 	l.hardState = header.HardState
 	replayed.salt, replayed.size, replayed.allocatedSize = header.Salt, info.Size()-int64(reader.Len()), info.Size()
@@ -125,7 +128,7 @@ func (l *Log) replaySegment(sequence uint64) error {
 }
 
 // replayBatches advances replayed.size over the valid batches in contents.
-func (l *Log) replayBatches(replayed *segment, contents []byte) error {
+func (l *Log) replayBatches(replayed *segment, contents []byte) (lastBatch []byte, err error) {
 	for {
 		payload, isValid := parseBatch(contents[replayed.size:], replayed.salt)
 		if !isValid {
@@ -133,24 +136,25 @@ func (l *Log) replayBatches(replayed *segment, contents []byte) error {
 		}
 		batch := new(pb.StoredLogBatch)
 		if err := disk.Unmarshal(payload, batch); err != nil {
-			return err
+			return nil, err
 		}
 		written := extent{segment: replayed, offset: replayed.size + saltBytes, size: int64(disk.FrameOverhead + len(payload))}
 		if err := l.replayBatch(batch, written); err != nil {
-			return err
+			return nil, err
 		}
-		replayed.size = written.offset + written.size
+		end := written.offset + written.size
+		lastBatch, replayed.size = contents[replayed.size:end], end
 	}
 	// A batch is written only after its predecessor is durable, so a torn batch
 	// has no valid successor.
 	for rest := contents[replayed.size:]; ; rest = rest[1:] {
 		saltOffset := bytes.Index(rest, replayed.salt)
 		if saltOffset < 0 {
-			return nil
+			return lastBatch, nil
 		}
 		rest = rest[saltOffset:]
 		if _, isValid := parseBatch(rest, replayed.salt); isValid {
-			return disk.NewCorruptionError("invalid batch at offset=%d precedes a valid batch", replayed.size)
+			return nil, disk.NewCorruptionError("invalid batch at offset=%d precedes a valid batch", replayed.size)
 		}
 	}
 }

@@ -88,6 +88,14 @@ func (s *segment) writeDurably(data []byte) error {
 	return nil
 }
 
+// rewriteLastBatch makes the bytes of batch, which recovery has read, durable. A sync alone would
+// not: after a failed one, the page cache holds them as clean pages that the device lacks. Every
+// earlier batch was durable before its successor was written.
+func (s *segment) rewriteLastBatch(batch []byte) error {
+	s.size -= int64(len(batch))
+	return s.writeDurably(batch)
+}
+
 // extent is the position of a batch's frame.
 type extent struct {
 	segment      *segment
