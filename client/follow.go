@@ -39,26 +39,24 @@ func (c *Client) FollowCycles(ctx context.Context, request *pb.StreamCyclesReque
 }
 
 // FollowParticipant is like FollowLedger for one participant's events. The
-// batches of each ledger are in order; those of different ledgers interleave.
+// batches of each ledger are in order; those of different ledgers interleave. A ledger that is added
+// later is read from its beginning.
 func (c *Client) FollowParticipant(ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
 	request = proto.CloneOf(request)
 	if request.AfterCursors == nil {
 		request.AfterCursors = map[uint32]uint64{}
 	}
 	parts := partJoiner[*pb.LedgerEvent]{}
-	initialLedgerCount := len(request.Ledgers)
 	open := func(
 		ctx context.Context, request *pb.StreamParticipantEventsRequest,
 	) (*connect.ServerStreamForClient[pb.LedgerEventBatch], error) {
-		if request.FromTip && initialLedgerCount == 0 {
+		if request.FromTip && len(request.Ledgers) == 0 && request.LastFromTipLedger == 0 {
 			network, err := c.GetNetwork(ctx, &pb.GetNetworkRequest{})
 			if err != nil {
 				return nil, err
 			}
-			initialLedgerCount = len(network.Ledgers)
+			request.LastFromTipLedger = uint32(len(network.Ledgers))
 		}
-		// A ledger that is added later is read from its beginning.
-		request.FromTip = request.FromTip && (len(request.Ledgers) > 0 || len(request.AfterCursors) < initialLedgerCount)
 		return c.StreamParticipantEvents(ctx, request)
 	}
 	return followStream(ctx, c, open, request, func(batch *pb.LedgerEventBatch) error {

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -162,22 +160,13 @@ func newCycleWatchCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func printNewOutcomes(s *session) error {
-	var printing sync.Mutex
 	printMessage := cycleTable.newStreamPrinter(s)
-	shards, ctx := errgroup.WithContext(s.ctx)
-	for index := range s.network.ShardCount {
-		shards.Go(func() error {
-			return s.api.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: index + 1, FromTip: true}, func(batch *pb.StreamCyclesResponse) error {
-				printing.Lock()
-				defer printing.Unlock()
-				for _, cycle := range batch.Cycles {
-					if err := printMessage(cycle); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		})
-	}
-	return s.ignoreInterrupt(shards.Wait())
+	return s.ignoreInterrupt(s.api.FollowAllCycles(s.ctx, func(batch *pb.StreamCyclesResponse) error {
+		for _, cycle := range batch.Cycles {
+			if err := printMessage(cycle); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
 }

@@ -176,8 +176,15 @@ func TestRestartCompletesAnInterruptedAddition(t *testing.T) {
 	// A gateway that starts meanwhile does not offer the ledger.
 	started.StopProcess(config.NodeID{Role: config.RoleGateway, Member: 1}, false)()
 	started.RequireReady()
-	_, err = api.Deposit(t.Context(), &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 1, RequestId: "early"})
-	requireErrorContaining(t, err, "ledger=2")
+	clientConfig, err := started.NewClientConfig()
+	requireNoError(t, err)
+	clientConfig.RetryTimeout = -1
+	withoutRetries, err := client.New(clientConfig)
+	requireNoError(t, err)
+	defer withoutRetries.Close()
+	early := &pb.FundsRequest{Ledger: 2, Participant: "alice", Amount: 1, RequestId: "early"}
+	_, err = withoutRetries.Deposit(t.Context(), early)
+	requireErrorContaining(t, err, "ledger=2 is being added")
 
 	requireNoError(t, started.RestartNodes(t.Context(), clustertest.WaitTimeout, func(config.NodeID) {}))
 	requireSettlement(t, api, "across", [2]uint32{1, 2})

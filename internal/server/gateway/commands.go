@@ -41,15 +41,19 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 	if err != nil {
 		return routed, err
 	}
-	if err := swap.ValidateLedger(routed.ledger, len(g.ledgers)); err != nil {
+	if err := g.checkWritable(routed.ledger); err != nil {
 		return routed, err
 	}
 	return routed, g.checkCurrency(routed.ledger, routed.currency)
 }
 
-// checkCurrency refuses a stated currency that is not that of ledger, which must exist.
-func (g *Gateway) checkCurrency(ledger uint32, currency string) *pb.Error {
-	return swap.ValidateCurrency(currency, ledger, g.currencies[ledger-1])
+// checkCurrency refuses a stated currency that is not that of the ledger with number.
+func (g *Gateway) checkCurrency(number uint32, currency string) *pb.Error {
+	ledger, err := g.getLedger(number)
+	if err != nil {
+		return err
+	}
+	return swap.ValidateCurrency(currency, number, ledger.currency)
 }
 
 func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {

@@ -70,7 +70,7 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 // findBySubmissionID returns nil for an unknown cycle; isConclusive tells whether every group that could have it said so.
 func (g *Gateway) findBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	if err = swap.ValidateID("submission_id", submissionID); err == nil {
-		cycle, isConclusive = g.newResolver().FindBySubmissionID(ctx, submissionID)
+		cycle, isConclusive = g.newResolver(g.listLedgers()).FindBySubmissionID(ctx, submissionID)
 	}
 	return cycle, isConclusive, err
 }
@@ -78,7 +78,7 @@ func (g *Gateway) findBySubmissionID(ctx context.Context, submissionID string) (
 func (g *Gateway) findByCycleID(ctx context.Context, cycleID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	hashlock, err := swap.ParseCycleID(cycleID)
 	if err == nil {
-		cycle, isConclusive = g.newResolver().FindByHashlock(ctx, hashlock)
+		cycle, isConclusive = g.newResolver(g.listLedgers()).FindByHashlock(ctx, hashlock)
 	}
 	return cycle, isConclusive, err
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,11 @@ type Config struct {
 	GetSettings func() *config.Settings
 	// CheckSettings reports a cluster file that differs from the stored settings.
 	CheckSettings func() error
+	// GetFileSettings returns the settings of the latest cluster file, which lists a group before it is in service.
+	GetFileSettings func() config.Settings
+	// ReadLedgerCount returns the stored ledger_count, and GetLedgerClient the client of any of those ledgers.
+	ReadLedgerCount func() int
+	GetLedgerClient func(ledger uint32) *replica.Client
 	// Ledgers, Shards and Finders are indexed by number - 1.
 	Ledgers       []*replica.Client
 	Shards        []*replica.Client
@@ -43,17 +49,21 @@ type Config struct {
 
 // Gateway implements ClearingService.
 type Gateway struct {
-	config     Config
+	config Config
+	// currencies, ledgers, shards and trackers are indexed by number - 1. They hold the groups that existed when the
+	// gateway started, and only those accept its writes.
 	currencies []string
-	// ledgers, feeds, shards and trackers are indexed by number - 1.
-	ledgers  []*ledgerGroup
-	feeds    []*eventFeed
-	shards   []*shardGroup
-	trackers []*outcomeTracker
-	tokens   *tokenRegistry
-	members  *memberDirectory
-	quotas   *quotaTable
-	metrics  *metrics
+	ledgers    []*ledgerGroup
+	shards     []*shardGroup
+	trackers   []*outcomeTracker
+	tokens     *tokenRegistry
+	members    *memberDirectory
+	quotas     *quotaTable
+	metrics    *metrics
+
+	// knownLedgers holds ledgers, followed by those that listLedgers has found since.
+	knownLedgerMutex sync.Mutex
+	knownLedgers     []*ledgerGroup
 }
 
 // New returns a gateway, which does nothing until Serve is called.
@@ -62,16 +72,16 @@ func New(config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("create the page token cipher: %w", err)
 	}
 	g := &Gateway{
-		config:     config,
-		currencies: config.GetSettings().GetCurrencies(),
-		tokens:     newTokenRegistry(config.TokenVerifier),
-		quotas:     newQuotaTable(config.GetSettings().ParticipantRateLimit),
-		metrics:    newMetrics(config.Registerer),
+		config:  config,
+		tokens:  newTokenRegistry(config.TokenVerifier),
+		quotas:  newQuotaTable(config.GetSettings().ParticipantRateLimit),
+		metrics: newMetrics(config.Registerer),
 	}
 	for index, client := range config.Ledgers {
-		ledger := newLedgerGroup(index, client)
-		g.ledgers, g.feeds = append(g.ledgers, ledger), append(g.feeds, newEventFeed(ledger))
+		ledger := g.newLedgerGroup(index, client)
+		g.ledgers, g.currencies = append(g.ledgers, ledger), append(g.currencies, ledger.currency)
 	}
+	g.knownLedgers = slices.Clone(g.ledgers)
 	for index, client := range config.Shards {
 		shard := &shardGroup{group: newGroup("shard", index, client)}
 		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))

@@ -11,7 +11,6 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/journal"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -107,10 +106,13 @@ type ledgerGroup struct {
 	group
 	inFlightCount atomic.Int64
 	names         *journal.NameCache
+	feed          *eventFeed
+	currency      string
 }
 
-func newLedgerGroup(index int, client *replica.Client) *ledgerGroup {
+func (g *Gateway) newLedgerGroup(index int, client *replica.Client) *ledgerGroup {
 	ledger := &ledgerGroup{group: newGroup("ledger", index, client)}
+	ledger.feed, ledger.currency = newEventFeed(ledger), g.config.GetSettings().GetLedger(ledger.number).Currency
 	ledger.names = journal.NewNameCache(ledger.number, client.QueryLinearizable)
 	return ledger
 }
@@ -128,40 +130,6 @@ func (g *Gateway) probeLedgers(ctx context.Context) []*pb.LedgerStatus {
 		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
 		return result.Status
 	})
-}
-
-func (g *Gateway) getLedger(number uint32) (*ledgerGroup, *pb.Error) {
-	if err := swap.ValidateLedger(number, len(g.ledgers)); err != nil {
-		return nil, err
-	}
-	return g.ledgers[number-1], nil
-}
-
-// selectLedger returns the ledger with number, or every ledger for 0.
-func (g *Gateway) selectLedger(number uint32) ([]*ledgerGroup, *pb.Error) {
-	if number == 0 {
-		return g.ledgers, nil
-	}
-	return g.selectLedgers([]uint32{number})
-}
-
-// selectLedgers returns the ledgers with numbers, each once and in ascending
-// order, or every ledger if numbers is empty.
-func (g *Gateway) selectLedgers(numbers []uint32) ([]*ledgerGroup, *pb.Error) {
-	isSelected := make([]bool, len(g.ledgers))
-	for _, number := range numbers {
-		if err := swap.ValidateLedger(number, len(g.ledgers)); err != nil {
-			return nil, err
-		}
-		isSelected[number-1] = true
-	}
-	var selected []*ledgerGroup
-	for index, ledger := range g.ledgers {
-		if isSelected[index] || len(numbers) == 0 {
-			selected = append(selected, ledger)
-		}
-	}
-	return selected, nil
 }
 
 // mapConcurrently returns call(input) for each of inputs, in their order.

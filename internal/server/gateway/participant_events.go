@@ -39,10 +39,11 @@ func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.Strea
 	followers, ctx := errgroup.WithContext(ctx)
 	for _, ledger := range ledgers {
 		cursor, hasCursor := request.AfterCursors[ledger.number]
+		isAddedLater := request.LastFromTipLedger != 0 && ledger.number > request.LastFromTipLedger
 		observeMisses := startPresenceReports(ctx, ledger, request.Participant)
 		follower := &participantFollower{
-			feed: g.feeds[ledger.number-1], participant: request.Participant,
-			cursor: cursor, startsAtTip: request.FromTip && !hasCursor,
+			feed: ledger.feed, participant: request.Participant,
+			cursor: cursor, startsAtTip: request.FromTip && !hasCursor && !isAddedLater,
 			handle: func(batch *pb.LedgerEventBatch) error {
 				observeMisses(batch)
 				sendMutex.Lock()
@@ -201,7 +202,11 @@ func watchValue[Message any, Value interface {
 	if err := stream.Send(last.value); err != nil || last.isFinal {
 		return err
 	}
-	follower := &participantFollower{feed: g.feeds[last.ledger-1], participant: last.participant, cursor: last.cursor}
+	ledger, readError := g.getLedger(last.ledger)
+	if readError != nil {
+		return readError
+	}
+	follower := &participantFollower{feed: ledger.feed, participant: last.participant, cursor: last.cursor}
 	follower.handle = func(batch *pb.LedgerEventBatch) error {
 		if len(batch.Events) == 0 || batch.Cursor <= last.cursor {
 			return nil

@@ -62,16 +62,26 @@ func (g *Gateway) ListPayments(ctx context.Context, request *pb.ListPaymentsRequ
 	if err != nil {
 		return nil, err
 	}
-	pageSize := pb.GetPageSize(request.Limit)
-	sources := newLedgerSources(g.ledgers[request.Ledger-1:request.Ledger], func(token []byte) *pb.LedgerQuery {
-		query := &pb.PaymentsQuery{Debtor: obligation.Debtor, Id: obligation.Id, Limit: uint32(pageSize), PageToken: token}
-		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}}
-	}, (*pb.LedgerQueryResult).GetPayments)
-	listed, err := readPage(ctx, sources, position, pageSize, false)
+	ledger, err := g.getLedger(request.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListPaymentsResponse{Payments: listed.items, NextPageToken: g.sealPageToken(request, listed.next)}, nil
+	query := &pb.PaymentsQuery{
+		Debtor: obligation.Debtor, Id: obligation.Id, Limit: uint32(pb.GetPageSize(request.Limit)),
+		PageToken: position.token,
+	}
+	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Obligations) == 0 {
+		return nil, pb.NewError(codeNotFound, "id=%q has expired from the history of %s", query.Id, ledger.name)
+	}
+	response := &pb.ListPaymentsResponse{Payments: result.Payments, ExpiredAmount: result.ExpiredPaymentAmount}
+	if len(result.NextPageToken) > 0 {
+		response.NextPageToken = g.sealPageToken(request, &pagePosition{token: result.NextPageToken})
+	}
+	return response, nil
 }
 
 // explainIneligibility returns nil unless an open obligation is held or not due.

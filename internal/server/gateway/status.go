@@ -20,7 +20,7 @@ func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Networ
 		RetentionMs:    settings.HistoryRetention.Milliseconds(),
 		FaultInjection: g.config.FaultInjector != nil,
 	}
-	for _, ledger := range g.ledgers {
+	for _, ledger := range g.listLedgers() {
 		network.Ledgers = append(network.Ledgers, g.describeLedger(ledger))
 	}
 	return network, nil

@@ -17,8 +17,13 @@ func (g *Gateway) StreamCycles(
 	request *pb.StreamCyclesRequest,
 	stream *connect.ServerStream[pb.StreamCyclesResponse],
 ) error {
-	if request.Shard < 1 || int64(request.Shard) > int64(len(g.shards)) {
+	if request.Shard < 1 || int64(request.Shard) > int64(g.config.GetFileSettings().ShardCount) {
 		return pb.NewError(codeInvalidArgument, "shard=%d, expected 1 to %d", request.Shard, len(g.shards))
+	}
+	if int(request.Shard) > len(g.shards) {
+		// A gateway that has restarted may already have told the client of this shard.
+		return pb.NewError(codeUnavailable,
+			"shard=%d is being added, and this gateway serves it after its restart", request.Shard)
 	}
 	shard, renderer := g.shards[request.Shard-1], &cycleRenderer{}
 	return shard.forwardRecords(

@@ -120,6 +120,11 @@ func (p submissionPlan) addRequest(
 
 func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmission) *pb.Error {
 	if err := swap.ValidateSubmission(submission, p.gateway.currencies); err != nil {
+		for _, leg := range submission.Legs {
+			if additionError := p.gateway.checkWritable(leg.Ledger); additionError.GetRetryable() {
+				return additionError
+			}
+		}
 		return err
 	}
 	currencyError := p.gateway.checkCurrency(submission.Legs[0].Ledger, submission.Currency)

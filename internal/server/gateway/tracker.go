@@ -20,12 +20,12 @@ type outcomeTracker struct {
 	shard   *shardGroup
 }
 
-func (g *Gateway) newResolver() *outcome.Resolver {
-	return outcome.NewResolver(outcomeEnvironment{g}, len(g.config.Ledgers), g.config.Cluster.Settings.GetShards())
+func (g *Gateway) newResolver(ledgers []*ledgerGroup) *outcome.Resolver {
+	return outcome.NewResolver(outcomeEnvironment{g}, len(ledgers), g.config.Cluster.Settings.GetShards())
 }
 
 func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
-	return &outcomeTracker{gateway: g, shard: shard, Tracker: g.newResolver().NewTracker(outcome.TrackerConfig{
+	return &outcomeTracker{gateway: g, shard: shard, Tracker: g.newResolver(g.ledgers).NewTracker(outcome.TrackerConfig{
 		Shard:        int(shard.number),
 		GetSettings:  func() outcome.Settings { return g.config.GetSettings().BuildOutcomeSettings() },
 		GetTracker:   func(shard int) *outcome.Tracker { return g.trackers[shard-1].Tracker },
@@ -77,9 +77,13 @@ func (outcomeEnvironment) RunConcurrently(taskCount, limit int, run func(index i
 func (e outcomeEnvironment) QueryLedger(
 	ctx context.Context, ledger uint32, query *pb.LedgerQuery, timeout time.Duration,
 ) *pb.LedgerQueryResult {
+	target, err := e.gateway.getLedger(ledger)
+	if err != nil {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if result, err := e.gateway.ledgers[ledger-1].executeQuery(ctx, query); err == nil {
+	if result, err := target.executeQuery(ctx, query); err == nil {
 		return result
 	}
 	return nil
@@ -99,9 +103,13 @@ func (e outcomeEnvironment) QueryShard(
 func (e outcomeEnvironment) ExecuteOnLedger(
 	ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration,
 ) {
+	target, err := e.gateway.getLedger(ledger)
+	if err != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	e.gateway.ledgers[ledger-1].submitCommands(commands, replica.PriorityHigh, func(*pb.LedgerResponse) { cancel() })
+	target.submitCommands(commands, replica.PriorityHigh, func(*pb.LedgerResponse) { cancel() })
 	<-ctx.Done()
 }
 

@@ -12,15 +12,18 @@ import (
 func startGateway(e *Environment) error {
 	// The cluster file lists an added shard before the stored settings send submissions there.
 	gatewayConfig := gateway.Config{
-		Cluster:       e.Cluster,
-		GetSettings:   e.GetSettings,
-		CheckSettings: e.settings.getMismatch,
-		Ledgers:       e.GetLedgerClients(),
-		Shards:        listClients(e.Cluster.Settings.ShardCount, e.GetShardClient),
-		FaultInjector: e.GetFaultInjector(),
-		Logger:        e.Logger,
-		Registerer:    e.Metrics,
-		Console:       console.NewHandler(),
+		Cluster:         e.Cluster,
+		GetSettings:     e.GetSettings,
+		CheckSettings:   e.settings.getMismatch,
+		GetFileSettings: e.settings.getFile,
+		ReadLedgerCount: e.readLedgerCount,
+		GetLedgerClient: e.GetLedgerClient,
+		Ledgers:         e.GetLedgerClients(),
+		Shards:          listClients(e.Cluster.Settings.ShardCount, e.GetShardClient),
+		FaultInjector:   e.GetFaultInjector(),
+		Logger:          e.Logger,
+		Registerer:      e.Metrics,
+		Console:         console.NewHandler(),
 	}
 	for _, connection := range e.GetFinderConnections() {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))
@@ -46,6 +49,18 @@ func startGateway(e *Environment) error {
 		return service.Serve(ctx, listener, e.Credentials.NewAPIServerConfig())
 	})
 	return nil
+}
+
+// readLedgerCount returns the stored ledger_count. While the cluster file lists more ledgers, it asks a group first,
+// because another gateway can accept writes for an added ledger before this node's next poll.
+func (e *Environment) readLedgerCount() int {
+	if e.settings.getFile().LedgerCount > e.GetSettings().LedgerCount {
+		ctx, cancel := context.WithTimeout(e.ctx, settingsPollInterval)
+		defer cancel()
+		// The periodic poll gets the same error, and ends the node with it.
+		_, _ = e.pollSettings(ctx, e.GetLedgerClient(1))
+	}
+	return e.GetSettings().LedgerCount
 }
 
 // stopWhenLedgerIsAdded restarts a gateway that has started while a ledger was being added, and so serves fewer ledgers

@@ -102,6 +102,12 @@ func (t *settingsTracker) getRevision() uint64 {
 	return t.revision
 }
 
+func (t *settingsTracker) getFile() config.Settings {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.file
+}
+
 func (t *settingsTracker) listFileValues() []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

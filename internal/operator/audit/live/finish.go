@@ -102,7 +102,8 @@ func (f *Follower) readStatus(ctx context.Context, expected []bool) (*pb.Cluster
 			status.Ledgers = status.Ledgers[:min(len(status.Ledgers), len(f.ledgers))]
 			status.Shards = status.Shards[:min(len(status.Shards), len(f.shards))]
 		}
-		isComplete := err == nil
+		// A gateway that has yet to restart omits an added ledger.
+		isComplete := err == nil && !slices.Contains(expected[len(status.Ledgers):], true)
 		for index, ledger := range status.GetLedgers() {
 			isComplete = isComplete && (ledger.Status != nil || !expected[index])
 		}

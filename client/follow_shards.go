@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// shardPollInterval bounds the delay of an added shard's first outcomes.
+const shardPollInterval = time.Second
+
+// FollowAllCycles is FollowCycles for every shard, from the tip. A shard that is added later is read from its
+// beginning. The batches of each shard are in order, and the calls of handle do not overlap.
+func (c *Client) FollowAllCycles(ctx context.Context, handle func(*pb.StreamCyclesResponse) error) error {
+	var handleMutex sync.Mutex
+	handleBatch := func(batch *pb.StreamCyclesResponse) error {
+		handleMutex.Lock()
+		defer handleMutex.Unlock()
+		return handle(batch)
+	}
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.Go(func() error {
+		var followedCount uint32
+		for ticks := time.Tick(shardPollInterval); ; {
+			network, err := c.GetNetwork(ctx, &pb.GetNetworkRequest{})
+			if err != nil && ctx.Err() == nil && !GetError(err).Retryable {
+				return err
+			}
+			for isInitial := followedCount == 0; followedCount < network.GetShardCount(); followedCount++ {
+				request := &pb.StreamCyclesRequest{Shard: followedCount + 1, FromTip: isInitial}
+				streams.Go(func() error { return c.FollowCycles(ctx, request, handleBatch) })
+			}
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	return streams.Wait()
+}
