@@ -52,10 +52,11 @@ func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQ
 	}
 }
 
-// listPayments follows the chain of an obligation's payments. The page token is the next cursor.
+// listPayments follows the chain of an obligation's payments. The page token is the next cursor, and the
+// part of the settled amount that the earlier pages have not listed.
 func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
-	var cursor uint64
-	if _, err := decodePageToken(query.PageToken, &cursor); err != nil {
+	var cursor, unlistedAmount uint64
+	if _, err := decodePageToken(query.PageToken, &cursor, &unlistedAmount); err != nil {
 		return nil, err
 	}
 	lookup := l.startObligationLookup(query.Debtor, query.Id)
@@ -67,7 +68,7 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 			return err
 		}
 		if result.Obligations = []*pb.Obligation{lookup.found}; cursor == 0 {
-			cursor = lookup.cursor
+			cursor, unlistedAmount = lookup.cursor, uint64(lookup.found.Settled)
 		}
 		result.Payments, cursor, err = lookup.view.ListPayments(
 			cursor,
@@ -75,8 +76,13 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 			query.Id,
 			pb.GetPageSize(query.Limit),
 		)
+		for _, payment := range result.Payments {
+			unlistedAmount -= uint64(payment.Amount)
+		}
 		if cursor != 0 {
-			result.NextPageToken = encodePageToken(&cursor)
+			result.NextPageToken = encodePageToken(&cursor, &unlistedAmount)
+		} else {
+			result.ExpiredPaymentAmount = int64(unlistedAmount)
 		}
 		return err
 	}, nil
