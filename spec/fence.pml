@@ -1,5 +1,5 @@
 /* One replicated group whose members restart with old disks, after
- * internal/replication/replica/core/fence.go and exclusion.go.
+ * internal/replication/replica/core/fence.go, exclusion.go and absence.go.
  *
  * The logs share one tree of entries, and a log is the index of its last entry.
  * A message takes effect in one step, but a candidate keeps the votes and a
@@ -38,6 +38,14 @@
 #ifndef CHECKS_LEADERS
 #define CHECKS_LEADERS 1
 #endif
+/* With CHECKS_LIVENESS, a majority can become connected at any time, and must be able to commit from then on. */
+#ifndef CHECKS_LIVENESS
+#define CHECKS_LIVENESS 0
+#endif
+/* With CONNECTS_BLOCKED, that majority may include a member that is blocked already. */
+#ifndef CONNECTS_BLOCKED
+#define CONNECTS_BLOCKED 0
+#endif
 #ifndef FLAW
 #define FLAW 0
 #endif
@@ -49,6 +57,7 @@
 #define APPEND_TO_BLOCKED 6
 #define VOTE_OF_BLOCKED 7
 #define TRUST_ANY_LOG 8
+#define SUSPEND_WITHOUT_MAJORITY 9
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -68,7 +77,8 @@ typedef Entry {
   byte subject;
   byte standing
 }
-Entry entries[ENTRY_COUNT];
+/* check_liveness appends one more. */
+Entry entries[ENTRY_COUNT + CHECKS_LIVENESS];
 byte entry_count = 2;
 
 typedef Member {
@@ -99,8 +109,11 @@ byte terms_with_leader = 2;
 byte restart_count;
 /* damaged is the member that has lost data and has not caught up. */
 byte damaged;
-hidden byte member_id, count, best, skipped;
-hidden byte is_commit_kept, is_leader_unique, is_fence_allowed;
+/* connected has a bit for each member of a majority whose members hear each other and do not restart. */
+byte connected;
+bool has_checked_liveness;
+hidden byte member_id, count, best, skipped, eligible;
+hidden byte is_commit_kept, is_leader_unique, is_fence_allowed, is_live;
 
 #define M members[m]
 #define P members[p]
@@ -116,6 +129,15 @@ hidden byte is_commit_kept, is_leader_unique, is_fence_allowed;
 #define HAS_QUORUM (2 * COUNT(M.supporters) > MEMBER_COUNT)
 #define IS_LAST_COMMITTED (entries[M.last].term == M.term && HAS_QUORUM)
 #define CAN_APPEND (M.role == LEADER && entry_count < ENTRY_COUNT)
+#define IS_CONNECTED(id) ((connected & BIT(id)) != 0)
+/* Any member can find p absent, also wrongly, unless both are connected. */
+#define WITNESSES (ALL_MEMBERS & ~(IS_CONNECTED(p) -> connected : BIT(p)))
+#define IS_ABSENCE_CONFIRMED ((WITNESSES & BIT(m)) != 0 && 2 * COUNT(WITNESSES) > MEMBER_COUNT)
+#define CAN_SEND_APPEND (M.role == LEADER && P.term <= M.term && ACCEPTS_TERM(P, M.term) && \
+  entries[M.last].term == M.term && (!IS_BLOCKED(M.last, p) || FLAW == APPEND_TO_BLOCKED))
+#define CAN_GAIN_VOTE (M.role == CANDIDATE && (P.term < M.term || P.term == M.term && !P.has_voted) && \
+  ACCEPTS_TERM(P, M.term) && COVERS(M.last, P.last) && COVERS(M.last, P.required_log) && \
+  (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED))
 
 #define RAISE_TERM(member, next_term) \
   if \
@@ -224,14 +246,14 @@ inline restart_member() {
   clear_answers(m)
 }
 
-#define CAN_RESTART (restart_count < MAX_RESTART_COUNT && m <= LAST_RESTARTABLE)
+#define CAN_RESTART (restart_count < MAX_RESTART_COUNT && m <= LAST_RESTARTABLE && !IS_CONNECTED(m))
 /* ROLL_BACK leaves the log that ends at entry, and the term of that entry. */
 #define ROLL_BACK(entry) d_step { \
   CAN_RESTART && (damaged == 0 || damaged == m) && entry < entry_count && \
     (entry == 0 || CONTAINS(M.last, entry)) -> \
   restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; M.has_voted = false }
 
-proctype run_member(byte m) {
+proctype run_member(byte m) provided (!has_checked_liveness) {
 end:
   do
   :: d_step { CAN_RESTART -> restart_member() }
@@ -260,25 +282,62 @@ end:
 }
 
 /* run_link performs the steps of member m that concern its peer p. */
-proctype run_link(byte m; byte p) {
+proctype run_link(byte m; byte p) provided (!has_checked_liveness) {
 end:
   do
   :: d_step {
-       CAN_APPEND && p >= FIRST_SUSPENDABLE && entries[M.last].standing == INCLUDED -> APPEND_ENTRY(p, SUSPENDED)
+       CAN_APPEND && p >= FIRST_SUSPENDABLE && entries[M.last].standing == INCLUDED &&
+         (IS_ABSENCE_CONFIRMED || FLAW == SUSPEND_WITHOUT_MAJORITY) ->
+       APPEND_ENTRY(p, SUSPENDED)
      }
-  :: d_step {
-       M.role == LEADER && P.term <= M.term && ACCEPTS_TERM(P, M.term) && entries[M.last].term == M.term &&
-         (!IS_BLOCKED(M.last, p) || FLAW == APPEND_TO_BLOCKED) ->
-       receive_append()
-     }
-  :: d_step {
-       M.role == CANDIDATE && (P.term < M.term || P.term == M.term && !P.has_voted) && ACCEPTS_TERM(P, M.term) &&
-         COVERS(M.last, P.last) && COVERS(M.last, P.required_log) && (!IS_BLOCKED(M.last, p) || FLAW == VOTE_OF_BLOCKED) ->
-       receive_vote_request()
-     }
+  :: d_step { CAN_SEND_APPEND -> receive_append() }
+  :: d_step { CAN_GAIN_VOTE -> receive_vote_request() }
   :: d_step {
        M.is_fenced && M.required_term == 0 && (M.answered & BIT(p)) == 0 -> record_answer(); complete_survey()
      }
+  od
+}
+
+/* select_eligible sets eligible to the unfenced members that no log blocks. */
+inline select_eligible() {
+  eligible = ALL_MEMBERS;
+  for (member_id : 1 .. MEMBER_COUNT) {
+    eligible = eligible & ~(members[member_id].is_fenced -> BIT(member_id) : 0);
+    eligible = eligible & ~(CONNECTS_BLOCKED -> 0 : BIT(entries[members[member_id].last].subject))
+  }
+}
+
+/* commit_in_next_term lets the connected member with the most complete log campaign, append and replicate, with the
+ * usual rules and without any other member. */
+inline commit_in_next_term() {
+  for (p : 1 .. MEMBER_COUNT) {
+    m = (IS_CONNECTED(p) && (m == 0 || COVERS(P.last, M.last)) -> p : m)
+  }
+  M.term = MAX_TERM + 1; M.has_voted = true; M.role = CANDIDATE; M.supporters = BIT(m);
+  for (p : 1 .. MEMBER_COUNT) {
+    if
+    :: p != m && IS_CONNECTED(p) && CAN_GAIN_VOTE -> receive_vote_request()
+    :: else
+    fi
+  }
+  APPEND_ENTRY(entries[M.last].subject, entries[M.last].standing);
+  for (p : 1 .. MEMBER_COUNT) {
+    if
+    :: p != m && IS_CONNECTED(p) && CAN_SEND_APPEND -> receive_append()
+    :: else
+    fi
+  }
+  is_live = committed == M.last;
+  assert(is_live)
+}
+
+/* check_liveness connects majority at any time. At any later time the other members fall silent for ever. */
+proctype check_liveness(byte majority) {
+  byte m, p;
+end:
+  do
+  :: d_step { connected == 0 -> select_eligible(); connected = ((majority & ~eligible) == 0 -> majority : 0) }
+  :: d_step { connected == majority && !has_checked_liveness -> commit_in_next_term(); has_checked_liveness = true }
   od
 }
 
@@ -303,6 +362,12 @@ init {
         :: else
         fi
       }
+    }
+    for (m : 2 .. ALL_MEMBERS) {
+      if
+      :: CHECKS_LIVENESS && m % 2 == 0 && COUNT(m) == MEMBER_COUNT / 2 + 1 -> run check_liveness(m)
+      :: else
+      fi
     }
     members[1].role = LEADER
   }

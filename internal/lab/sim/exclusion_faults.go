@@ -58,3 +58,48 @@ func (w *world) rollBackToExclusion() (end func()) {
 	})
 	return func() {}
 }
+
+// resetStreams ends the streams from m to receivers. Its next messages open new ones.
+func (w *world) resetStreams(m *member, receivers []*member) {
+	w.recordFault("stream reset", m.name)
+	for _, receiver := range receivers {
+		m.reportDisconnect(receiver)
+	}
+}
+
+// resetStreamsWithOneSilent leaves a connected majority: one member falls silent for longer than commitTimeout, and
+// at about that time another one's streams are reset.
+func (w *world) resetStreamsWithOneSilent() (end func()) {
+	members := w.drawMemberOrder()
+	if len(members) == 1 {
+		return func() {}
+	}
+	w.scheduleEvent(w.drawDuration(0, 500*time.Millisecond), func() {
+		w.startTimedFault(func() func() { return w.pauseMembers(members[:1]) }, commitTimeout+2*time.Second)
+	})
+	w.scheduleEvent(w.drawDuration(0, time.Second), func() {
+		w.resetStreams(members[1], append(members[:1:1], members[2:]...))
+	})
+	return func() {}
+}
+
+// cutLinkToLeader leaves the followers connected: the leader does not hear one of them for longer than the exclusion
+// timeout, and then falls silent.
+func (w *world) cutLinkToLeader() (end func()) {
+	members := w.drawMemberOrder()
+	leader := members[0].group.drawLeader()
+	if leader == nil || leader == members[0] {
+		return func() {}
+	}
+	const cutDuration = 4 * time.Second
+	w.startTimedFault(func() func() {
+		w.recordFault("cut link", members[0].name)
+		return w.addLinkFault(&linkFault{
+			sources: listProcesses(members[:1]), destinations: []*process{leader.process}, lossPercent: 100,
+		})
+	}, cutDuration)
+	w.scheduleEvent(cutDuration, func() {
+		w.startTimedFault(func() func() { return w.pauseMembers([]*member{leader}) }, commitTimeout+2*time.Second)
+	})
+	return func() {}
+}

@@ -39,7 +39,10 @@ func (w *world) scheduleFaults() {
 		},
 		func() func() { return w.delayWatcher(w.workload.drawLedger(), w.drawDuration(0, 10*time.Second)) },
 		w.loseAcknowledgedCopy, w.delayDiskWrites, w.skewWallClock, w.restartGracefully, w.killFinder,
-		w.restartWithOneDown, w.rollBackToExclusion,
+		w.restartWithOneDown, w.rollBackToExclusion, w.resetStreamsWithOneSilent, w.cutLinkToLeader,
+	}
+	for _, g := range w.groups {
+		g.checkMajorities()
 	}
 	kinds = slices.DeleteFunc(kinds, func(fault) bool { return w.drawPercent(40) })
 	for range min(len(kinds), 1) * w.random.IntN(25) {

@@ -113,11 +113,16 @@ func (m *member) stopIncarnation(isPowerLoss bool) {
 	m.incarnationState = nil
 	for _, peer := range m.group.members {
 		if peer != m && !isPowerLoss {
-			m.world.sendMessage(m.process, peer.process, func() {
-				peer.driveCore(func(now core.Instant) { peer.core.ReportDisconnect(now, m.id) })
-			})
+			m.reportDisconnect(peer)
 		}
 	}
+}
+
+// reportDisconnect ends the stream from m to receiver.
+func (m *member) reportDisconnect(receiver *member) {
+	m.world.sendMessage(m.process, receiver.process, func() {
+		receiver.driveCore(func(now core.Instant) { receiver.core.ReportDisconnect(now, m.id) })
+	})
 }
 
 // checkStorage reports whether err is a failure. Like replica.Node, the member

@@ -21,6 +21,9 @@ var statusGauges = []struct {
 	}},
 	{"has_leader", "1 if the member knows a leader.", func(s *pb.MemberStatus) float64 { return convertBool(s.GetLeaderId() != 0) }},
 	{"is_fenced", "1 until the member has caught up after a start.", func(s *pb.MemberStatus) float64 { return convertBool(s.GetFenced()) }},
+	{"blocked_members", "Members that the member's log keeps out of every quorum.", func(s *pb.MemberStatus) float64 {
+		return float64(len(s.GetBlockedMemberIds()))
+	}},
 	{"term", "Raft term.", func(s *pb.MemberStatus) float64 { return float64(s.GetTerm()) }},
 	{"commit_index", "Index of the last committed entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetCommitIndex()) }},
 	{"applied_index", "Index of the last applied entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetAppliedIndex()) }},

@@ -63,6 +63,7 @@ type Core struct {
 	batcher    batcher
 	pipeline   pipeline
 	reads      reads
+	progress   progress
 	settings   settingsState
 	digests    digestState
 }
@@ -83,10 +84,7 @@ type peer struct {
 	maxVersion uint8
 	digest     peerDigest
 
-	// lastContactAt is the time of the peer's last message of any kind. isDisconnected is true before the first one,
-	// and if the peer's stream has ended since the last.
-	lastContactAt  time.Duration
-	isDisconnected bool
+	contact
 
 	lastHeardAt  time.Duration
 	lastAppendAt time.Duration
@@ -114,11 +112,12 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		hardState: raftStorage.getHardState(),
 		last:      last,
 		applied:   applied,
+		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
-			c.peers = append(c.peers, &peer{id: id, isDisconnected: true})
+			c.peers = append(c.peers, &peer{id: id, contact: newContact(now.Monotonic)})
 		}
 	}
 	if err := c.loadExclusions(); err != nil {
@@ -182,6 +181,9 @@ func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
 		return
 	}
 	sender.lastHeardAt = c.now.Monotonic
+	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+		sender.lastAcknowledgedAt = c.now.Monotonic
+	}
 	c.observeForElection(message)
 	c.stepRaft(message)
 }
@@ -197,6 +199,7 @@ func (c *Core) ReportUnreachable(now Instant, peerID uint64) {
 func (c *Core) Advance(now Instant) (Output, error) {
 	c.now = now
 	c.drainRaft()
+	c.updateProgress()
 	c.askPeers()
 	c.runElectionTimer()
 	c.runLeaderTimer()
@@ -238,6 +241,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		Fenced:              c.IsFenced(),
 		AwaitedMemberIds:    c.getAwaitedMemberIDs(),
 		ExcludedMemberIds:   c.exclusions.getLast().excluded.listIDs(),
+		BlockedMemberIds:    c.exclusions.getLast().blocked.listIDs(),
 		LastIndex:           c.last.index,
 		CommitIndex:         c.hardState.GetCommit(),
 		AppliedIndex:        c.applied.Index,

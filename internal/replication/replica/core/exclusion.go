@@ -7,15 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// exclusionTimeouts is the silence, in election timeouts, after which a leader excludes a peer whose stream has
-	// not ended. It is long because such a peer may only be cut off, and the group cannot use it again without a
-	// quorum of the others.
-	exclusionTimeouts = 5
-
-	// exclusionEntryTag is the first byte of an entry that holds an Exclusion. No state-machine version is 0.
-	exclusionEntryTag = 0
-)
+// exclusionEntryTag is the first byte of an entry that holds an Exclusion. No state-machine version is 0.
+const exclusionEntryTag = 0
 
 // memberSet has the bit 1 << (ID - 1) for each member.
 type memberSet uint8
@@ -131,20 +124,12 @@ func (c *Core) proposeExclusion() {
 	if !c.leadership.isLeading || current.index > c.hardState.GetCommit() {
 		return
 	}
-	var absent memberSet
-	responsiveCount := 1
-	for _, other := range c.peers {
-		if other.isDisconnected || c.now.Monotonic-other.lastContactAt > exclusionTimeouts*c.config.ElectionTimeout {
-			absent |= selectMember(other.id)
-		} else if !c.IsBlocked(other.id) && c.isResponsive(other.id) {
-			responsiveCount++
-		}
+	// A suspension is in force before it commits and cannot be withdrawn, so it needs more than this member's view.
+	outOfContact := c.selectPeers(c.isOutOfContact) & current.blocked
+	next := Exclusion{
+		blocked:  c.selectPeers(c.isAbsenceConfirmed) | outOfContact | current.excluded,
+		excluded: outOfContact,
 	}
-	// Without a quorum the entry cannot commit, and would block a member that could complete one.
-	if 2*responsiveCount <= c.config.MemberCount {
-		return
-	}
-	next := Exclusion{blocked: absent | current.excluded, excluded: absent & current.blocked}
 	if next == current.Exclusion || !c.canPropose() {
 		return
 	}

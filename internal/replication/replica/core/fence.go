@@ -11,7 +11,7 @@ import (
 
 const (
 	fencedQuestionInterval = 50 * time.Millisecond
-	// An unfenced member asks only to keep its estimates of the peers' clocks.
+	// An unfenced member asks to keep its estimates of the peers' clocks and of its own progress.
 	unfencedQuestionInterval = time.Second
 )
 
@@ -37,6 +37,7 @@ type fence struct {
 	// A survey counts the answers to questions that were sent after surveyStartedAt.
 	surveyStartedAt  time.Duration
 	isSurveyComplete bool
+	lastQuestionAt   time.Duration
 	nextQuestionAt   time.Duration
 }
 
@@ -84,9 +85,14 @@ func (c *Core) liftFenceIfCaughtUp() {
 }
 
 func (c *Core) askPeers() {
+	if c.hasSuspectedPeer() || c.needsProgressMark() {
+		c.fence.nextQuestionAt = min(c.fence.nextQuestionAt, c.fence.lastQuestionAt+fencedQuestionInterval)
+	}
 	if c.now.Monotonic < c.fence.nextQuestionAt {
 		return
 	}
+	c.observeOwnLog()
+	c.fence.lastQuestionAt = c.now.Monotonic
 	question := &pb.MemberReport{AskerIncarnation: c.fence.incarnation, AskedAtNs: int64(c.now.Monotonic)}
 	c.fence.nextQuestionAt = c.now.Monotonic + unfencedQuestionInterval
 	if !c.fence.isLifted {
@@ -108,6 +114,8 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		c.observeInitialSettings(sender, report.GetInitialSettings())
 		sender.maxVersion = uint8(report.GetMaxVersion())
 		c.compareDigests(sender, report)
+		c.observeLeaderLog(sender, report)
+		sender.reportedAbsent, sender.reportedAt = memberSet(report.GetAbsentMembers()), time.Duration(report.GetAskedAtNs())
 		if !c.fence.isLifted {
 			c.recordAnswer(sender, report)
 		}
@@ -124,6 +132,7 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 		LastTerm:         c.last.term,
 		LastIndex:        max(c.last.index, c.getMinimumLog().index),
 		ExcludedMembers:  uint32(c.exclusions.getLast().excluded),
+		AbsentMembers:    uint32(c.selectPeers(c.isAbsent)),
 		IsFenced:         c.IsFenced(),
 		MedianWallTimeNs: int64(c.getMedianWallTime()),
 		WallTimeNs:       int64(c.now.Wall),

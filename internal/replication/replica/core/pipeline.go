@@ -22,8 +22,6 @@ type pipeline struct {
 	committed     []*raftpb.Entry
 	// receivedIndex is that of the last entry that Raft has added to committed.
 	receivedIndex uint64
-	// lastAppliedAt is when FinishTasks last reported an entry.
-	lastAppliedAt time.Duration
 }
 
 // holdEntries records when newly appended entries fall due. A follower does not
@@ -117,13 +115,7 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 	for len(b.released) > 0 && b.released[0].position.index <= entries[len(entries)-1].GetIndex() {
 		b.pendingBytes -= popFront(&b.released).bytes
 	}
-	c.applied, c.pipeline.lastAppliedAt = applied, now.Monotonic
+	c.applied = applied
 	c.recordCheckpoint(applied.Checkpoint)
 	c.liftFenceIfCaughtUp()
-}
-
-// GetAppliedAge returns the time since the member last applied an entry. It
-// applies only entries that are durable on its own disk.
-func (c *Core) GetAppliedAge(now Instant) time.Duration {
-	return now.Monotonic - c.pipeline.lastAppliedAt
 }

@@ -129,11 +129,12 @@ func (c *Core) isRedundant(receiver *peer, message *raftpb.Message) bool {
 	now := c.now.Monotonic
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		// An empty append that repeats a commit index is a probe, and is sent.
+		// An empty append is a probe, and is sent, if it repeats a commit index or precedes entries. Raft holds those
+		// back while the in-flight window is full, and after a loss only the probe's rejection empties the window.
 		raisesCommit := message.GetCommit() > receiver.offeredCommit
 		receiver.offeredCommit = message.GetCommit()
 		if len(message.GetEntries()) == 0 {
-			return raisesCommit
+			return raisesCommit && message.GetIndex() == c.last.index
 		}
 		receiver.lastAppendAt = now
 		return false

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	livenessSampleInterval = 100 * time.Millisecond
+	// contactDelay is the time in which connected members hear each other, and what they reported before expires.
+	contactDelay = 1500 * time.Millisecond
+	// commitTimeout covers the resignation of a leader that is cut off, an election and a commit delay.
+	commitTimeout = 6 * time.Second
+)
+
+// majority checks liveness during the faults. While its members are connected and none restarts, no log may block one
+// of them, and the group must commit, whatever happens to the other members and however often a stream is reset.
+type majority struct {
+	group   *group
+	members []*member
+	// incarnations are those of the members since connectedAt.
+	incarnations []int
+	connectedAt  time.Duration
+	// The group has applied no entry after appliedIndex since appliedAt.
+	appliedIndex uint64
+	appliedAt    time.Duration
+}
+
+// checkMajorities samples each smallest majority of g until the last fault has ended.
+func (g *group) checkMajorities() {
+	for selection := range uint(1) << len(g.members) {
+		if bits.OnesCount(selection) != len(g.members)/2+1 {
+			continue
+		}
+		q := &majority{group: g}
+		for index, m := range g.members {
+			if selection>>index&1 == 1 {
+				q.members = append(q.members, m)
+			}
+		}
+		q.checkLiveness()
+	}
+}
+
+func (q *majority) checkLiveness() {
+	w := q.group.world
+	if w.now < w.healedAt {
+		w.scheduleEvent(livenessSampleInterval, q.checkLiveness)
+	}
+	var incarnations []int
+	for _, m := range q.members {
+		incarnations = append(incarnations, m.incarnation)
+	}
+	blocker, blocked := q.findBlockedMember()
+	if !q.isConnected() || !slices.Equal(incarnations, q.incarnations) ||
+		blocked != nil && w.now-q.connectedAt < contactDelay {
+		q.incarnations, q.connectedAt, q.appliedAt = incarnations, w.now, w.now
+		return
+	}
+	if blocked != nil {
+		w.failRun("liveness", "%s blocks %s, although %s have been connected since %s",
+			blocker.name, blocked.name, formatMembers(q.members), q.connectedAt)
+	}
+	if index := q.group.reference.index; index > q.appliedIndex {
+		q.appliedIndex, q.appliedAt = index, w.now
+	}
+	if w.now-q.appliedAt > commitTimeout {
+		w.failRun("liveness", "%s are connected and have committed nothing since %s", formatMembers(q.members), q.appliedAt)
+	}
+}
+
+// isConnected reports whether the members are unfenced, and no fault affects one or a link between two.
+func (q *majority) isConnected() bool {
+	for _, m := range q.members {
+		if m.incarnationState == nil || !m.isCaughtUp || m.pauseCount > 0 || m.extraWriteLatency > 0 {
+			return false
+		}
+	}
+	isMember := func(p *process) bool {
+		return slices.ContainsFunc(q.members, func(m *member) bool { return m.process == p })
+	}
+	return !slices.ContainsFunc(q.group.world.network.faults, func(fault *linkFault) bool {
+		return slices.ContainsFunc(fault.sources, isMember) && slices.ContainsFunc(fault.destinations, isMember)
+	})
+}
+
+// findBlockedMember returns a member of the majority that the log of another one blocks, or nil.
+func (q *majority) findBlockedMember() (blocker, blocked *member) {
+	for _, blocker := range q.members {
+		for _, blocked := range q.members {
+			if blocker != blocked && blocker.incarnationState != nil && blocker.core.IsBlocked(blocked.id) {
+				return blocker, blocked
+			}
+		}
+	}
+	return nil, nil
+}
