@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cervane/cervane/internal/operator/cluster"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // nodeRow is one node in the output of "cluster status".
@@ -20,6 +22,7 @@ type nodeRow struct {
 	Ready          bool          `json:"ready"`
 	NotReadyReason string        `json:"not_ready_reason,omitempty"`
 	Leader         bool          `json:"leader"`
+	Excluded       bool          `json:"excluded"`
 	Term           uint64        `json:"term"`
 	AppliedIndex   uint64        `json:"applied_index"`
 	ProcessID      int64         `json:"process_id"`
@@ -33,8 +36,9 @@ func newClusterStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each node's readiness, leadership and resource use",
-		Long:  "Ask each node directly. The exit status is 0 only if every node is ready.",
-		Args:  cobra.NoArgs,
+		Long: "Ask each node directly. The exit status is 0 only if every node is ready.\n" +
+			"A replica that its group keeps out of every quorum is shown as excluded.",
+		Args: cobra.NoArgs,
 	}
 	flag := addClusterFlag(command)
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "first wait up to this `duration` until every node is ready")
@@ -58,8 +62,27 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, notReadyCount int) {
-	statuses := access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs())
-	for _, node := range access.Config.Nodes {
+	return buildNodeRows(access.Config.Nodes, access.GetNodeStatuses(ctx, access.Config.Settings.ListNodeIDs()))
+}
+
+// isExcluded asks the members of id's group that have the highest commit index, because an excluded member is not
+// told, and one that is behind may hold an exclusion that has ended.
+func isExcluded(id config.NodeID, statuses map[config.NodeID]*pb.NodeStatus) bool {
+	var commitIndex, blockingCommitIndex uint64
+	for memberID, status := range statuses {
+		if memberID.Role != id.Role || memberID.Group != id.Group {
+			continue
+		}
+		commitIndex = max(commitIndex, status.GetCommitIndex())
+		if slices.Contains(status.GetBlockedMemberIds(), uint64(id.Member)) {
+			blockingCommitIndex = max(blockingCommitIndex, status.GetCommitIndex())
+		}
+	}
+	return blockingCommitIndex > 0 && blockingCommitIndex == commitIndex
+}
+
+func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatus) (rows []nodeRow, notReadyCount int) {
+	for _, node := range nodes {
 		status := statuses[node.ID]
 		row := nodeRow{
 			Name:           node.ID,
@@ -67,6 +90,7 @@ func listNodeRows(ctx context.Context, access *cluster.Access) (rows []nodeRow, 
 			MetricsAddress: node.MetricsAddress,
 			NotReadyReason: status.GetNotReadyReason(),
 			Leader:         status.GetLeader(),
+			Excluded:       isExcluded(node.ID, statuses),
 			Term:           status.GetTerm(),
 			AppliedIndex:   status.GetAppliedIndex(),
 			ProcessID:      status.GetProcessId(),
@@ -91,6 +115,9 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 		state := row.NotReadyReason
 		if row.Ready {
 			state = "ready"
+		}
+		if row.Excluded {
+			state += ", excluded"
 		}
 		if row.Leader {
 			state += ", leader"

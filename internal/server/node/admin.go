@@ -83,6 +83,7 @@ func (s *adminServer) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequ
 		member := e.replica.GetStatus()
 		status.Leader = member.Role == pb.MemberRole_MEMBER_ROLE_LEADER
 		status.Term, status.CommitIndex, status.AppliedIndex = member.Term, member.CommitIndex, member.AppliedIndex
+		status.BlockedMemberIds = member.BlockedMemberIds
 	}
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
