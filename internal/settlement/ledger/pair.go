@@ -45,6 +45,8 @@ func (p *pair) isEmpty() bool { return p.nettableRoot == compact.None && p.other
 type pairTable struct {
 	records compact.SharedSlab[pair]
 	index   compact.ShardedIndex
+	// counterpartyLists is nil until a query needs it.
+	counterpartyLists *counterpartyCache
 }
 
 func hashPair(debtor, creditor int32) uint64 {

@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"sort"
+	"strconv"
+	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/money"
@@ -56,65 +60,98 @@ func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position
 	return message
 }
 
-// readPositions returns a participant's position. The page token is the name of the next counterparty.
+// readPositions returns a participant's total position, or one page of those with its counterparties.
 func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryResult) historyStep {
 	number := l.accounts.findNumber(query.Participant)
 	if number == compact.None {
 		result.Position = new(position).buildMessage(l.config.ID, "")
 		return nil
 	}
+	if query.ByCounterparty {
+		return l.readCounterpartyPositions(number, query, result)
+	}
 	return l.readParty(number, func(reader *partyReader) {
 		var total position
-		var debts []counterpartyDebt
 		for side := range sideCount {
 			for source := range reader.listObligations(side) {
 				total[side].addObligation(source)
-				if query.ByCounterparty {
-					debts = append(debts, counterpartyDebt{source: source, side: side})
-				}
 			}
 		}
 		result.Position = total.buildMessage(reader.ledger, "")
-		reader.addCounterparties(debts, query, result)
 	})
 }
 
-type counterpartyDebt struct {
-	counterparty string
-	source       *obligation
-	side         int
+// readCounterpartyPositions returns one page in order of name, and reads only that page's obligations.
+//
+// The page token is the preceding name, a zero byte, and the cursor of the first page. No
+// name has a zero byte, so the page starts at the first name that is not below the token.
+func (l *Ledger) readCounterpartyPositions(
+	number int32, query *pb.PositionsQuery, result *pb.LedgerQueryResult,
+) historyStep {
+	if l.pairs.counterpartyLists == nil {
+		l.pairs.counterpartyLists = &counterpartyCache{}
+	}
+	token, pageSize, cache := string(query.PageToken), pb.GetPageSize(query.Limit), l.pairs.counterpartyLists
+	_, cursorText, _ := strings.Cut(token, "\x00")
+	firstCursor, err := strconv.ParseUint(cursorText, 10, 64)
+	if err != nil {
+		firstCursor = l.cursor
+	}
+	cached := cache.findList(number, firstCursor)
+	page, hasMore := selectPage(cached, l.accounts.getName, token, pageSize)
+	for index := range page {
+		// A pair may have been removed or added since the list was sorted.
+		other := page[index].number
+		page[index].pairs[sideDebtor] = l.pairs.findIndex(number, other)
+		page[index].pairs[sideCreditor] = l.pairs.findIndex(other, number)
+	}
+	return l.readParty(number, func(reader *partyReader) {
+		if cached == nil {
+			sorted := reader.sortCounterparties()
+			if page, hasMore = selectPage(sorted, reader.accounts.getName, token, pageSize); hasMore {
+				cache.storeList(number, result.Cursor, sorted)
+			}
+		}
+		result.CounterpartyPositions = reader.buildPositions(page)
+		if hasMore {
+			lastName := reader.accounts.getName(page[len(page)-1].number)
+			result.NextPageToken = fmt.Appendf(nil, "%s\x00%d", lastName, firstCursor)
+		}
+	})
 }
 
-// addCounterparties adds one page of positions, in order of name.
-func (r *partyReader) addCounterparties(
-	debts []counterpartyDebt,
-	query *pb.PositionsQuery,
-	result *pb.LedgerQueryResult,
-) {
-	pageSize := pb.GetPageSize(query.Limit)
-	// firstNames holds the lowest names so far, in order.
-	var firstNames []string
-	for index := range debts {
-		debt := &debts[index]
-		name := r.accounts.getName([sideCount]int32{debt.source.creditor, debt.source.debtor}[debt.side])
-		if name < string(query.PageToken) || len(firstNames) > pageSize && name > firstNames[pageSize] {
-			continue
+// selectPage returns a copy of up to pageSize elements of sorted, from firstName on.
+func selectPage(
+	sorted []counterparty, getName func(int32) string, firstName string, pageSize int,
+) (page []counterparty, hasMore bool) {
+	start := sort.Search(len(sorted), func(index int) bool { return getName(sorted[index].number) >= firstName })
+	end := min(start+pageSize, len(sorted))
+	return slices.Clone(sorted[start:end]), end < len(sorted)
+}
+
+// buildPositions leaves out a counterparty that no longer has an open obligation.
+func (r *partyReader) buildPositions(page []counterparty) (messages []*pb.Position) {
+	for _, other := range page {
+		var sum position
+		for side, pairIndex := range other.pairs {
+			if pairIndex != compact.None {
+				source := r.pairs.Get(pairIndex)
+				r.addTree(&sum[side], source.nettableRoot)
+				r.addTree(&sum[side], source.otherRoot)
+			}
 		}
-		debt.counterparty = name
-		if offset, isListed := slices.BinarySearch(firstNames, name); !isListed {
-			firstNames = slices.Insert(firstNames[:min(len(firstNames), pageSize)], offset, name)
-		}
-	}
-	if len(firstNames) > pageSize {
-		firstNames, result.NextPageToken = firstNames[:pageSize], []byte(firstNames[pageSize])
-	}
-	positions := make([]position, len(firstNames))
-	for _, debt := range debts {
-		if offset, isListed := slices.BinarySearch(firstNames, debt.counterparty); isListed {
-			positions[offset][debt.side].addObligation(debt.source)
+		if sum[sideDebtor].count+sum[sideCreditor].count > 0 {
+			messages = append(messages, sum.buildMessage(r.ledger, r.accounts.getName(other.number)))
 		}
 	}
-	for offset, name := range firstNames {
-		result.CounterpartyPositions = append(result.CounterpartyPositions, positions[offset].buildMessage(r.ledger, name))
+	return messages
+}
+
+func (r *partyReader) addTree(totals *debtTotals, root int32) {
+	for root != compact.None {
+		node := r.obligations.Get(root)
+		totals.addObligation(node)
+		r.addTree(totals, node.children[childOlder])
+		root = node.children[childNewer]
 	}
 }
