@@ -3,12 +3,14 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -18,8 +20,10 @@ import (
 const maxQueryDuration = time.Minute
 
 // scanSlots bounds the queries of this process that scan at one time, which
-// leaves most processors to Raft and the state machine. Waiters are served in order.
-var scanSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 2))
+// leaves most processors to Raft and the state machine.
+var scanSlots = fairshare.NewQueue(scanSlotCount)
+
+var scanSlotCount = max(runtime.GOMAXPROCS(0)/4, 2)
 
 // Query implements the group service.
 func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer) error {
@@ -39,7 +43,9 @@ func (s *service) Query(query *pb.GroupQuery, stream pb.GroupService_QueryServer
 		if err != nil {
 			return err
 		}
-		response, err := runContinuation(ctx, continuation, n.store.History.GetReader())
+		// A gateway's query is charged to its client, and any other to the role that sent it.
+		owner := fmt.Sprintf("%d/%s", caller.Role, fairshare.GetCaller(ctx))
+		response, err := runContinuation(ctx, owner, continuation, n.store.History.GetReader())
 		if err != nil {
 			return err
 		}
@@ -69,12 +75,13 @@ func (s *service) startQuery(ctx context.Context, request machine.Request) (mach
 // runContinuation runs continuation until it returns, ctx ends or maxQueryDuration has passed.
 func runContinuation(
 	ctx context.Context,
+	owner string,
 	continuation machine.Continuation,
 	history machine.HistoryReader,
 ) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
-	reader := &boundedReader{ctx: ctx, history: history}
+	reader := &boundedReader{ctx: ctx, owner: owner, history: history}
 	defer reader.releaseSlot()
 	return continuation(reader)
 }
@@ -85,7 +92,10 @@ func runContinuation(
 type boundedReader struct {
 	ctx     context.Context
 	history machine.HistoryReader
-	hasSlot bool
+	// owner is charged for the slot.
+	owner string
+	// release is nil until the query has a slot.
+	release func()
 }
 
 // GetHorizonMS implements machine.HistoryReader.
@@ -93,19 +103,16 @@ func (r *boundedReader) GetHorizonMS() int64 { return r.history.GetHorizonMS() }
 
 // AdmitScan implements machine.ScanAdmitter.
 func (r *boundedReader) AdmitScan() error {
-	if !r.hasSlot {
-		select {
-		case scanSlots <- struct{}{}:
-			r.hasSlot = true
-		case <-r.ctx.Done():
-		}
+	if r.release == nil {
+		// Its only error is that of r.ctx.
+		r.release, _ = scanSlots.AcquireSlot(r.ctx, r.owner)
 	}
 	return r.ctx.Err()
 }
 
 func (r *boundedReader) releaseSlot() {
-	if r.hasSlot {
-		<-scanSlots
+	if r.release != nil {
+		r.release()
 	}
 }
 

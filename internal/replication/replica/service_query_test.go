@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -30,7 +31,7 @@ func TestCancellationStopsScan(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		visitCount := 0
-		_, err := runContinuation(ctx, func(history machine.HistoryReader) ([]byte, error) {
+		_, err := runContinuation(ctx, "owner", func(history machine.HistoryReader) ([]byte, error) {
 			return nil, scan(history, func() bool { visitCount++; cancel(); return true })
 		}, newFilledHistory())
 		if !errors.Is(err, context.Canceled) || visitCount != 1 {
@@ -40,15 +41,15 @@ func TestCancellationStopsScan(t *testing.T) {
 }
 
 func TestOnlyScansWaitForSlot(t *testing.T) {
-	for range cap(scanSlots) {
-		holder := &boundedReader{ctx: t.Context()}
+	for index := range scanSlotCount {
+		holder := &boundedReader{ctx: t.Context(), owner: strconv.Itoa(index)}
 		if err := holder.AdmitScan(); err != nil {
 			t.Fatal(err)
 		}
 		defer holder.releaseSlot()
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err := runContinuation(ctx, func(history machine.HistoryReader) ([]byte, error) {
+	_, err := runContinuation(ctx, "owner", func(history machine.HistoryReader) ([]byte, error) {
 		if value, err := history.Get([]byte{1}); value == nil {
 			t.Errorf("Get returned no value and %v while every slot was taken", err)
 		}

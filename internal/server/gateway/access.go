@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -31,6 +32,9 @@ func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*ca
 func (c *caller) seesEverything() bool { return c.isOperator() || c.claims.Scope == auth.ScopeAuditor }
 
 func (c *caller) isOperator() bool { return c.claims.Scope == auth.ScopeOperator }
+
+// getShareKey names the holder of a share of reads. Further tokens of one subject add nothing to its share.
+func (c *caller) getShareKey() string { return string(c.claims.Scope) + "/" + c.claims.Subject }
 
 // resolveFilter checks that the caller may use a field that selects a
 // participant. If it is empty, it becomes the participant that calls.
@@ -93,6 +97,7 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 		return nil, nil, err
 	}
 	client, method := &caller{claims: claims}, path.Base(request.URL.Path)
+	ctx = fairshare.WithCaller(ctx, client.getShareKey())
 	if client.isOperator() || claims.Scope == auth.ScopeAuditor && isReadOnly(method) {
 		return context.WithValue(ctx, callerKey{}, client), endSession, nil
 	}

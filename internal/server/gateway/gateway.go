@@ -60,6 +60,8 @@ type Gateway struct {
 	members    *memberDirectory
 	quotas     *quotaTable
 	metrics    *metrics
+	// finderLimits admits the calls to any finder.
+	finderLimits readLimits
 
 	// knownLedgers holds ledgers, followed by those that listLedgers has found since.
 	knownLedgerMutex sync.Mutex
@@ -76,6 +78,8 @@ func New(config Config) (*Gateway, error) {
 		tokens:  newTokenRegistry(config.TokenVerifier),
 		quotas:  newQuotaTable(config.GetSettings().ParticipantRateLimit),
 		metrics: newMetrics(config.Registerer),
+
+		finderLimits: newReadLimits(),
 	}
 	for index, client := range config.Ledgers {
 		ledger := g.newLedgerGroup(index, client)

@@ -111,6 +111,11 @@ func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligati
 func (g *Gateway) askFinders(ctx context.Context, request *pb.FinderExplainRequest) (*pb.ObligationExplanation, *pb.Error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	release, err := g.finderLimits.admitQuery(ctx, request)
+	if err != nil {
+		return nil, pb.NewError(codeUnavailable, "the caller's earlier explanations did not finish within %s", queryTimeout)
+	}
+	defer release()
 	statuses := g.getFinderStatuses(ctx)
 	index := slices.IndexFunc(statuses, (*pb.FinderStatus).GetActive)
 	if index < 0 {

@@ -7,35 +7,44 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// These bound one participant's reads of one group. Further reads wait in the
-// gateway, so that the group's own queue holds few of any one participant.
+// These bound one caller's reads of one group, or of the finders. Further reads wait in
+// the gateway, because each one that waits in a replica holds a capture of its state.
 const (
 	maxConcurrentScans   = 2
 	maxConcurrentLookups = 16
+	// An operator or an auditor reads for all participants, and so has larger bounds.
+	maxConcurrentNetworkScans   = 16
+	maxConcurrentNetworkLookups = 1024
 	// maxHeldPages bounds the pages of events that have been read and not yet sent.
 	maxHeldPages = 8
 )
 
-type readLimits struct{ scans, lookups, heldPages *keyedSemaphore }
+type readLimits struct{ scans, lookups, networkScans, networkLookups, heldPages *keyedSemaphore }
 
 func newReadLimits() readLimits {
 	return readLimits{
-		scans:     newKeyedSemaphore(maxConcurrentScans),
-		lookups:   newKeyedSemaphore(maxConcurrentLookups),
-		heldPages: newKeyedSemaphore(maxHeldPages),
+		scans:          newKeyedSemaphore(maxConcurrentScans),
+		lookups:        newKeyedSemaphore(maxConcurrentLookups),
+		networkScans:   newKeyedSemaphore(maxConcurrentNetworkScans),
+		networkLookups: newKeyedSemaphore(maxConcurrentNetworkLookups),
+		heldPages:      newKeyedSemaphore(maxHeldPages),
 	}
 }
 
-// admitQuery waits until the caller in ctx may run query. Operators and the gateway itself do not wait.
+// admitQuery waits until the caller in ctx may run query. The gateway's own queries do not wait.
 func (l readLimits) admitQuery(ctx context.Context, query pb.Marshaler) (release func(), err error) {
 	client, hasCaller := ctx.Value(callerKey{}).(*caller)
-	switch {
-	case !hasCaller || client.seesEverything():
+	if !hasCaller {
 		return func() {}, nil
-	case isLookup(query):
-		return l.lookups.acquireSlot(ctx, client.claims.Subject)
 	}
-	return l.scans.acquireSlot(ctx, client.claims.Subject)
+	scans, lookups := l.scans, l.lookups
+	if client.seesEverything() {
+		scans, lookups = l.networkScans, l.networkLookups
+	}
+	if isLookup(query) {
+		return lookups.acquireSlot(ctx, client.getShareKey())
+	}
+	return scans.acquireSlot(ctx, client.getShareKey())
 }
 
 // isLookup reports whether query reads records by their keys. Any other, a newly added one included, is a scan.
@@ -47,6 +56,8 @@ func isLookup(query pb.Marshaler) bool {
 			obligations.GetId() != "" && obligations.GetDebtor() != ""
 	case *pb.CoordinatorQuery:
 		return query.GetStatus() != nil || query.GetCycles() != nil && query.GetCycles().CycleId == ""
+	case *pb.TokensQuery:
+		return query.TokenId != ""
 	}
 	return false
 }

@@ -11,37 +11,50 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-func TestScansWaitOnlyForTheSameParticipant(t *testing.T) {
+func TestScansWaitOnlyForTheSameCaller(t *testing.T) {
+	scanLimits := map[auth.Scope]int{
+		auth.ScopeParticipant: maxConcurrentScans,
+		auth.ScopeAuditor:     maxConcurrentNetworkScans,
+		auth.ScopeOperator:    maxConcurrentNetworkScans,
+	}
+	scans := []pb.Marshaler{
+		&pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{}}},
+		&pb.TokensQuery{},
+		&pb.FinderExplainRequest{},
+	}
 	synctest.Test(t, func(t *testing.T) {
 		limits := newReadLimits()
-		scan := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{}}}
 		var releases []func()
-		expectAdmission := func(subject string, query *pb.LedgerQuery, expected error) {
+		expectAdmission := func(scope auth.Scope, subject string, query pb.Marshaler, expected error) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			release, err := limits.admitQuery(
-				context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Subject: subject}}),
-				query,
-			)
+			ctx = context.WithValue(ctx, callerKey{}, &caller{claims: auth.Claims{Scope: scope, Subject: subject}})
+			release, err := limits.admitQuery(ctx, query)
 			if !errors.Is(err, expected) {
-				t.Fatalf("query={%v} of %q returned %v, expected %v", query, subject, err, expected)
+				t.Fatalf("query={%v} of %s=%q returned %v, expected %v", query, scope, subject, err, expected)
 			}
 			if err == nil {
 				releases = append(releases, release)
 			}
 		}
-		for range maxConcurrentScans {
-			expectAdmission("alice", scan, nil)
+		for scope, scanLimit := range scanLimits {
+			for range scanLimit {
+				expectAdmission(scope, "alice", scans[0], nil)
+			}
+			for _, scan := range scans {
+				expectAdmission(scope, "alice", scan, context.DeadlineExceeded)
+			}
+			expectAdmission(scope, "alice", newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}), nil)
+			expectAdmission(scope, "bob", scans[0], nil)
 		}
-		expectAdmission("alice", scan, context.DeadlineExceeded)
-		expectAdmission("alice", newAccountsQuery(&pb.AccountsQuery{Participant: "alice"}), nil)
-		expectAdmission("bob", scan, nil)
 		for _, release := range releases {
 			release()
 		}
-		if count := len(limits.scans.entries) + len(limits.lookups.entries); count != 0 {
-			t.Errorf("%d keys remain after every release, expected 0", count)
+		for _, semaphore := range []*keyedSemaphore{limits.scans, limits.lookups, limits.networkScans, limits.networkLookups} {
+			if len(semaphore.entries) != 0 {
+				t.Errorf("%d keys remain after every release, expected 0", len(semaphore.entries))
+			}
 		}
 	})
 }

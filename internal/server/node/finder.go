@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -29,12 +30,12 @@ type finderRole struct {
 	// two active finders cost only refusals (S9), and none would stop all netting.
 	holdsLease atomic.Bool
 	view       atomic.Pointer[finderView]
-	// explainSlot admits one explanation at a time.
-	explainSlot chan struct{}
+	// explainSlots admits explanations.
+	explainSlots *fairshare.Queue
 }
 
 func startFinder(environment *Environment) error {
-	role := &finderRole{environment: environment, explainSlot: make(chan struct{}, 1)}
+	role := &finderRole{environment: environment, explainSlots: fairshare.NewQueue(explainSlotCount)}
 	role.view.Store(newFinderView(role))
 	pb.RegisterFinderServiceServer(environment.Server, role)
 	role.registerMetrics()

@@ -8,13 +8,18 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// explainPauseRatio limits explanations to a tenth of the planning goroutine's time.
-const explainPauseRatio = 9
+// An explanation keeps its slot for explainPauseRatio times its duration. One caller therefore
+// gets at most a tenth of the planning goroutine's time, and all of them together a fifth.
+const (
+	explainSlotCount  = 2
+	explainPauseRatio = 9
+)
 
 // GetStatus implements pb.FinderServiceServer.
 func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest) (*pb.FinderStatus, error) {
@@ -43,23 +48,22 @@ func (r *finderRole) ExplainObligation(
 	if !view.isStarted.Load() {
 		return nil, status.Error(codes.Unavailable, "the finder is loading the ledgers' open state")
 	}
-	select {
-	case r.explainSlot <- struct{}{}:
-	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+	release, err := r.explainSlots.AcquireSlot(ctx, fairshare.GetCaller(ctx))
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
 	}
 	var result *pb.ObligationExplanation
 	var duration time.Duration
-	err := view.executeInput(context.WithoutCancel(ctx), func() {
+	err = view.executeInput(context.WithoutCancel(ctx), func() {
 		startTime := time.Now()
 		result = view.core.Explain(request)
 		duration = time.Since(startTime)
 	})
 	if err != nil {
-		<-r.explainSlot
+		release()
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	time.AfterFunc(explainPauseRatio*duration, func() { <-r.explainSlot })
+	time.AfterFunc(explainPauseRatio*duration, release)
 	if result == nil {
 		return nil, status.Errorf(codes.NotFound, "the finder knows no open obligation id=%q of debtor=%q on ledger=%d",
 			request.Id, request.Debtor, request.Ledger)
