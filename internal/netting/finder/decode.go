@@ -25,6 +25,8 @@ const (
 	kindTransfer
 	// kindAccount has the account at index number of Input.accounts.
 	kindAccount
+	// kindEligibility has the obligation at index number of Input.eligibilities.
+	kindEligibility
 	kindPause
 	kindResume
 	// kindLegGranted reserves or locks a new leg, and kindLegLocked locks a reserved one.
@@ -44,6 +46,7 @@ type event struct {
 	// number is that of a leg's cycle, if isOwn.
 	number                      uint64
 	kind                        eventKind
+	actor                       actorRole
 	isOwn, isSetOff, isCredited bool
 }
 
@@ -59,6 +62,7 @@ type Input struct {
 	participantCount int
 	events           []event
 	accounts         []journal.Account
+	eligibilities    []eligibility
 }
 
 var inputPool = sync.Pool{New: func() any { return &Input{} }}
@@ -112,7 +116,7 @@ func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, vis
 		input := d.input
 		*input = Input{
 			ledger: d.ledger, isOpenState: isOpenState, header: d.reader.Header,
-			events: input.events[:0], accounts: input.accounts[:0],
+			events: input.events[:0], accounts: input.accounts[:0], eligibilities: input.eligibilities[:0],
 		}
 		var err error
 		for hasMore && err == nil && len(input.events) < maxInputEventCount {
@@ -148,8 +152,7 @@ func (d *Decoder) decodeRecord() error {
 	decoded := event{Pair: pairgraph.Pair{Debtor: int32(reader.Payer), Creditor: int32(reader.Payee)}}
 	switch reader.Kind {
 	case journal.KindObligation:
-		reader.DecodeObligation(&d.change)
-		decoded.kind, decoded.debtChange = kindDebt, d.change.NettableChange
+		d.decodeObligation(&decoded)
 	case journal.KindPair:
 		decoded.kind, decoded.debtChange = kindLoadedDebt, reader.DecodePair()
 	case journal.KindLeg:
@@ -159,7 +162,7 @@ func (d *Decoder) decodeRecord() error {
 	case journal.KindTransfer:
 		var transfer journal.Transfer
 		reader.DecodeTransfer(&transfer)
-		decoded.kind, decoded.amount = kindTransfer, -transfer.Amount
+		decoded.kind, decoded.amount, decoded.actor = kindTransfer, -transfer.Amount, d.getActorRole()
 		input.events = append(input.events, decoded)
 		decoded.Pair, decoded.amount = decoded.Reverse(), transfer.Amount
 	case journal.KindAccount:
@@ -173,6 +176,33 @@ func (d *Decoder) decodeRecord() error {
 	}
 	input.events = append(input.events, decoded)
 	return nil
+}
+
+// decodeObligation fills decoded, and first adds an event of kindEligibility unless the record posts an eligible debt.
+func (d *Decoder) decodeObligation(decoded *event) {
+	change, input := &d.change, d.input
+	d.reader.DecodeObligation(change)
+	decoded.kind, decoded.debtChange = kindDebt, change.NettableChange
+	if change.NettableChange < 0 && change.Operator == "" {
+		decoded.actor = d.getActorRole()
+	}
+	if change.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED || change.Obligation.DueAtMS > input.header.TimeMS {
+		number := uint64(len(input.eligibilities))
+		input.events = append(input.events, event{Pair: decoded.Pair, kind: kindEligibility, number: number})
+		input.eligibilities = append(input.eligibilities, readEligibility(&change.Obligation))
+	}
+}
+
+// getActorRole tells which party of the current record has made its write.
+func (d *Decoder) getActorRole() actorRole {
+	switch actor := d.finder.names.findName(d.reader.Actor.Subject); actor {
+	case compact.None:
+	case d.participants[d.reader.Payer]:
+		return actorPayer
+	case d.participants[d.reader.Payee]:
+		return actorPayee
+	}
+	return actorOther
 }
 
 func (d *Decoder) addAccountName(number uint32, name string) error {

@@ -16,13 +16,14 @@ func (f *Finder) Apply(input *Input) {
 	for f.graph.GetParticipantCount() < input.participantCount {
 		f.addParticipant()
 	}
+	state := &f.ledgers[input.ledger]
+	state.timeMS = max(state.timeMS, input.header.TimeMS)
 	for batch := range slices.Chunk(input.events, prefetchCount) {
 		f.prefetchEvents(input.ledger, batch)
 		for index := range batch {
 			f.applyEvent(input, &batch[index])
 		}
 	}
-	state := &f.ledgers[input.ledger]
 	state.cursor, state.heardAtMS = max(state.cursor, input.cursor), f.nowMS
 	if input.header != (journal.Header{}) {
 		state.openObligationCount = uint64(input.header.OpenObligationCount)
@@ -76,6 +77,8 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		if f.changeDebt(changed, e.debtChange); e.debtChange > 0 {
 			f.resetDust(changed.getPayer())
 			f.addPosting(changed, e.debtChange)
+		} else if amount := f.debts.Find(changed.getKey()); amount != nil {
+			f.noteShortfall(changed, e, *amount, e.debtChange)
 		}
 		f.publishAccount(changed.getPayer())
 	case e.kind == kindLoadedDebt:
@@ -83,10 +86,14 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.publishAccount(changed.getPayer())
 		f.addToBacklog(changed)
 	case e.kind == kindTransfer:
-		if f.getAccount(changed.getPayer()).free += e.amount; e.amount > 0 {
+		record := f.getAccount(changed.getPayer())
+		if record.free += e.amount; e.amount > 0 {
 			f.resetDust(changed.getPayer())
 		}
+		f.noteShortfall(newAccountSearch(changed.getPayer()).debt, e, record.free, e.amount)
 		f.publishAccount(changed.getPayer())
+	case e.kind == kindEligibility:
+		f.setEligibility(changed, input.eligibilities[e.number])
 	case e.kind == kindAccount:
 		f.applyAccount(changed.getPayer(), &input.accounts[e.number], input)
 	default:
@@ -108,6 +115,9 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
 		}
 		f.queueLockReport(account.Participant, report)
+	}
+	if figures.IsResumed {
+		f.forgiveRetractions(account.Participant)
 	}
 }
 

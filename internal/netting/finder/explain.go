@@ -1,7 +1,9 @@
 package finder
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -21,33 +23,84 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 	}
 	owed := debt{pair, getLedger(request.Ledger)}
 	result := &pb.ObligationExplanation{Remainder: request.Remainder, Creditor: request.Creditor}
-	if amount := f.getDebtAmount(owed); amount == 0 || result.Remainder == 0 {
-		if result.Remainder > 0 && !f.isInFlight(owed) {
-			return nil
-		}
-		result.Remainder = 0
+	if result.Remainder == 0 {
 		result.Cause, result.Message = pb.OpenCause_OPEN_CAUSE_IN_FLIGHT, "Cycles in flight cover the whole unsettled amount."
 		return result
-	} else if amount < result.Remainder && f.isInFlight(owed) {
-		result.Remainder = amount
 	}
-	view := f.newFullView(f.ledgers[owed.ledger].sameCurrency)
+	if f.getDebtAmount(owed) == 0 {
+		if !f.isInFlight(owed) {
+			return nil
+		}
+		explainPlanned(result)
+		return result
+	}
+	view := f.loadFullView(f.ledgers[owed.ledger].sameCurrency)
 	payers := view.findShortestCycle(pair)
 	result.HopCount = uint32(len(payers))
 	switch {
-	case len(payers) == 0:
+	case len(payers) > 0 && len(payers) <= swap.MaxHops:
+		route := f.chooseExplainedRoute(view, owed, payers)
+		f.explainRoute(result, &route)
+	case f.explainIneligible(result, view, pair):
+	case result.HopCount == 0:
 		result.Cause = pb.OpenCause_OPEN_CAUSE_NO_CYCLE
 		result.Message = fmt.Sprintf("No chain of %s debts leads from %s back to %s.",
 			f.config.Ledgers[owed.ledger].Currency, request.Creditor, request.Debtor)
-	case len(payers) > swap.MaxHops:
-		result.Cause = pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS
-		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", len(payers),
-			swap.MaxHops)
 	default:
-		route := f.chooseExplainedRoute(view, owed, payers)
-		f.explainRoute(result, &route)
+		result.Cause = pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS
+		result.Message = fmt.Sprintf("The shortest cycle has %d hops, and at most %d can be settled.", result.HopCount,
+			swap.MaxHops)
 	}
 	return result
+}
+
+// explainPlanned claims no amount, because only the ledger knows which obligations of a pair a leg will pay.
+func explainPlanned(result *pb.ObligationExplanation) {
+	result.Cause = pb.OpenCause_OPEN_CAUSE_SCHEDULED
+	result.Message = "A cycle is under way. It pays the debtor's oldest debts to this creditor first."
+}
+
+// explainIneligible looks for a cycle through debts that are held or not yet due, and reports whether it has
+// described one. The view has no cycle of at most swap.MaxHops hops without them.
+func (f *Finder) explainIneligible(result *pb.ObligationExplanation, view *fullView, first pairgraph.Pair) bool {
+	if f.ineligible.records.GetCount() == 0 {
+		return false
+	}
+	view.includesIneligible = true
+	payers := view.findShortestCycle(first)
+	view.includesIneligible = false
+	if len(payers) == 0 || len(payers) > swap.MaxHops {
+		result.HopCount = cmp.Or(result.HopCount, uint32(len(payers)))
+		return false
+	}
+	for index, debtor := range payers[1:] {
+		hop := pairgraph.Pair{Debtor: debtor, Creditor: payers[(index+2)%len(payers)]}
+		if view.getLedgers(hop) != 0 {
+			continue
+		}
+		for record := range f.listIneligible(debtor, pairgraph.Forward) {
+			if record.Pair == hop && view.ledgers.Contains(record.ledger) {
+				f.describeIneligible(result, record, len(payers))
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (f *Finder) describeIneligible(result *pb.ObligationExplanation, record *ineligibleRecord, hopCount int) {
+	debtor, creditor := f.getName(record.Debtor), f.getName(record.Creditor)
+	result.HopCount, result.BlockingLedger = uint32(hopCount), getLedgerID(record.ledger)
+	result.Cause, result.BlockingParticipant = pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE, debtor
+	obstacle := "is not yet due"
+	if record.isHeld() {
+		if !record.isHeldByDebtor {
+			result.BlockingParticipant = creditor
+		}
+		result.Cause, obstacle = pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD, "is held by "+result.BlockingParticipant
+	}
+	result.Message = fmt.Sprintf("A cycle of %d hops exists, but the debt of %s to %s on ledger %d %s.",
+		hopCount, debtor, creditor, result.BlockingLedger, obstacle)
 }
 
 func (f *Finder) isInFlight(owed debt) bool {
@@ -76,11 +129,7 @@ func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32)
 	choices := ledgerChoices{owed.ledger.AsSet()}
 	for hopIndex := 1; hopIndex < int(path.HopCount); hopIndex++ {
 		pair := path.GetPair(hopIndex)
-		for creditor, pairLedgers := range view.listArcs(pair.Debtor, pairgraph.Forward) {
-			if creditor == pair.Creditor {
-				choices[hopIndex] |= pairLedgers
-			}
-		}
+		choices[hopIndex] = view.getLedgers(pair)
 		if usable := choices[hopIndex] & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor); usable != 0 {
 			choices[hopIndex] = usable
 		}
@@ -113,6 +162,11 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 		}
 	}
+	// A planned cycle has taken the whole debt of such a hop, and perhaps the funds that seem to be missing.
+	if slices.ContainsFunc(result.Cycle, func(hop *pb.ExplainedHop) bool { return hop.Remainder == 0 }) {
+		result.BlockingParticipant, result.BlockingLedger = "", 0
+		explainPlanned(result)
+	}
 }
 
 type blocker struct {
@@ -137,7 +191,8 @@ func (f *Finder) findBlocker(hop debt) *blocker {
 		}
 	}
 	if payer := f.getName(hop.Debtor); f.getBlocked(hop.Debtor).Contains(hop.ledger) {
-		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, payer, payer + " did not lock its leg in time"}
+		description := payer + " is left out because it did not lock, or retracted, its part of earlier cycles"
+		return &blocker{pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, payer, description}
 	}
 	return nil
 }

@@ -58,6 +58,8 @@ type ledgerState struct {
 	cursor, openObligationCount       uint64
 	isLoaded, isPaused, isUnreachable bool
 	heardAtMS                         int64
+	// timeMS is the time of the last batch, on the ledger's clock.
+	timeMS int64
 	// refusedUntilMS is nonzero while the ledger is avoided because a coordinator could not reach it.
 	refusedUntilMS int64
 }
@@ -91,6 +93,9 @@ type Finder struct {
 	workers  []*worker
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
+
+	ineligible ineligibleTable
+	fullView   fullView
 
 	prefetcher compact.Prefetcher
 }

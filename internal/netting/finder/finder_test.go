@@ -325,7 +325,11 @@ func TestExplainFollowsObligationThroughEscrowCap(t *testing.T) {
 	expectCause(pb.OpenCause_OPEN_CAUSE_ESCROW_CAP)
 	f.settleQueued()
 	f.runStep()
+	expectCause(pb.OpenCause_OPEN_CAUSE_SCHEDULED)
+	locked := f.lockLegs(f.queued[0], 0)
+	f.queued = nil
 	expectCause(pb.OpenCause_OPEN_CAUSE_IN_FLIGHT)
+	f.claimLegs(locked)
 	f.expectCleared(20)
 	expectCause(pb.OpenCause_OPEN_CAUSE_UNSPECIFIED)
 }

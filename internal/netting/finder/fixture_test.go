@@ -112,15 +112,24 @@ func (f *fixture) getOpenState(ledgerID uint32) *pb.LedgerQueryResult {
 }
 
 func (f *fixture) executeCommand(ledgerID uint32, caller machine.Role, command *pb.LedgerCommand) *pb.LedgerResult {
+	payload := pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})
+	return f.executeRequest(ledgerID, machine.Request{Caller: caller, Payload: payload}).Results[0]
+}
+
+// executeWrite sends command as a gateway does for a token of subject.
+func (f *fixture) executeWrite(ledgerID uint32, subject string, command *pb.LedgerCommand) {
+	payload := wire.AppendLedgerCommand(wire.StartWrites(nil, wire.Actor{Subject: subject}), command)
+	f.executeRequest(ledgerID, machine.Request{Caller: machine.RoleGateway, Payload: payload})
+}
+
+func (f *fixture) executeRequest(ledgerID uint32, request machine.Request) *pb.LedgerResponse {
 	target := f.ledgers[ledgerID-1]
 	target.index++
-	request := machine.Request{Caller: caller,
-		Payload: pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})}
 	entry := &machine.Entry{Version: machine.NewestVersion, Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS,
 		Requests: []machine.Request{request}, NeedsResponses: true}
 	var response pb.LedgerResponse
 	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)
-	return response.Results[0]
+	return &response
 }
 
 func (f *fixture) postObligation(ledgerID uint32, debtor, creditor string, amount int64) (id string) {
@@ -131,17 +140,17 @@ func (f *fixture) postObligation(ledgerID uint32, debtor, creditor string, amoun
 }
 
 func (f *fixture) amendObligation(ledgerID uint32, debtor, id string, amount int64) {
-	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{
+	f.executeWrite(ledgerID, debtor, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{
 		Amend: &pb.AmendCommand{RequestId: f.newID(), Debtor: debtor, Id: id, Amount: amount}}})
 }
 
 func (f *fixture) cancelObligation(ledgerID uint32, debtor, id string) {
-	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{
+	f.executeWrite(ledgerID, debtor, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{
 		CancelObligation: &pb.CancelObligationCommand{RequestId: f.newID(), Debtor: debtor, Id: id}}})
 }
 
 func (f *fixture) transferFunds(ledgerID uint32, payer, payee string, amount int64) {
-	f.executeCommand(ledgerID, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{
+	f.executeWrite(ledgerID, payer, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{
 		Transfer: &pb.TransferCommand{RequestId: f.newID(), Payer: payer, Payee: payee, Amount: amount}}})
 }
 

@@ -9,78 +9,172 @@ import (
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
 
-// fullView is the debts of one currency, including those that wait for the netting window.
+// fullView is the debts of one currency that are free on their ledgers. Beside the graph, those are the
+// debts that wait for the netting window, and those of planned legs that no ledger has granted yet.
+// It keeps its memory from one explanation to the next.
 type fullView struct {
-	graph   *pairgraph.Graph
+	finder  *Finder
 	ledgers graph.LedgerSet
-	// waiting holds the waiting debts by debtor and by creditor.
-	waiting [2]map[int32][]debt
+	// includesIneligible adds the obligations that are held or not yet due.
+	includesIneligible bool
+	// extraDebts holds the waiting debts, and from plannedStart on the planned ones.
+	extraDebts   []extraDebt
+	plannedStart int
+	// firstExtras holds, for each participant and direction, one more than an index of extraDebts, or 0.
+	firstExtras [][2]int32
+	// parents holds one more than the next participant toward the root of each direction, or 0. A root is its own parent.
+	parents [][2]int32
+	reached [2][]int32
 }
 
-func (f *Finder) newFullView(ledgers graph.LedgerSet) *fullView {
-	view := &fullView{graph: f.graph, ledgers: ledgers, waiting: [2]map[int32][]debt{{}, {}}}
+type extraDebt struct {
+	debt
+	// next is as fullView.firstExtras.
+	next [2]int32
+}
+
+// loadFullView returns a view that is valid until the finder changes.
+func (f *Finder) loadFullView(ledgers graph.LedgerSet) *fullView {
+	view := &f.fullView
+	for _, extra := range view.extraDebts {
+		view.firstExtras[extra.Debtor], view.firstExtras[extra.Creditor] = [2]int32{}, [2]int32{}
+	}
+	missing := make([][2]int32, f.graph.GetParticipantCount()-len(view.parents))
+	view.firstExtras, view.parents = append(view.firstExtras, missing...), append(view.parents, missing...)
+	view.finder, view.ledgers, view.includesIneligible, view.extraDebts = f, ledgers, false, view.extraDebts[:0]
 	for index := range f.window.postings.GetSlotCount() {
-		if waiting := f.window.postings.Get(index); waiting.Debtor != waiting.Creditor && f.getDebtAmount(waiting.debt) > 0 {
-			view.waiting[pairgraph.Forward][waiting.Debtor] =
-				append(view.waiting[pairgraph.Forward][waiting.Debtor], waiting.debt)
-			reversed := debt{waiting.Reverse(), waiting.ledger}
-			view.waiting[pairgraph.Backward][waiting.Creditor] =
-				append(view.waiting[pairgraph.Backward][waiting.Creditor], reversed)
+		if waiting := f.window.postings.Get(index); waiting.Debtor != waiting.Creditor {
+			view.addExtraDebt(waiting.debt)
+		}
+	}
+	view.plannedStart = len(view.extraDebts)
+	for position := range f.cycles.records.GetLength() {
+		record := f.cycles.records.Get(position)
+		for hopIndex := 0; record.heldHops != 0 && !record.isRefused && hopIndex < int(record.HopCount); hopIndex++ {
+			if record.heldHops&getHop(hopIndex) != 0 {
+				view.addExtraDebt(record.getDebt(hopIndex))
+			}
 		}
 	}
 	return view
 }
 
+func (v *fullView) addExtraDebt(added debt) {
+	if !v.ledgers.Contains(added.ledger) {
+		return
+	}
+	extra := extraDebt{debt: added}
+	for direction, party := range [2]int32{added.Debtor, added.Creditor} {
+		first := &v.firstExtras[party][direction]
+		extra.next[direction], *first = *first, int32(len(v.extraDebts))+1
+	}
+	v.extraDebts = append(v.extraDebts, extra)
+}
+
+func (d debt) getNeighbor(direction pairgraph.Direction) int32 {
+	if direction == pairgraph.Forward {
+		return d.Creditor
+	}
+	return d.Debtor
+}
+
 // listArcs is pairgraph.Graph.ListArcs, except that it may visit a neighbor several times.
 func (v *fullView) listArcs(participant int32, direction pairgraph.Direction) iter.Seq2[int32, graph.LedgerSet] {
 	return func(yield func(int32, graph.LedgerSet) bool) {
-		for neighbor, ledgers := range v.graph.ListArcs(participant, direction) {
+		for neighbor, ledgers := range v.finder.graph.ListArcs(participant, direction) {
 			if ledgers&v.ledgers != 0 && !yield(neighbor, ledgers&v.ledgers) {
 				return
 			}
 		}
-		for _, waiting := range v.waiting[direction][participant] {
-			if v.ledgers.Contains(waiting.ledger) && !yield(waiting.Creditor, waiting.ledger.AsSet()) {
+		for next := v.firstExtras[participant][direction]; next != 0; next = v.extraDebts[next-1].next[direction] {
+			extra := v.extraDebts[next-1].debt
+			isFree := int(next) > v.plannedStart || v.finder.getDebtAmount(extra) > 0
+			if isFree && !yield(extra.getNeighbor(direction), extra.ledger.AsSet()) {
+				return
+			}
+		}
+		if !v.includesIneligible {
+			return
+		}
+		for record := range v.finder.listIneligible(participant, direction) {
+			if v.ledgers.Contains(record.ledger) && !yield(record.getNeighbor(direction), record.ledger.AsSet()) {
 				return
 			}
 		}
 	}
 }
 
+// getLedgers returns the ledgers on which the view has a debt of pair.
+func (v *fullView) getLedgers(pair pairgraph.Pair) (ledgers graph.LedgerSet) {
+	for creditor, arcLedgers := range v.listArcs(pair.Debtor, pairgraph.Forward) {
+		if creditor == pair.Creditor {
+			ledgers |= arcLedgers
+		}
+	}
+	return ledgers
+}
+
 // findShortestCycle returns the payers of a cycle with the fewest hops that starts
 // with first, or nil. It ignores cash, blocked accounts and the hop limit.
 func (v *fullView) findShortestCycle(first pairgraph.Pair) []int32 {
-	// parents maps a participant to the next one toward the root of its direction.
-	parents := [2]map[int32]int32{{first.Creditor: compact.None}, {first.Debtor: compact.None}}
-	frontiers := [2][]int32{{first.Creditor}, {first.Debtor}}
-	tracePath := func(direction pairgraph.Direction, participant int32) (path []int32) {
-		for ; participant != compact.None; participant = parents[direction][participant] {
-			path = append(path, participant)
+	defer v.clearTrees()
+	v.addToTree(pairgraph.Forward, first.Creditor, first.Creditor)
+	v.addToTree(pairgraph.Backward, first.Debtor, first.Debtor)
+	var starts [2]int
+	for {
+		forward, backward := v.reached[pairgraph.Forward], v.reached[pairgraph.Backward]
+		direction, frontier := pairgraph.Forward, forward[starts[pairgraph.Forward]:]
+		if other := backward[starts[pairgraph.Backward]:]; len(other) < len(frontier) {
+			direction, frontier = pairgraph.Backward, other
 		}
-		return path
+		if len(frontier) == 0 {
+			return nil
+		}
+		starts[direction] += len(frontier)
+		if meeting := v.expandFrontier(direction, frontier); meeting != compact.None {
+			payers := append(v.tracePath(pairgraph.Forward, meeting), first.Debtor)
+			slices.Reverse(payers)
+			payers = append(payers, v.tracePath(pairgraph.Backward, meeting)[1:]...)
+			return payers[:len(payers)-1]
+		}
 	}
-	for len(frontiers[pairgraph.Forward]) > 0 && len(frontiers[pairgraph.Backward]) > 0 {
-		direction := pairgraph.Forward
-		if len(frontiers[pairgraph.Backward]) < len(frontiers[pairgraph.Forward]) {
-			direction = pairgraph.Backward
-		}
-		var nextFrontier []int32
-		for _, participant := range frontiers[direction] {
-			for neighbor := range v.listArcs(participant, direction) {
-				if _, isReached := parents[direction][neighbor]; isReached {
-					continue
-				}
-				parents[direction][neighbor] = participant
-				if _, hasMet := parents[1-direction][neighbor]; hasMet {
-					payers := append(tracePath(pairgraph.Forward, neighbor), first.Debtor)
-					slices.Reverse(payers)
-					payers = append(payers, tracePath(pairgraph.Backward, neighbor)[1:]...)
-					return payers[:len(payers)-1]
-				}
-				nextFrontier = append(nextFrontier, neighbor)
+}
+
+// expandFrontier returns the first participant at which the trees meet, or compact.None.
+func (v *fullView) expandFrontier(direction pairgraph.Direction, frontier []int32) int32 {
+	for _, participant := range frontier {
+		for neighbor := range v.listArcs(participant, direction) {
+			if v.parents[neighbor][direction] != 0 {
+				continue
+			}
+			v.addToTree(direction, neighbor, participant)
+			if v.parents[neighbor][1-direction] != 0 {
+				return neighbor
 			}
 		}
-		frontiers[direction] = nextFrontier
 	}
-	return nil
+	return compact.None
+}
+
+func (v *fullView) addToTree(direction pairgraph.Direction, participant, parent int32) {
+	v.parents[participant][direction] = parent + 1
+	v.reached[direction] = append(v.reached[direction], participant)
+}
+
+func (v *fullView) tracePath(direction pairgraph.Direction, participant int32) []int32 {
+	path := []int32{participant}
+	for v.parents[participant][direction]-1 != participant {
+		participant = v.parents[participant][direction] - 1
+		path = append(path, participant)
+	}
+	return path
+}
+
+func (v *fullView) clearTrees() {
+	for direction, participants := range v.reached {
+		for _, participant := range participants {
+			v.parents[participant][direction] = 0
+		}
+		v.reached[direction] = participants[:0]
+	}
 }

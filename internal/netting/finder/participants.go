@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -25,6 +26,7 @@ func newParticipantTable() participantTable {
 func (f *Finder) addParticipant() {
 	f.graph.AddParticipant()
 	f.participants.queued = append(f.participants.queued, queuedCounts{})
+	f.ineligible.firstIndexes = append(f.ineligible.firstIndexes, [2]int32{compact.None, compact.None})
 	f.accounts.records.Extend(int32(f.graph.GetParticipantCount()*len(f.ledgers) - 1))
 }
 

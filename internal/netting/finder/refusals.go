@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -30,6 +31,8 @@ type Refusal struct {
 type refusalHold struct {
 	number      uint64
 	releaseAtMS int64
+	// staleHop is the hop whose debt or funds were missing, or an empty set.
+	staleHop hopSet
 }
 
 // DecodeRefusals returns this finder's cycles in a record of a shard's notice stream. It is safe for concurrent use.
@@ -80,7 +83,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	}
 	refused.isRefused = true
 	f.cycles.refusedCount++
-	f.cycles.refusals.Push(refusalHold{number: refusal.Number, releaseAtMS: f.nowMS + refusalHoldMS})
+	hold := refusalHold{number: refusal.Number, releaseAtMS: f.nowMS + refusalHoldMS}
 	blocking := graph.Account{Participant: compact.None}
 	blockingPayer := f.findParticipant(refusal.BlockingPayer)
 	for hopIndex, payer := range refused.GetPayers() {
@@ -96,7 +99,7 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 	switch {
 	case blocking.Participant == compact.None:
 	case isStale:
-		f.countRetraction(refused, blocking.Participant)
+		hold.staleHop = refused.findHop(blocking.Participant)
 	case refusal.Reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT:
 		// The lock record from a slow ledger can arrive after the refusal's hold has ended.
 		f.queueLockReport(blocking.Participant, lockReport{isUnresponsive: true})
@@ -104,14 +107,18 @@ func (f *Finder) applyRefusal(refusal Refusal) {
 		f.ledgers[blocking.Ledger].refusedUntilMS = f.nowMS + ledgerRetryMS
 		f.updateUsable(blocking.Ledger)
 	}
+	f.cycles.refusals.Push(hold)
 }
 
 // expireRefusals frees the cycles and the ledgers whose time after a refusal has passed.
 func (f *Finder) expireRefusals() {
 	for holds := &f.cycles.refusals; holds.GetLength() > 0 && holds.Peek().releaseAtMS <= f.nowMS; {
-		number := holds.Pop().number
-		if refused := f.cycles.findCycle(number); refused != nil && refused.openHops != 0 {
-			f.finishCycle(number)
+		hold := holds.Pop()
+		if refused := f.cycles.findCycle(hold.number); refused != nil && refused.openHops != 0 {
+			if hold.staleHop != 0 {
+				f.countRetraction(refused, refused.getDebt(bits.TrailingZeros8(uint8(hold.staleHop))))
+			}
+			f.finishCycle(hold.number)
 		}
 	}
 	for index := range f.ledgers {

@@ -61,9 +61,10 @@ func redactEvent(event *pb.LedgerEvent, participant string) *pb.LedgerEvent {
 // openCauseMessages state each cause without a name.
 var openCauseMessages = map[pb.OpenCause]string{
 	pb.OpenCause_OPEN_CAUSE_IN_FLIGHT:          "Cycles in flight cover the unsettled amount.",
-	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle has been found, and waits to be submitted.",
+	pb.OpenCause_OPEN_CAUSE_SCHEDULED:          "A cycle is under way. It pays the oldest debts of a pair first.",
 	pb.OpenCause_OPEN_CAUSE_NO_CYCLE:           "No chain of debts leads from the creditor back to the debtor.",
 	pb.OpenCause_OPEN_CAUSE_TOO_MANY_HOPS:      "The shortest cycle has too many hops.",
+	pb.OpenCause_OPEN_CAUSE_CHAIN_NOT_DUE:      "Another debt of its cycle is not yet due.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED:      "A ledger of its cycle is paused.",
 	pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE: "A ledger of its cycle is unreachable.",
 }
@@ -71,7 +72,8 @@ var openCauseMessages = map[pb.OpenCause]string{
 // blockerPredicates complete a sentence whose subject is the blocking participant.
 var blockerPredicates = map[pb.OpenCause]string{
 	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS:         "lacks funds.",
-	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "does not lock its legs in time.",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "is left out for not locking, or for retracting, earlier cycles.",
+	pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD:              "has put another debt of its cycle on hold.",
 	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED:      "is suspended.",
 	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:                 "has reached its escrow cap.",
 }

@@ -10,16 +10,13 @@ import (
 
 	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// A standby takes over within finderLeaseDuration + 2*finderLeaseInterval.
-	finderLeaseDuration = 700 * time.Millisecond
-	finderLeaseInterval = 100 * time.Millisecond
-	finderRebuildDelay  = time.Second
-)
+const finderRebuildDelay = time.Second
 
 // finderRole is the finder process. Its state is recomputable, so the remedy for
 // any failure of a view is a new one.
@@ -67,30 +64,26 @@ func (r *finderRole) runViews(ctx context.Context) error {
 // renewLease competes for the lease whenever this finder's view can plan, so
 // that a finder that is loading or cut off from the ledgers leaves it to a standby.
 func (r *finderRole) renewLease(ctx context.Context) error {
-	ticker := time.NewTicker(finderLeaseInterval)
+	// A client of its own keeps the renewals from queuing behind submissions, which a failover resends first.
+	shard := r.environment.newClient(config.NodeID{Role: config.RoleCoordinator, Group: 1})
+	defer shard.Close()
+	ticker := time.NewTicker(finder.LeaseInterval)
 	defer ticker.Stop()
-	// A standby first only reads the lease, with a duration of 0, and asks for it
-	// one interval after it saw it expired. When shard 1 fails over, the holder
-	// thus keeps the lease, and no cycle in flight is planned twice.
-	var duration time.Duration
+	lease := finder.Lease{Holder: r.environment.ID.String()}
 	for {
 		select {
 		case <-ctx.Done():
-			r.releaseLease(ctx)
+			r.releaseLease(ctx, shard)
 			return nil
 		case <-ticker.C:
 		}
 		holdsLease := false
 		if view := r.view.Load(); view.isStarted.Load() && view.hearsLedger.Load() {
-			response, err := r.requestLease(ctx, duration)
+			response, err := requestLease(ctx, shard, lease.BuildRequest())
 			if err != nil {
 				continue
 			}
-			isExpired := response.FinderLease.GetExpiresAtMs() <= response.TimeMs
-			holdsLease = !isExpired && response.FinderLease.GetHolder() == r.environment.ID.String()
-			if duration = 0; holdsLease || isExpired {
-				duration = finderLeaseDuration
-			}
+			holdsLease = lease.ObserveAnswer(response.FinderLease, response.TimeMs)
 		}
 		if r.holdsLease.Swap(holdsLease) != holdsLease {
 			r.environment.Logger.Info("finder changed its state", "active", holdsLease)
@@ -100,22 +93,23 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 }
 
 // releaseLease spares a standby the wait for the lease to expire.
-func (r *finderRole) releaseLease(ctx context.Context) {
+func (r *finderRole) releaseLease(ctx context.Context, shard *replica.Client) {
 	if !r.holdsLease.Swap(false) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finderLeaseInterval)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finder.LeaseInterval)
 	defer cancel()
-	if _, err := r.requestLease(ctx, 0); err != nil {
+	_, err := requestLease(ctx, shard, &pb.FinderLeaseRequest{Holder: r.environment.ID.String()})
+	if err != nil {
 		r.environment.Logger.Info("finder lease is left to expire", "cause", err)
 	}
 }
 
-func (r *finderRole) requestLease(ctx context.Context, duration time.Duration) (*pb.CoordinatorResponse, error) {
-	request := &pb.CoordinatorRequest{
-		FinderLease: &pb.FinderLeaseRequest{Holder: r.environment.ID.String(), DurationMs: duration.Milliseconds()},
-	}
-	return decodeShardResponse(r.environment.GetShardClient(1).Execute(ctx, pb.Encode(request), replica.PriorityHigh))
+func requestLease(
+	ctx context.Context, shard *replica.Client, request *pb.FinderLeaseRequest,
+) (*pb.CoordinatorResponse, error) {
+	payload := pb.Encode(&pb.CoordinatorRequest{FinderLease: request})
+	return decodeShardResponse(shard.Execute(ctx, payload, replica.PriorityHigh))
 }
 
 func decodeShardResponse(encoded []byte, err error) (*pb.CoordinatorResponse, error) {

@@ -86,20 +86,25 @@ func (e *Environment) getClient(group config.NodeID) *replica.Client {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.clients[group] == nil {
-		var commitDelay time.Duration
-		if group.Role == config.RoleLedger {
-			// The file may hold a change that is about to be stored.
-			commitDelay = max(e.GetSettings().GetLedger(group.Group).CommitDelay,
-				e.Cluster.Settings.GetLedger(group.Group).CommitDelay)
-		}
-		e.clients[group] = replica.NewClient(replica.ClientConfig{
-			Group:         group.GetGroupName(),
-			Members:       e.network.GetGroupConnections(group.Role, group.Group),
-			SubmitTimeout: submitTimeout + commitDelay,
-			Faults:        e.getReplicaFaults(),
-		})
+		e.clients[group] = e.newClient(group)
 	}
 	return e.clients[group]
+}
+
+// newClient returns a client of group that the caller closes.
+func (e *Environment) newClient(group config.NodeID) *replica.Client {
+	var commitDelay time.Duration
+	if group.Role == config.RoleLedger {
+		// The file may hold a change that is about to be stored.
+		commitDelay = max(e.GetSettings().GetLedger(group.Group).CommitDelay,
+			e.Cluster.Settings.GetLedger(group.Group).CommitDelay)
+	}
+	return replica.NewClient(replica.ClientConfig{
+		Group:         group.GetGroupName(),
+		Members:       e.network.GetGroupConnections(group.Role, group.Group),
+		SubmitTimeout: submitTimeout + commitDelay,
+		Faults:        e.getReplicaFaults(),
+	})
 }
 
 func (e *Environment) closeClients() {
