@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/replication/replica/core"
+	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -75,6 +76,9 @@ func (s *service) InstallSnapshot(stream pb.GroupService_InstallSnapshotServer) 
 			return chunk.GetData(), err
 		}})
 		if err != nil {
+			if errors.Is(err, storage.ErrFileSystemDamaged) {
+				n.stopIfCorrupt(err)
+			}
 			// The error is not wrapped: damage to the stream is not damage to this disk.
 			return status.Errorf(codes.Aborted, "import snapshot: %v", err)
 		}

@@ -20,7 +20,9 @@ type callSite [8]uintptr
 // TestMediaErrorIsCorruptionInEveryOperation fails each operation of a replica's life once.
 func TestMediaErrorIsCorruptionInEveryOperation(t *testing.T) {
 	exported := exportSnapshotAt(t, installedIndex)
-	for _, code := range []syscall.Errno{syscall.EUCLEAN, syscall.EIO} {
+	for code, expected := range map[syscall.Errno]error{
+syscall.EUCLEAN: storage.ErrFileSystemDamaged, syscall.EIO: storage.ErrCorrupt,
+} {
 		t.Run(code.Error(), func(t *testing.T) {
 			t.Parallel()
 			// Each call site fails once, which keeps the number of runs small.
@@ -43,9 +45,9 @@ func TestMediaErrorIsCorruptionInEveryOperation(t *testing.T) {
 					requireNoError(t, err)
 					return
 				}
-				if err != nil && failed.Kind != errorfs.OpFileClose && !errors.Is(err, storage.ErrCorrupt) &&
+				if err != nil && failed.Kind != errorfs.OpFileClose && !errors.Is(err, expected) &&
 					(code != syscall.EIO || failed.Kind == errorfs.OpFileRead || failed.Kind == errorfs.OpFileReadAt) {
-					t.Errorf("operation=%+v has error=%v, expected ErrCorrupt", *failed, err)
+					t.Errorf("operation=%+v has error=%v, expected %v", *failed, err, expected)
 				}
 			}
 		})

@@ -26,6 +26,8 @@ var (
 	// replica catches up from its peers. From ImportSnapshot it concerns the
 	// stream and not the store.
 	ErrCorrupt = disk.ErrCorrupt
+	// ErrFileSystemDamaged is the ErrCorrupt that the file system has reported. It always concerns the store.
+	ErrFileSystemDamaged = disk.ErrFileSystemDamaged
 	// ErrUnsupportedVersion reports intact data that this build cannot read.
 	ErrUnsupportedVersion = disk.ErrUnsupportedVersion
 	// ErrWrongOwner reports a directory or a snapshot of another group or member.

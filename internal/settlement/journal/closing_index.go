@@ -51,8 +51,8 @@ func (v *ClosedView) loadClosings(block, sinceCursor uint64) ([]closing, error) 
 }
 
 // VisitClosedSince visits, by sequence, the obligations from firstSequence to
-// lastSequence that closed after sinceCursor. It calls advanceTo with ascending
-// sequences, before each step, and stops if that returns false.
+// lastSequence, which must have been assigned, that closed after sinceCursor. It calls
+// advanceTo with ascending sequences, before each step, and stops if that returns false.
 func (v *ClosedView) VisitClosedSince(
 	sinceCursor, firstSequence, lastSequence uint64, advanceTo func(sequence uint64) bool, visit func(*pb.Obligation),
 ) error {

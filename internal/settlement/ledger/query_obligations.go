@@ -47,6 +47,11 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	if _, err := decodePageToken(query.PageToken, position.listNumbers()...); err != nil {
 		return nil, err
 	}
+	// The work of a page grows with lastSequence.
+	if position.lastSequence > l.obligations.lastSequence {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"page_token has last_sequence=%d, expected at most %d", position.lastSequence, l.obligations.lastSequence)
+	}
 	partyName := cmp.Or(query.Participant, query.Debtor)
 	party := l.accounts.findNumber(partyName)
 	if partyName != "" && party == compact.None {

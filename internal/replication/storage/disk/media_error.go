@@ -6,21 +6,23 @@ import (
 	"syscall"
 )
 
+// ErrFileSystemDamaged wraps ErrCorrupt for a file system's report of a bad checksum or a damaged structure.
+var ErrFileSystemDamaged = fmt.Errorf("file system is damaged: %w", ErrCorrupt)
+
 // ConvertMediaError adds ErrCorrupt to an error with which the device or the
 // file system reports damaged blocks. Every later read would fail the same way.
 func ConvertMediaError(err error) error {
-	return markCorrupt(ConvertWriteError(err), syscall.EIO)
+	return markError(ConvertWriteError(err), syscall.EIO, ErrCorrupt)
 }
 
-// ConvertWriteError is ConvertMediaError for an operation that also writes. EIO may then be
-// transient, but a file system's report of a bad checksum or a damaged structure is not.
+// ConvertWriteError is ConvertMediaError for an operation that also writes. EIO may then be transient.
 func ConvertWriteError(err error) error {
-	return markCorrupt(markCorrupt(err, syscall.EBADMSG), errStructureDamaged)
+	return markError(markError(err, syscall.EBADMSG, ErrFileSystemDamaged), errStructureDamaged, ErrFileSystemDamaged)
 }
 
-func markCorrupt(err, cause error) error {
-	if errors.Is(err, cause) && !errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%w: %w", err, ErrCorrupt)
+func markError(err, cause, mark error) error {
+	if errors.Is(err, cause) && !errors.Is(err, mark) {
+		return fmt.Errorf("%w: %w", err, mark)
 	}
 	return err
 }
