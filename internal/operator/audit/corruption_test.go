@@ -114,6 +114,11 @@ var debtCorruptions = []corruption{
 		cycle.legs[0].Payee = "p2"
 		h.moveLegs(cycle, locked, 0)
 	}},
+	{"leg of a debt whose value date was postponed", checkDebt, func(h *testHistory, cycle *testCycle) {
+		h.ledgers[1].obligations["c-0"].DueAtMs = h.nowMS + 3_600_000
+		h.addAmendment(1, "c-0", testAmount)
+		h.moveAllLegs(cycle, reserved)
+	}},
 	{"amendment below the pending part", checkDebt, func(h *testHistory, cycle *testCycle) {
 		h.moveLegs(cycle, reserved, 0)
 		h.addAmendment(1, "c-0", testAmount-1)

@@ -103,6 +103,7 @@ func (h *testHistory) addObligationEvent(ledger uint32, action pb.ObligationActi
 	reported := &pb.Obligation{
 		Debtor: state.Debtor, Id: state.Id, Creditor: state.Creditor,
 		Amount: state.Amount, Pending: state.Pending, Settled: state.Settled, HeldByCreditor: state.HeldByCreditor,
+		DueAtMs: state.DueAtMs,
 	}
 	event := &pb.ObligationEvent{Action: action, Obligation: reported}
 	h.addBatch(ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Obligation{Obligation: event}})

@@ -58,7 +58,7 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
 	case writeAmendment:
-		state.amount = applied.amount
+		state.amount, state.dueAtMS = applied.amount, reported.DueAtMs
 	default:
 		state.amount, state.cancelled = state.pending+state.settled, true
 	}

@@ -150,28 +150,6 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-func newObligationAmendCommand(connection *connectionFlags) *cobra.Command {
-	var amountText string
-	var requestID *requestIDFlag
-	command := newObligationIDCommand(connection, "amend ID --amount DECIMAL", "Change the total of an open debt",
-		func(s *session, key *pb.GetObligationRequest) error {
-			amount, err := s.parseAmount(key.Ledger, amountText)
-			if err != nil {
-				return err
-			}
-			result, err := s.api.AmendObligation(s.ctx, &pb.AmendObligationRequest{
-				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Amount: amount, RequestId: requestID.getValue(),
-			})
-			if err != nil {
-				return requestID.explainError(err)
-			}
-			return printChangeResult(s, result)
-		})
-	addAmountFlag(command, &amountText, "the new total")
-	requestID = addRequestIDFlag(command, "request-id")
-	return command
-}
-
 func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
 	var requestID *requestIDFlag
 	command := newObligationIDCommand(connection, "cancel ID", "Cancel the part of a debt that is neither pending nor settled",

@@ -73,7 +73,7 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 	var dryRun bool
 	var debtor string
 	command.Flags().StringVar(&debtor, "debtor", "", "the `ID` of every row's debtor (default: the token's participant)")
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and print its totals, but post nothing")
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "print the totals and the rows that would be rejected, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
 		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
 		obligations, err := job.loadFile(flags, debtor)
@@ -82,7 +82,9 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 		}
 		if job.summary.ErrorCount > 0 {
 			err = fmt.Errorf("%s: invalid_row_count=%d; nothing was posted", job.path, job.summary.ErrorCount)
-		} else if !dryRun {
+		} else if dryRun {
+			err = job.checkAll(obligations)
+		} else {
 			err = job.postAll(obligations)
 		}
 		return errors.Join(job.printSummary(), err)
@@ -186,11 +188,7 @@ func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, o
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})
 	defer writer.Close()
 	for _, row := range rows {
-		attributes := row.GetAttributes()
-		post := &pb.PostObligationRequest{
-			Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
-			ValueDate: attributes.ValueDate, Reference: attributes.Reference, CounterpartyId: attributes.CounterpartyID,
-		}
+		post := buildPost(row)
 		post = cmp.Or(attempts[row.Row], post)
 		err = writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: post}}, func(result *pb.WriteResult) {
 			switch next := client.NewPostAttempt(post, result.Error); {
@@ -201,7 +199,7 @@ func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, o
 				unanswered = append(unanswered, row)
 				return
 			case result.Error != nil:
-				j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: row.ID, Cause: result.Error})
+				j.addRejection(row, result.Error)
 			case result.Duplicate:
 				j.summary.AlreadyPostedCount++
 			default:
@@ -215,6 +213,18 @@ func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, o
 	}
 	err = writer.Flush(ctx)
 	return
+}
+
+func buildPost(row *dayfile.Obligation) *pb.PostObligationRequest {
+	attributes := row.GetAttributes()
+	return &pb.PostObligationRequest{
+		Ledger: row.Ledger, Debtor: row.Debtor, Id: row.ID, Creditor: row.Creditor, Amount: row.Amount,
+		ValueDate: attributes.ValueDate, Reference: attributes.Reference, CounterpartyId: attributes.CounterpartyID,
+	}
+}
+
+func (j *importJob) addRejection(row *dayfile.Obligation, cause *pb.Error) {
+	j.summary.addError(&dayfile.RowError{File: j.path, Row: row.Row, Column: "id", Value: row.ID, Cause: cause})
 }
 
 // newProgressBar returns a bar that draws only on a terminal.

@@ -14,10 +14,14 @@ func addLedgerFlag(command *cobra.Command, ledger *uint32) {
 	command.Flags().Uint32Var(ledger, "ledger", 0, "the ledger's `number`")
 }
 
-// addAmountFlag defines --amount and --currency, which session.parseAmount reads together.
-func addAmountFlag(command *cobra.Command, amount *string, usage string) {
+// addOptionalAmountFlag defines --amount and --currency, which session.parseAmount reads together.
+func addOptionalAmountFlag(command *cobra.Command, amount *string, usage string) {
 	command.Flags().StringVar(amount, "amount", "", usage+", as a `decimal` such as 1250.50")
 	command.Flags().String("currency", "", "the amount's currency `code`; refused unless it is the ledger's")
+}
+
+func addAmountFlag(command *cobra.Command, amount *string, usage string) {
+	addOptionalAmountFlag(command, amount, usage)
 	markFlagsRequired(command, "amount")
 }
 

@@ -71,11 +71,15 @@ func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand
 }
 
 func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
-	command := &pb.AmendCommand{RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount}
+	valueDate, dateError := swap.ParseDate("value_date", request.ValueDate)
+	command := &pb.AmendCommand{
+		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount, ValueDate: valueDate,
+	}
 	err := getFirstError(
 		client.resolveOwner("debtor", &command.Debtor),
 		swap.ValidateID("id", command.Id),
-		swap.ValidateAmount("amount", command.Amount),
+		dateError,
+		swap.ValidateAmendment(command.Amount, command.ValueDate),
 		swap.ValidateNewID("request_id", command.RequestId))
 	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}

@@ -26,7 +26,7 @@ const (
 var participantMethods = map[string]bool{
 	"PostObligation": true, "PostObligations": true, "AmendObligation": true, "CancelObligation": true,
 	"PayObligation": true, "HoldObligation": true, "ListPayments": true, "ListPositions": true,
-	"Transfer": true, "Withdraw": true, "WriteBatch": true, "WriteStream": true,
+	"CheckObligations": true, "Transfer": true, "Withdraw": true, "WriteBatch": true, "WriteStream": true,
 	"GetCycle": true, "ListCycles": true, "WatchCycle": true,
 	"GetObligation": true, "ListObligations": true, "WatchObligation": true, "ExplainObligation": true,
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
@@ -60,7 +60,8 @@ var maxConcurrentCalls = [classCount]int{classOrdinary: 1024, classBatch: 64, cl
 
 func classifyMethod(method string) callClass {
 	switch method {
-	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream", "AddMembers":
+	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream", "AddMembers",
+		"CheckObligations":
 		return classBatch
 	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens", "ListPayments", "ListPositions":
 		return classSearch

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -20,24 +22,28 @@ func (l *Ledger) findChangeable(debtor, id string) (index int32, found *obligati
 // amendObligation records a reduction as a write-off. Only an operator may
 // reduce the debt of a suspended debtor, and nobody may raise it.
 func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
-	if err := swap.ValidateAmount("amount", command.Amount); err != nil {
+	if err := swap.ValidateAmendment(command.Amount, command.ValueDate); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
 	index, target := l.findChangeable(command.Debtor, command.Id)
-	switch {
-	case target == nil:
+	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
-	case l.getAccount(target.debtor).suspended && (command.Operator == "" || command.Amount > target.amount):
+	}
+	amount := cmp.Or(command.Amount, target.amount)
+	switch {
+	case l.getAccount(target.debtor).suspended && (command.Operator == "" || amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
-	case command.Amount < target.amount && l.isDisputed(target, command.Operator):
+	case (amount < target.amount || l.isPostponement(target, command.ValueDate)) && l.isDisputed(target, command.Operator):
 		return rejectDisputed(command.Debtor, command.Id)
-	case command.Amount < target.pending+target.settled:
+	case amount < target.pending+target.settled:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
-			"amount=%d is below pending=%d plus settled=%d of id=%q",
-			command.Amount, target.pending, target.settled, command.Id)
+			"amount=%d is below pending=%d plus settled=%d of id=%q", amount, target.pending, target.settled, command.Id)
 	}
 	nettableChange := l.changeObligation(index, func() {
-		target.amount, target.cancelled = command.Amount, max(target.cancelled+target.amount-command.Amount, 0)
+		target.amount, target.cancelled = amount, max(target.cancelled+target.amount-amount, 0)
+		if command.ValueDate != 0 {
+			l.changeValueDate(index, command.ValueDate)
+		}
 	})
 	l.emitObligation(index, obligationChange{
 		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange, operator: command.Operator,

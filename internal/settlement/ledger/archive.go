@@ -13,7 +13,8 @@ import (
 // next journal record of the obligation holds its final state.
 func (l *Ledger) archiveObligation(closed *obligation) {
 	text := l.obligations.texts.Get(closed.text)
-	digest := computeDebtDigest(l.accounts.getName(closed.creditor), closed.postedAmount, closed.getAttributes(text))
+	creditor := l.accounts.getName(closed.creditor)
+	digest := computeDebtDigest(creditor, closed.postedAmount, closed.getPostedAttributes(text))
 	l.history.PutID(machine.IDKey(text), buildClosedRecord(digest, closed.getClosedState(), l.cursor))
 }
 

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"container/heap"
 	"slices"
+	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -40,19 +40,25 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 
 // scheduleDueTime adds the timer of an obligation with flagNotDue.
 func (t *obligationTable) scheduleDueTime(index int32) {
-	// The timer of an obligation that closes early stays until such timers could be the majority.
+	// The timer of an obligation that closes early or gets another date stays until such timers could be the majority.
 	if len(t.dueTimers) > 2*t.openCount {
 		t.dueTimers = slices.DeleteFunc(t.dueTimers, func(candidate timer) bool { return !t.isCurrent(candidate) })
-		heap.Init(&t.dueTimers)
+		// A date that was amended and restored has two timers. A sorted slice is a heap.
+		sort.Sort(&t.dueTimers)
+		t.dueTimers = slices.Compact(t.dueTimers)
 	}
+	t.dueTimers.pushTimer(t.buildDueTimer(index))
+}
+
+func (t *obligationTable) buildDueTimer(index int32) timer {
 	source := t.records.Get(index)
-	dueAtMS := source.getAttributes(t.texts.Get(source.text)).DueAtMS
-	t.dueTimers.pushTimer(timer{atMS: dueAtMS, sequence: source.sequence, index: index})
+	return timer{atMS: source.getAttributes(t.texts.Get(source.text)).DueAtMS, sequence: source.sequence, index: index}
 }
 
 func (t *obligationTable) isCurrent(candidate timer) bool {
 	source := t.records.Get(candidate.index)
-	return source.sequence == candidate.sequence && !source.hasFlag(flagClosed)
+	return source.sequence == candidate.sequence && !source.hasFlag(flagClosed) && source.hasFlag(flagNotDue) &&
+		t.buildDueTimer(candidate.index) == candidate
 }
 
 // takeDueIndex returns the next obligation that is due at timeMS and has flagNotDue, or compact.None.

@@ -103,11 +103,13 @@ func (l *Ledger) postObligation(post *wire.Post, key machine.IDKey, gatewayRejec
 
 func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerResult {
 	text := l.obligations.texts.Get(open.text)
-	attributes := open.getAttributes(text)
+	attributes := open.getPostedAttributes(text)
 	attributes.DueAtMS = post.Attributes.DueAtMS
 	if l.accounts.getName(open.creditor) != post.Creditor || open.postedAmount != post.Amount ||
 		attributes != post.Attributes {
-		return l.rejectOtherDebt(post, l.fillObligation(open, text, &pb.Obligation{}))
+		posted := l.fillObligation(open, text, &pb.Obligation{})
+		posted.ValueDate = swap.FormatDate(attributes.ValueDate)
+		return l.rejectOtherDebt(post, posted)
 	}
 	return &pb.LedgerResult{Duplicate: true, ObligationState: pb.ObligationState_OBLIGATION_STATE_OPEN}
 }
@@ -124,12 +126,8 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 			return rejection
 		}
 	}
-	switch source := l.accounts.records.Get(debtor); {
-	case source.suspended:
-		return l.rejectSuspended(post.Debtor)
-	case source.openDebtCount >= maxOpenDebts:
-		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"debtor=%q has its maximum of %d open obligations on ledger=%d", post.Debtor, maxOpenDebts, l.config.ID)
+	if rejection = l.rejectNewDebt(post.Debtor, debtor); rejection != nil {
+		return rejection
 	}
 	creditor, rejection := l.openAccount(post.Creditor)
 	if rejection != nil {
@@ -153,6 +151,18 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 	index, nettableChange := l.storeObligation(&added, key, post.ID, l.value)
 	l.emitObligation(index,
 		obligationChange{action: pb.ObligationAction_OBLIGATION_ACTION_POSTED, nettableChange: nettableChange})
+	return nil
+}
+
+// rejectNewDebt returns nil if the account with name and number may post a debt.
+func (l *Ledger) rejectNewDebt(name string, number int32) *pb.LedgerResult {
+	switch source := l.accounts.records.Get(number); {
+	case source.suspended:
+		return l.rejectSuspended(name)
+	case source.openDebtCount >= maxOpenDebts:
+		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"debtor=%q has its maximum of %d open obligations on ledger=%d", name, maxOpenDebts, l.config.ID)
+	}
 	return nil
 }
 

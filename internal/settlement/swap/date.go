@@ -34,3 +34,15 @@ func FormatDate(date uint32) string {
 	}
 	return time.UnixMilli(int64(date) * DayMS).UTC().Format(time.DateOnly)
 }
+
+// ValidateAmendment checks a new total and a new value date, one of which may be 0 to keep the present one.
+func ValidateAmendment(amount int64, valueDate uint32) *pb.Error {
+	if valueDate > MaxDate {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"value_date=%d, expected at most %d days from 1970-01-01", valueDate, MaxDate)
+	}
+	if valueDate != 0 && amount == 0 {
+		return nil
+	}
+	return ValidateAmount("amount", amount)
+}

@@ -42,6 +42,24 @@ func DecodeAttributes(encoded []byte) Attributes {
 	return d.readAttributes()
 }
 
+// AppendAmendedFields is AppendFields for attributes whose ValueDate, which is not 0, has replaced postedValueDate.
+func (a *Attributes) AppendAmendedFields(buffer []byte, postedValueDate uint32) []byte {
+	return appendInt(a.AppendFields(buffer), int64(postedValueDate))
+}
+
+// DecodePostedAttributes is DecodeAttributes, except that ValueDate is the one before any amendment.
+func DecodePostedAttributes(encoded []byte) Attributes {
+	if len(encoded) == 0 {
+		return Attributes{}
+	}
+	d := decoder{data: encoded}
+	attributes := d.readAttributes()
+	if d.offset < len(encoded) {
+		attributes.ValueDate = uint32(d.readUint())
+	}
+	return attributes
+}
+
 func (d *decoder) readAttributes() Attributes {
 	return Attributes{
 		ValueDate: uint32(d.readUint()), DueAtMS: d.readInt(), Reference: d.readString(), CounterpartyID: d.readString(),

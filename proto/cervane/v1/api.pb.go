@@ -313,11 +313,13 @@ type AmendObligationRequest struct {
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	Debtor string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	Id     string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The new total.
+	// The new total. With value_date, 0 keeps the total.
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Chosen by the client; unique for the participant and ledger. The ledger's first result for it is final.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Currency  string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The new value date as YYYY-MM-DD, or empty to keep it. A leg that is already reserved goes on.
+	ValueDate     string `protobuf:"bytes,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *AmendObligationRequest) GetRequestId() string {
 func (x *AmendObligationRequest) GetCurrency() string {
 	if x != nil {
 		return x.Currency
+	}
+	return ""
+}
+
+func (x *AmendObligationRequest) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
 	}
 	return ""
 }
@@ -5087,7 +5096,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\treference\x18\f \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\r \x01(\tR\x0ecounterpartyId\"]\n" +
 	"\x16PostObligationsRequest\x12C\n" +
-	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xab\x01\n" +
+	"\vobligations\x18\x01 \x03(\v2!.cervane.v1.PostObligationRequestR\vobligations\"\xca\x01\n" +
 	"\x16AmendObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -5095,7 +5104,9 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"x\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\v \x01(\tR\tvalueDate\"x\n" +
 	"\x17CancelObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -5463,10 +5474,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xd8\x1d\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb5\x1e\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
-	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12S\n" +
+	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
+	"\x10CheckObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\x0fAmendObligation\x12\".cervane.v1.AmendObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12U\n" +
 	"\x10CancelObligation\x12#.cervane.v1.CancelObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12O\n" +
 	"\rPayObligation\x12 .cervane.v1.PayObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Q\n" +
@@ -5694,98 +5706,100 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	70,  // 55: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
 	2,   // 56: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
 	3,   // 57: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 58: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 59: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 60: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 61: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 62: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 63: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 64: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 65: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 66: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	81,  // 67: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 68: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 69: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 70: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 71: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 72: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 73: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 74: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 75: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 76: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 77: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	20,  // 78: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 79: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 80: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 81: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 82: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	33,  // 83: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	36,  // 84: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	37,  // 85: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	39,  // 86: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	40,  // 87: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	41,  // 88: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	43,  // 89: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	45,  // 90: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	48,  // 91: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	54,  // 92: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	56,  // 93: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	59,  // 94: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	62,  // 95: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	64,  // 96: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	66,  // 97: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	68,  // 98: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	69,  // 99: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	72,  // 100: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	74,  // 101: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 102: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 103: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 104: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 105: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 106: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 107: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 108: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 109: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 110: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 111: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 112: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	82,  // 113: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 114: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 115: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	82,  // 116: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 117: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	82,  // 118: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	78,  // 119: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 120: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	78,  // 121: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 122: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 123: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	27,  // 124: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	79,  // 125: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 126: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	79,  // 127: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 128: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	35,  // 129: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	38,  // 130: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	38,  // 131: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	94,  // 132: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	94,  // 133: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	42,  // 134: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	44,  // 135: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	47,  // 136: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	53,  // 137: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	55,  // 138: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	58,  // 139: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	61,  // 140: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	63,  // 141: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	65,  // 142: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	67,  // 143: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	67,  // 144: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	71,  // 145: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	73,  // 146: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	75,  // 147: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	102, // [102:148] is the sub-list for method output_type
-	56,  // [56:102] is the sub-list for method input_type
+	3,   // 58: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 59: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 60: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 61: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 62: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 63: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 64: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 65: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 66: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 67: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	81,  // 68: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 69: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 70: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 71: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 72: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 73: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 74: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 75: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 76: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 77: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 78: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	20,  // 79: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 80: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 81: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 82: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 83: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	33,  // 84: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	36,  // 85: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	37,  // 86: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	39,  // 87: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	40,  // 88: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	41,  // 89: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	43,  // 90: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	45,  // 91: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	48,  // 92: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	54,  // 93: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	56,  // 94: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	59,  // 95: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	62,  // 96: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	64,  // 97: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	66,  // 98: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	68,  // 99: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	69,  // 100: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	72,  // 101: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	74,  // 102: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 103: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 104: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 105: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 106: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 107: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 108: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 109: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 110: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 111: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 112: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 113: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 114: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	82,  // 115: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 116: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 117: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	82,  // 118: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 119: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	82,  // 120: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	78,  // 121: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 122: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	78,  // 123: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 124: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 125: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	27,  // 126: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	79,  // 127: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 128: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	79,  // 129: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 130: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	35,  // 131: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	38,  // 132: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	38,  // 133: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	94,  // 134: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	94,  // 135: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	42,  // 136: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	44,  // 137: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	47,  // 138: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	53,  // 139: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	55,  // 140: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	58,  // 141: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	61,  // 142: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	63,  // 143: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	65,  // 144: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	67,  // 145: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	67,  // 146: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	71,  // 147: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	73,  // 148: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	75,  // 149: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	103, // [103:150] is the sub-list for method output_type
+	56,  // [56:103] is the sub-list for method input_type
 	56,  // [56:56] is the sub-list for extension type_name
 	56,  // [56:56] is the sub-list for extension extendee
 	0,   // [0:56] is the sub-list for field type_name

@@ -713,10 +713,12 @@ type AmendCommand struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Debtor    string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The new total.
+	// The new total. With value_date, 0 keeps the total.
 	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The name of the operator who acts for the debtor, or empty. It is not compared when request_id is reused.
-	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The new value date in days from 1970-01-01, or 0 to keep it.
+	ValueDate     uint32 `protobuf:"varint,11,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +786,13 @@ func (x *AmendCommand) GetOperator() string {
 		return x.Operator
 	}
 	return ""
+}
+
+func (x *AmendCommand) GetValueDate() uint32 {
+	if x != nil {
+		return x.ValueDate
+	}
+	return 0
 }
 
 type CancelObligationCommand struct {
@@ -1862,6 +1871,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_AccountNames
 	//	*LedgerQuery_Payments
 	//	*LedgerQuery_Positions
+	//	*LedgerQuery_Posts
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2012,6 +2022,15 @@ func (x *LedgerQuery) GetPositions() *PositionsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetPosts() *PostsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Posts); ok {
+			return x.Posts
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2075,6 +2094,11 @@ type LedgerQuery_Positions struct {
 	Positions *PositionsQuery `protobuf:"bytes,22,opt,name=positions,proto3,oneof"`
 }
 
+type LedgerQuery_Posts struct {
+	// Answered with post_results.
+	Posts *PostsQuery `protobuf:"bytes,35,opt,name=posts,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2098,6 +2122,8 @@ func (*LedgerQuery_AccountNames) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Posts) isLedgerQuery_Kind() {}
 
 type LedgerStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2135,6 +2161,51 @@ func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
+// PostsQuery asks for the result that a new attempt of each post would have.
+type PostsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Posts         []*PostCommand         `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostsQuery) Reset() {
+	*x = PostsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostsQuery) ProtoMessage() {}
+
+func (x *PostsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
+func (*PostsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PostsQuery) GetPosts() []*PostCommand {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
 type OpenStateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer with debt_graph instead of accounts and obligations.
@@ -2145,7 +2216,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2228,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2241,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2192,7 +2263,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2275,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2288,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2259,7 +2330,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2342,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2355,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2340,7 +2411,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2423,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2436,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2395,7 +2466,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2478,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2491,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2463,7 +2534,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2546,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2559,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2526,7 +2597,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2609,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2622,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2592,7 +2663,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2675,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2688,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2665,7 +2736,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2748,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2761,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2714,7 +2785,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2797,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2810,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2784,7 +2855,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2867,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2880,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -2860,9 +2931,10 @@ type LedgerQueryResult struct {
 	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
 	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With the last page of payments: the sum of those that have expired from history.
-	ExpiredPaymentAmount  int64       `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
-	Position              *Position   `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
-	CounterpartyPositions []*Position `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
+	ExpiredPaymentAmount  int64           `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
+	Position              *Position       `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	CounterpartyPositions []*Position     `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
+	PostResults           []*LedgerResult `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2871,7 +2943,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2955,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2968,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3018,6 +3090,13 @@ func (x *LedgerQueryResult) GetCounterpartyPositions() []*Position {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetPostResults() []*LedgerResult {
+	if x != nil {
+		return x.PostResults
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
 	if x != nil {
 		return x.CompleteFromMs
@@ -3061,7 +3140,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3152,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3165,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3256,7 +3335,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3347,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3360,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3320,7 +3399,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3411,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3424,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3399,7 +3478,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3490,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3503,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3529,14 +3608,16 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tdue_at_ms\x18\b \x01(\x03R\adueAtMs\x12\x1c\n" +
 	"\treference\x18\t \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\n" +
-	" \x01(\tR\x0ecounterpartyId\"\x89\x01\n" +
+	" \x01(\tR\x0ecounterpartyId\"\xa8\x01\n" +
 	"\fAmendCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\boperator\x18\x05 \x01(\tR\boperator\"|\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\v \x01(\rR\tvalueDate\"|\n" +
 	"\x17CancelObligationCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -3628,7 +3709,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\x87\x06\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb7\x06\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3643,9 +3724,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\tstatement\x18\t \x01(\v2\x1a.cervane.v1.StatementQueryH\x00R\tstatement\x12D\n" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
-	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositionsB\x06\n" +
+	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositions\x12.\n" +
+	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05postsB\x06\n" +
 	"\x04kind\"\x13\n" +
-	"\x11LedgerStatusQuery\"4\n" +
+	"\x11LedgerStatusQuery\";\n" +
+	"\n" +
+	"PostsQuery\x12-\n" +
+	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"4\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
 	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"f\n" +
 	"\rAccountsQuery\x12 \n" +
@@ -3699,7 +3784,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xf8\x06\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xb5\a\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3719,7 +3804,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bpayments\x18\x15 \x03(\v2\x1d.cervane.v1.ObligationPaymentR\bpayments\x124\n" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
-	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12(\n" +
+	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
+	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
@@ -3783,7 +3869,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3808,35 +3894,36 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RelayCommand)(nil),            // 20: cervane.v1.RelayCommand
 	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
 	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
-	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 26: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 27: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 28: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 29: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 30: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 31: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 32: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 33: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 34: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 35: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 36: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 37: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 38: cervane.v1.LegRecord
-	nil,                             // 39: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 40: cervane.v1.Error
-	(*Obligation)(nil),              // 41: cervane.v1.Obligation
-	(*Account)(nil),                 // 42: cervane.v1.Account
-	(*LegStatus)(nil),               // 43: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 44: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 45: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 46: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 47: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 48: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 49: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 50: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 51: cervane.v1.Position
+	(*PostsQuery)(nil),              // 23: cervane.v1.PostsQuery
+	(*OpenStateQuery)(nil),          // 24: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 25: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 26: cervane.v1.ObligationsQuery
+	(*SubmissionsQuery)(nil),        // 27: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 28: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 29: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 30: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 31: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 32: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 33: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 34: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 35: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 36: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 37: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 38: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 39: cervane.v1.LegRecord
+	nil,                             // 40: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*Error)(nil),                   // 41: cervane.v1.Error
+	(*Obligation)(nil),              // 42: cervane.v1.Obligation
+	(*Account)(nil),                 // 43: cervane.v1.Account
+	(*LegStatus)(nil),               // 44: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 45: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 46: cervane.v1.ObligationState
+	(*SwapTerms)(nil),               // 47: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 48: cervane.v1.Leg
+	(*LedgerEventBatch)(nil),        // 49: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 50: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 51: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 52: cervane.v1.Position
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3858,56 +3945,59 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	19, // 16: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
 	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	15, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	40, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	41, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	42, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	43, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	44, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	45, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	40, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	42, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	44, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	46, // 28: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	47, // 29: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	46, // 30: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	44, // 31: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	41, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	42, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	43, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	44, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	45, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	46, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	41, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	43, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	45, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	47, // 28: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	48, // 29: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	47, // 30: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	45, // 31: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
 	22, // 32: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	24, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	25, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	26, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	27, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	28, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	23, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	29, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	30, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	31, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	32, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	33, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	45, // 44: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	40, // 45: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	35, // 46: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	42, // 47: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	41, // 48: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	36, // 49: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 50: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	48, // 51: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	49, // 52: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	50, // 53: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	51, // 54: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	51, // 55: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	39, // 56: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 57: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	37, // 58: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	44, // 59: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	46, // 60: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	38, // 61: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	47, // 62: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	43, // 63: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	25, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	26, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	27, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	28, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	29, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	24, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	30, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	31, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	32, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	33, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	34, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	23, // 44: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	4,  // 45: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	46, // 46: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	41, // 47: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	36, // 48: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	43, // 49: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	42, // 50: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	37, // 51: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 52: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	49, // 53: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	50, // 54: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	51, // 55: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	52, // 56: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	52, // 57: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 58: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	40, // 59: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 60: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	38, // 61: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	45, // 62: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	47, // 63: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	39, // 64: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	48, // 65: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	44, // 66: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -3952,6 +4042,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_AccountNames)(nil),
 		(*LedgerQuery_Payments)(nil),
 		(*LedgerQuery_Positions)(nil),
+		(*LedgerQuery_Posts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3959,7 +4050,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

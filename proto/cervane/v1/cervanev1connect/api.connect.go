@@ -42,6 +42,9 @@ const (
 	// ClearingServicePostObligationsProcedure is the fully-qualified name of the ClearingService's
 	// PostObligations RPC.
 	ClearingServicePostObligationsProcedure = "/cervane.v1.ClearingService/PostObligations"
+	// ClearingServiceCheckObligationsProcedure is the fully-qualified name of the ClearingService's
+	// CheckObligations RPC.
+	ClearingServiceCheckObligationsProcedure = "/cervane.v1.ClearingService/CheckObligations"
 	// ClearingServiceAmendObligationProcedure is the fully-qualified name of the ClearingService's
 	// AmendObligation RPC.
 	ClearingServiceAmendObligationProcedure = "/cervane.v1.ClearingService/AmendObligation"
@@ -180,7 +183,10 @@ type ClearingServiceClient interface {
 	PostObligation(context.Context, *v1.PostObligationRequest) (*v1.WriteResult, error)
 	// Records up to 10,000 debts, like WriteBatch.
 	PostObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
-	// Changes the total of an open obligation.
+	// Returns for each debt the result that a new attempt to post it would have now, and changes nothing.
+	// Each debt is checked by itself, against the members and its ledger.
+	CheckObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
+	// Changes the total or the value date of an open obligation.
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
 	// Cancels the part of an obligation that is neither pending nor settled.
 	CancelObligation(context.Context, *v1.CancelObligationRequest) (*v1.WriteResult, error)
@@ -293,6 +299,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServicePostObligationsProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("PostObligations")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		checkObligations: connect.NewClient[v1.PostObligationsRequest, v1.WriteBatchResponse](
+			httpClient,
+			baseURL+ClearingServiceCheckObligationsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("CheckObligations")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -601,6 +614,7 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type clearingServiceClient struct {
 	postObligation          *connect.Client[v1.PostObligationRequest, v1.WriteResult]
 	postObligations         *connect.Client[v1.PostObligationsRequest, v1.WriteBatchResponse]
+	checkObligations        *connect.Client[v1.PostObligationsRequest, v1.WriteBatchResponse]
 	amendObligation         *connect.Client[v1.AmendObligationRequest, v1.WriteResult]
 	cancelObligation        *connect.Client[v1.CancelObligationRequest, v1.WriteResult]
 	payObligation           *connect.Client[v1.PayObligationRequest, v1.WriteResult]
@@ -659,6 +673,15 @@ func (c *clearingServiceClient) PostObligation(ctx context.Context, req *v1.Post
 // PostObligations calls cervane.v1.ClearingService.PostObligations.
 func (c *clearingServiceClient) PostObligations(ctx context.Context, req *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error) {
 	response, err := c.postObligations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckObligations calls cervane.v1.ClearingService.CheckObligations.
+func (c *clearingServiceClient) CheckObligations(ctx context.Context, req *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error) {
+	response, err := c.checkObligations.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1035,7 +1058,10 @@ type ClearingServiceHandler interface {
 	PostObligation(context.Context, *v1.PostObligationRequest) (*v1.WriteResult, error)
 	// Records up to 10,000 debts, like WriteBatch.
 	PostObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
-	// Changes the total of an open obligation.
+	// Returns for each debt the result that a new attempt to post it would have now, and changes nothing.
+	// Each debt is checked by itself, against the members and its ledger.
+	CheckObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error)
+	// Changes the total or the value date of an open obligation.
 	AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error)
 	// Cancels the part of an obligation that is neither pending nor settled.
 	CancelObligation(context.Context, *v1.CancelObligationRequest) (*v1.WriteResult, error)
@@ -1144,6 +1170,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServicePostObligationsProcedure,
 		svc.PostObligations,
 		connect.WithSchema(clearingServiceMethods.ByName("PostObligations")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceCheckObligationsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceCheckObligationsProcedure,
+		svc.CheckObligations,
+		connect.WithSchema(clearingServiceMethods.ByName("CheckObligations")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1451,6 +1484,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServicePostObligationHandler.ServeHTTP(w, r)
 		case ClearingServicePostObligationsProcedure:
 			clearingServicePostObligationsHandler.ServeHTTP(w, r)
+		case ClearingServiceCheckObligationsProcedure:
+			clearingServiceCheckObligationsHandler.ServeHTTP(w, r)
 		case ClearingServiceAmendObligationProcedure:
 			clearingServiceAmendObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceCancelObligationProcedure:
@@ -1554,6 +1589,10 @@ func (UnimplementedClearingServiceHandler) PostObligation(context.Context, *v1.P
 
 func (UnimplementedClearingServiceHandler) PostObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.PostObligations is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) CheckObligations(context.Context, *v1.PostObligationsRequest) (*v1.WriteBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.CheckObligations is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) AmendObligation(context.Context, *v1.AmendObligationRequest) (*v1.WriteResult, error) {

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// CheckObligations implements ClearingService.
+func (g *Gateway) CheckObligations(
+	ctx context.Context, request *pb.PostObligationsRequest,
+) (*pb.WriteBatchResponse, error) {
+	client, postCount := getCaller(ctx), len(request.Obligations)
+	if err := validateBatchSize("obligations", postCount); err != nil {
+		return nil, err
+	}
+	if err := g.quotas.chargeItems(client.quota, postCount); err != nil {
+		return nil, err
+	}
+	writes := make([]deferredWrite, postCount)
+	for index, post := range request.Obligations {
+		routed, err := g.routeWrite(client, &pb.Write{Kind: &pb.Write_Post{Post: post}})
+		if err != nil {
+			return nil, addItemContext(err, "obligations", index)
+		}
+		writes[index] = deferredWrite{routedCommand: routed, references: getMemberReferences(client, &routed)}
+	}
+	checkMember := g.members.previewMembers(ctx, writes)
+	results := make([]*pb.WriteResult, postCount)
+	queries, ledgerResults := make([]pb.PostsQuery, len(g.ledgers)), make([][]*pb.WriteResult, len(g.ledgers))
+	for index := range writes {
+		write, result := &writes[index], &pb.WriteResult{Index: uint64(index)}
+		results[index] = result
+		post := write.post.BuildMessage()
+		post.Rejection = getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		queries[write.ledger-1].Posts = append(queries[write.ledger-1].Posts, post)
+		ledgerResults[write.ledger-1] = append(ledgerResults[write.ledger-1], result)
+	}
+	errors := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		return ledger.checkPosts(ctx, &queries[ledger.number-1], ledgerResults[ledger.number-1])
+	})
+	if err := getFirstError(errors...); err != nil {
+		return nil, err
+	}
+	return &pb.WriteBatchResponse{Results: results}, nil
+}
+
+// checkPosts fills results, which has an element for each post of query.
+func (l *ledgerGroup) checkPosts(ctx context.Context, query *pb.PostsQuery, results []*pb.WriteResult) *pb.Error {
+	if len(results) == 0 {
+		return nil
+	}
+	answer, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}})
+	if err != nil {
+		return err
+	}
+	if len(answer.PostResults) != len(results) {
+		return pb.NewError(codeInternal, "%s returned %d results, expected %d", l.name, len(answer.PostResults), len(results))
+	}
+	for index, source := range answer.PostResults {
+		result := results[index]
+		result.Error, result.Duplicate, result.ObligationState = source.Error, source.Duplicate, source.ObligationState
+		result.Cursor, result.TimeMs = answer.Cursor, answer.TimeMs
+	}
+	return nil
+}
+
+// previewMembers is resolveMembers for the references of writes, except that it registers no name.
+func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredWrite) func(memberReference) *pb.Error {
+	var lookups []memberReference
+	for index := range writes {
+		for _, reference := range writes[index].references {
+			lookups = append(lookups, memberReference{field: reference.field, name: reference.name})
+		}
+	}
+	checkMember := d.resolveMembers(ctx, lookups)
+	return func(reference memberReference) *pb.Error {
+		err := checkMember(memberReference{field: reference.field, name: reference.name})
+		if reference.mayRegister && err.GetCode() == codeNotFound {
+			return swap.ValidateNewID(reference.field, reference.name)
+		}
+		return err
+	}
+}

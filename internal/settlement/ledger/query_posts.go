@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// checkPosts gives each post the result that a new attempt of it would have now. It checks each one by itself.
+func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) historyStep {
+	result.PostResults = make([]*pb.LedgerResult, len(query.Posts))
+	// unopenedIndexes lists the posts whose IDs may be those of closed obligations.
+	var unopenedIndexes []int
+	for index, message := range query.Posts {
+		post := wire.ConvertPost(message)
+		debtor := l.accounts.findNumber(post.Debtor)
+		if open := l.obligations.findIndex(debtor, post.ID); open != compact.None {
+			result.PostResults[index] = l.repeatOpenPost(&post, l.obligations.records.Get(open))
+			continue
+		}
+		unopenedIndexes = append(unopenedIndexes, index)
+		result.PostResults[index] = &pb.LedgerResult{Error: message.Rejection}
+		if message.Rejection == nil && debtor != compact.None {
+			result.PostResults[index].Error = l.rejectNewDebt(post.Debtor, debtor).GetError()
+		}
+	}
+	ledgerID := l.config.ID
+	return func(history machine.HistoryReader) error {
+		for _, index := range unopenedIndexes {
+			post := wire.ConvertPost(query.Posts[index])
+			record, _, err := history.GetID(computePostKey(&post))
+			if err != nil {
+				return err
+			}
+			switch state := getClosedState(record); {
+			case state == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED:
+			case record.Digest == computeDebtDigest(post.Creditor, post.Amount, post.Attributes):
+				result.PostResults[index] = &pb.LedgerResult{Duplicate: true, ObligationState: state}
+			default:
+				result.PostResults[index] = newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+					"id=%q of debtor=%q has closed on ledger=%d with other fields", post.ID, post.Debtor, ledgerID)
+			}
+		}
+		return nil
+	}
+}
