@@ -12,6 +12,8 @@ const (
 	contactDelay = 1500 * time.Millisecond
 	// commitTimeout covers the resignation of a leader that is cut off, an election and a commit delay.
 	commitTimeout = 6 * time.Second
+	// maxReadyLag is the documented lag of a ready member, without its two commit delays.
+	maxReadyLag = 3 * time.Second
 )
 
 // majority checks liveness during the faults. While its members are connected and none restarts, no log may block one
@@ -95,4 +97,23 @@ func (q *majority) findBlockedMember() (blocker, blocked *member) {
 		}
 	}
 	return nil, nil
+}
+
+// checkReadiness requires that a member that is ready after the permitted lag has applied all that any has applied now.
+func (g *group) checkReadiness() {
+	w, index, appliedAt := g.world, g.reference.index, g.world.now
+	if w.now < w.healedAt {
+		w.scheduleEvent(livenessSampleInterval, g.checkReadiness)
+	}
+	w.scheduleEvent(maxReadyLag+2*g.config.CommitDelay+time.Millisecond, func() {
+		for _, m := range g.members {
+			if m.incarnationState == nil || m.core.CheckProgress(m.readClocks()) != nil {
+				continue
+			}
+			if actual := m.applier.GetPosition().Index; actual < index {
+				w.failRun("readiness", "%s is ready at index=%d, although a member applied index=%d at %s",
+					m.name, actual, index, appliedAt)
+			}
+		}
+	})
 }

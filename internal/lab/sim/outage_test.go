@@ -63,7 +63,7 @@ func (c outageCase) measureLateness(t *testing.T) (release, outcome time.Duratio
 		} else {
 			p.requireOutcome(reported, time.Minute, refused, swap.ReasonAbandoned)
 		}
-		p.runUntilDone(recoveryTimeout, p.findFencedMember)
+		p.runUntilDone(recoveryTimeout, p.findUnreadyMember)
 		p.runUntilDone(time.Minute, p.findOpenWork)
 		report := p.finishAudit()
 		for _, missed := range report.Overdue {

@@ -89,7 +89,7 @@ func (w *world) runRandomFaults() {
 	w.runFor(faultDuration)
 	w.isDraining = true
 	w.runFor(w.healedAt - w.now)
-	w.runUntilDone(recoveryTimeout, w.findFencedMember)
+	w.runUntilDone(recoveryTimeout, w.findUnreadyMember)
 	finalTimeout := w.settings.FirstTimeout + time.Duration(swap.MaxHops)*w.settings.MaxStagger
 	w.runUntilDone(finalTimeout+time.Duration(swap.ReleaseBoundMS)*time.Millisecond, w.findOpenWork)
 	if w.reachesHorizon {
@@ -118,11 +118,14 @@ func (w *world) listLiveGroups() []*group {
 	return w.groups
 }
 
-func (w *world) findFencedMember() string {
+func (w *world) findUnreadyMember() string {
 	for _, g := range w.listLiveGroups() {
 		for _, m := range g.members {
 			if m.incarnationState == nil || !m.isCaughtUp {
 				return m.name + " has not caught up"
+			}
+			if err := m.core.CheckProgress(m.readClocks()); err != nil {
+				return fmt.Sprintf("%s is not ready: %v", m.name, err)
 			}
 		}
 	}

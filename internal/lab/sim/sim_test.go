@@ -28,6 +28,7 @@ var requiredStatistics = []string{
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
 	"gateway markers", "outcomes past the horizon", "fault: coordinators down past the retention",
 	"shards added", "fences lifted without an excluded member", "disks repaired without an excluded member",
+	"fault: stream reset", "fault: cut link",
 }
 
 func TestSeeds(t *testing.T) {

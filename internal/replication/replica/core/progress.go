@@ -53,8 +53,9 @@ func (c *Core) addProgressMark(lastIndex uint64, at time.Duration) {
 }
 
 // observeLeaderLog takes the time of the question, which precedes that of the answer however long either was delayed.
+// A fenced sender may have restarted without the log that it had as the leader.
 func (c *Core) observeLeaderLog(sender *peer, answer *pb.MemberReport) {
-	if sender.id == c.state.Lead && answer.GetTerm() == c.hardState.GetTerm() {
+	if sender.id == c.state.Lead && answer.GetTerm() == c.hardState.GetTerm() && !answer.GetIsFenced() {
 		c.addProgressMark(answer.GetLastIndex(), time.Duration(answer.GetAskedAtNs()))
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // isReady is the replica's part of a node's readiness.
@@ -90,4 +92,17 @@ func TestMemberThatIsCutOffDuringAPauseIsNotReady(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEmptyLogOfAFormerLeaderDoesNotMakeAMemberReady(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, followers := g.getRoles()
+	behind := followers[0]
+	behind.isPaused = true
+	g.runFor(time.Second)
+	// The wiped leader learns the term from its survey, and the member that is behind still takes it for the leader.
+	g.startMember(leader.getID(), vfs.NewMem())
+	behind.isPaused = false
+	g.observe = func(message Message) bool { return message.Raft == nil }
+	g.expectReadiness(false, time.Second, behind)
 }
