@@ -48,6 +48,7 @@ The argument above also shows that no rule has both properties: that A can resta
 go on without C's knowledge. While B is excluded, B and A cannot replace a failed C. Nothing is lost if B had crashed, because
 B's own survey needs C. It matters only if B was paused or cut off, and C fails before B is readmitted. So a leader excludes a
 member at once when its stream ends, and otherwise after 3 s of silence. Readmission takes two Raft rounds.
+[exclusion-liveness.md](exclusion-liveness.md) later added a wait for a reconnection, and the agreement of a majority.
 
 Still unavailable: two of three members that fail before the first is excluded, and a wiped member whose only running peer has
 also restarted and is fenced. Two disks that are both rolled back into an exclusion that has ended are believed; before, the
