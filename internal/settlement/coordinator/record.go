@@ -119,12 +119,13 @@ func (e *recordRenderer) renderRecord(r *Record) *pb.CycleRecord {
 		Hashlock: r.terms.Hashlock[:], SubmissionId: r.terms.SubmissionID, Attempt: uint32(r.terms.Attempt),
 		Amount: r.terms.Amount, Ledgers: e.ledgers[:r.terms.HopCount], FirstTimeoutMs: r.terms.FirstTimeoutMS,
 		StaggerMs: r.terms.StaggerMS, LeaseUntilMs: r.terms.LeaseUntilMS, RefundGuard: r.terms.RefundGuard,
+		BusinessDate: r.terms.BusinessDate,
 	}
 	e.message = pb.CycleRecord{
 		Sequence: r.sequence, Phase: r.phase, Terms: &e.terms, Secret: r.secret[:],
 		Legs: e.legs.RenderLegs(&e.submission, uint8(r.setOffLegs)), NoWait: r.noWait,
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, SubmittedAtMs: r.submittedAtMS,
-		Reason: r.reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg), BusinessDate: r.terms.BusinessDate,
+		Reason: r.reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg),
 		AwaitedLedgers: r.awaitedLedgers.ListLedgers(), ContendedLegIndex: wire.BuildLegIndex(r.contendedLeg),
 	}
 	if r.isOrdered {
@@ -156,7 +157,6 @@ func convertRecord(message *pb.CycleRecord) (Record, error) {
 		supersededHashlocks: slices.Concat(message.SupersededHashlocks...),
 		submittedAtMS:       message.SubmittedAtMs, awaitedLedgers: wire.NewLedgerSet(message.AwaitedLedgers...),
 	}
-	record.terms.BusinessDate = message.BusinessDate
 	var submission wire.Submission
 	submission.SetMessage(&pb.CycleSubmission{
 		SubmissionId: message.Terms.SubmissionId, Amount: message.Terms.Amount, Legs: message.Legs,

@@ -211,7 +211,8 @@ func appendTerms(buffer []byte, leg *Leg) []byte {
 	buffer = appendIntField(buffer, 6, terms.FirstTimeoutMS)               // first_timeout_ms
 	buffer = appendIntField(buffer, 7, terms.StaggerMS)                    // stagger_ms
 	buffer = appendIntField(buffer, 8, terms.LeaseUntilMS)                 // lease_until_ms
-	return appendBoolField(buffer, 9, terms.RefundGuard)                   // refund_guard
+	buffer = appendBoolField(buffer, 9, terms.RefundGuard)                 // refund_guard
+	return appendIntField(buffer, 10, terms.BusinessDate)                  // business_date
 }
 
 func (r *Renderer) appendLeg(buffer []byte) []byte {

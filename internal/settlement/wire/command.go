@@ -35,7 +35,7 @@ func (t *Terms) BuildMessage() *pb.SwapTerms {
 	message := &pb.SwapTerms{
 		Hashlock: slices.Clone(t.Hashlock[:]), SubmissionId: strings.Clone(t.SubmissionID), Attempt: uint32(t.Attempt),
 		Amount: t.Amount, FirstTimeoutMs: t.FirstTimeoutMS, StaggerMs: t.StaggerMS, LeaseUntilMs: t.LeaseUntilMS,
-		RefundGuard: t.RefundGuard,
+		RefundGuard: t.RefundGuard, BusinessDate: t.BusinessDate,
 	}
 	for _, ledger := range t.GetLedgers() {
 		message.Ledgers = append(message.Ledgers, uint32(ledger))
@@ -49,6 +49,7 @@ func ConvertTerms(message *pb.SwapTerms) Terms {
 		Hashlock: Hash(message.Hashlock), SubmissionID: message.SubmissionId, Attempt: uint8(message.Attempt),
 		Amount: message.Amount, FirstTimeoutMS: message.FirstTimeoutMs, StaggerMS: message.StaggerMs,
 		LeaseUntilMS: message.LeaseUntilMs, RefundGuard: message.RefundGuard, HopCount: uint8(len(message.Ledgers)),
+		BusinessDate: message.BusinessDate,
 	}
 	for index, ledger := range message.Ledgers {
 		terms.Ledgers[index] = uint8(ledger)

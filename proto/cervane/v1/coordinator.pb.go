@@ -2100,7 +2100,6 @@ type CycleRecord struct {
 	AwaitedLedgers []uint32 `protobuf:"varint,12,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
 	// Set if the current attempt waits for this leg alone, and then reserves the others at once.
 	ContendedLegIndex *uint32 `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex,proto3,oneof" json:"contended_leg_index,omitempty"`
-	BusinessDate      uint32  `protobuf:"varint,14,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2222,13 +2221,6 @@ func (x *CycleRecord) GetAwaitedLedgers() []uint32 {
 func (x *CycleRecord) GetContendedLegIndex() uint32 {
 	if x != nil && x.ContendedLegIndex != nil {
 		return *x.ContendedLegIndex
-	}
-	return 0
-}
-
-func (x *CycleRecord) GetBusinessDate() uint32 {
-	if x != nil {
-		return x.BusinessDate
 	}
 	return 0
 }
@@ -2536,7 +2528,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\fOutcomeCount\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\x90\x05\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xf1\x04\n" +
 	"\vCycleRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.cervane.v1.CyclePhaseR\x05phase\x12+\n" +
@@ -2551,10 +2543,9 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\v \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
 	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x123\n" +
-	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01\x12#\n" +
-	"\rbusiness_date\x18\x0e \x01(\rR\fbusinessDateB\x15\n" +
+	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01B\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_index\"\xeb\x04\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xeb\x04\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +

@@ -1846,11 +1846,6 @@ func (m *CycleRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BusinessDate != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.ContendedLegIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContendedLegIndex))
 		i--
@@ -2881,9 +2876,6 @@ func (m *CycleRecord) SizeVT() (n int) {
 	}
 	if m.ContendedLegIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ContendedLegIndex))
-	}
-	if m.BusinessDate != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7874,25 +7866,6 @@ func (m *CycleRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContendedLegIndex = &v
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusinessDate", wireType)
-			}
-			m.BusinessDate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BusinessDate |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1335,8 +1335,10 @@ type SwapTerms struct {
 	FirstTimeoutMs int64 `protobuf:"varint,6,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
 	StaggerMs      int64 `protobuf:"varint,7,opt,name=stagger_ms,json=staggerMs,proto3" json:"stagger_ms,omitempty"`
 	// Nothing is reserved or locked from this time on. At most the submission's deadline and first_timeout_ms.
-	LeaseUntilMs  int64 `protobuf:"varint,8,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
-	RefundGuard   bool  `protobuf:"varint,9,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
+	LeaseUntilMs int64 `protobuf:"varint,8,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
+	RefundGuard  bool  `protobuf:"varint,9,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
+	// Days from 1970-01-01, or 0 if the cycle has no business date.
+	BusinessDate  uint32 `protobuf:"varint,10,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1434,13 @@ func (x *SwapTerms) GetRefundGuard() bool {
 		return x.RefundGuard
 	}
 	return false
+}
+
+func (x *SwapTerms) GetBusinessDate() uint32 {
+	if x != nil {
+		return x.BusinessDate
+	}
+	return 0
 }
 
 // LegStatus is a ledger's view of one leg.
@@ -1903,7 +1912,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x128\n" +
 	"\vallocations\x18\x04 \x03(\v2\x16.cervane.v1.AllocationR\vallocations\x12\x17\n" +
-	"\aset_off\x18\x05 \x01(\bR\x06setOff\"\xaa\x02\n" +
+	"\aset_off\x18\x05 \x01(\bR\x06setOff\"\xcf\x02\n" +
 	"\tSwapTerms\x12\x1a\n" +
 	"\bhashlock\x18\x01 \x01(\fR\bhashlock\x12#\n" +
 	"\rsubmission_id\x18\x02 \x01(\tR\fsubmissionId\x12\x18\n" +
@@ -1914,7 +1923,9 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"stagger_ms\x18\a \x01(\x03R\tstaggerMs\x12$\n" +
 	"\x0elease_until_ms\x18\b \x01(\x03R\fleaseUntilMs\x12!\n" +
-	"\frefund_guard\x18\t \x01(\bR\vrefundGuard\"\xed\x02\n" +
+	"\frefund_guard\x18\t \x01(\bR\vrefundGuard\x12#\n" +
+	"\rbusiness_date\x18\n" +
+	" \x01(\rR\fbusinessDate\"\xed\x02\n" +
 	"\tLegStatus\x12\x1b\n" +
 	"\tleg_index\x18\x01 \x01(\rR\blegIndex\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.cervane.v1.LegStateR\x05state\x121\n" +

@@ -819,6 +819,11 @@ func (m *SwapTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BusinessDate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RefundGuard {
 		i--
 		if m.RefundGuard {
@@ -1598,6 +1603,9 @@ func (m *SwapTerms) SizeVT() (n int) {
 	}
 	if m.RefundGuard {
 		n += 2
+	}
+	if m.BusinessDate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4094,6 +4102,25 @@ func (m *SwapTerms) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefundGuard = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusinessDate", wireType)
+			}
+			m.BusinessDate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusinessDate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,84 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine/snapshottest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// unstoredFields need not survive a snapshot.
+var unstoredFields = []string{
+	// Configuration.
+	"Ledger.config", "state.ledger", "termIndex.kind",
+	// Scratch space of one entry.
+	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
+	"Ledger.touchedSubmissions", "Ledger.decoding", "Ledger.records", "Ledger.allocating", "Ledger.prefetching",
+	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
+	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
+	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup",
+	// Positions in memory. The text that they refer to is stored.
+	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",
+	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",
+	"obligation.children", "account.firstPairs", "accountTable.names", "NameTable.text",
+	// Indexes and sums that Restore rebuilds.
+	"Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue", "account.openDebtCount",
+	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
+	"swapState.deadlineMS", "swapState.isHeld", "tombstoneBucket.hasEndedKey", "NameTable.checksums",
+	"totals.balance", "totals.escrow", "totals.reserved", "totals.overdueLegCount",
+	// Only the counts of claimed and refunded legs are read.
+	"totals.legCounts",
+}
+
+func TestSnapshotHoldsEveryField(t *testing.T) {
+	f := newFundedFixture(t)
+	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "closed", Creditor: "bob", Amount: 5})
+	f.requireAccepted(&pb.PayObligationCommand{RequestId: "pay", Debtor: "alice", Id: "closed", Amount: 5})
+	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "own", Participant: "alice", SelfLocking: new(true)})
+	missed := buildLastLeg("finder/2", "x", 60)
+	f.requireAccepted(missed)
+	f.requireAccepted(&pb.CancelSwapCommand{
+		Terms: missed.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
+	})
+	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "mandate", Participant: "alice", SelfLocking: new(false)})
+	reserves := map[string]*pb.ReserveCommand{}
+	for _, id := range []string{"finder/1", "cancelled", "locked", "queued"} {
+		reserves[id] = buildReserve(buildTerms(id, 10, 1, 2, 3), 0, "alice", "bob", "x")
+		reserves[id].Lock = true
+	}
+	reserves["queued"] = buildReserve(buildTerms("queued", 85, 1, 2, 3), 0, "alice", "bob", "y")
+	reserves["queued"].WaitUntilMs = leaseMS
+	for _, command := range []any{
+		reserves["finder/1"], buildClaim("finder/1"), reserves["cancelled"], buildCancel(reserves["cancelled"]),
+		reserves["locked"], reserves["queued"],
+	} {
+		f.requireAccepted(command)
+	}
+	if status := f.ledger.GetStatus(); status.LockedLegCount != 1 || status.QueuedLegCount != 1 {
+		t.Fatalf("status={%v}, expected one locked and one queued leg", status)
+	}
+	newLedger := func() snapshottest.Machine { return newFixture(t).ledger }
+	snapshottest.RequireStoredFields(t, f.ledger, newLedger, unstoredFields...)
+}
+
+// A repeated command is compared with the stored terms, which are in a snapshot, a history key or the journal.
+func TestBusinessDateSurvivesEachStore(t *testing.T) {
+	const businessDate = 20_826
+	for name, buildEnd := range map[string]func(*pb.ReserveCommand) any{
+		"snapshot":    func(reserve *pb.ReserveCommand) any { return reserve },
+		"history key": func(reserve *pb.ReserveCommand) any { return buildCancel(reserve) },
+		"journal":     func(*pb.ReserveCommand) any { return buildClaim("s") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, reserve := newFundedFixture(t), buildReserve(buildTerms("s", 10, 1, 2, 3), 0, "alice", "bob", "x")
+			reserve.Lock, reserve.Terms.BusinessDate = true, businessDate
+			f.requireAccepted(reserve)
+			f.requireAccepted(buildEnd(reserve))
+			f.restartLedger()
+			f.requireAccepted(reserve)
+			if terms := f.getSubmission("s").Swaps[0].Terms; terms.BusinessDate != businessDate {
+				t.Errorf("terms={%v}, expected business_date=%d", terms, businessDate)
+			}
+		})
+	}
+}

@@ -1,0 +1,24 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/machine/snapshottest"
+	"github.com/cervane/cervane/internal/settlement/registry"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// unstoredFields need not survive a snapshot.
+var unstoredFields = []string{
+	// An index that Restore rebuilds.
+	"state.firstMembers",
+}
+
+func TestSnapshotHoldsEveryField(t *testing.T) {
+	host := registry.NewHost(&echoMachine{})
+	tokens := &pb.TokenRecords{Tokens: []*pb.TokenRecord{{TokenId: "token", Subject: "acme", ExpiresAtMs: 1}}}
+	applyRequests(host, newRegistration("acme", "other"),
+		newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: tokens}}))
+	newHost := func() snapshottest.Machine { return registry.NewHost(&echoMachine{}) }
+	snapshottest.RequireStoredFields(t, host, newHost, unstoredFields...)
+}
