@@ -35,12 +35,13 @@ func (f Format) isCurrency(text string) bool {
 // inferCurrency finds the currency of a file without a column of that name: in
 // an unused column that holds mostly currencies, or else in the number column's name.
 func (t *table) inferCurrency() error {
-	columnIndex := slices.Index(t.schema.columns, "currency")
-	if _, isMapped := t.schema.headerNames["currency"]; isMapped || columnIndex < 0 || t.cellIndexes[columnIndex] >= 0 {
+	if !t.lacksColumn("currency") {
 		return nil
 	}
+	columnIndex := slices.Index(t.schema.columns, "currency")
 	for _, cellIndex := range t.listUnusedIndexes() {
-		if column := t.getSurvey().columns[cellIndex]; column.currencyCount == 0 || 2*column.currencyCount < column.valueCount {
+		column := t.getSurvey().columns[cellIndex]
+		if column.currencyCount == 0 || 2*column.currencyCount < column.valueCount {
 			continue
 		}
 		if firstIndex := t.cellIndexes[columnIndex]; firstIndex >= 0 {

@@ -157,13 +157,27 @@ func (t *table) listDates(text string) (dates []string) {
 	return dates
 }
 
+// checkUnusedDates refuses to post debts as due at once if an unused column of dates may hold their value dates.
+func (t *table) checkUnusedDates() error {
+	if !t.options.HasAttributes || !t.lacksColumn("value_date") {
+		return nil
+	}
+	for _, cellIndex := range t.listUnusedIndexes() {
+		if column := t.getSurvey().columns[cellIndex]; column.futureDate != "" && 2*column.dateCount > column.valueCount {
+			return fmt.Errorf("%s: the column %q has the future date %q; pass --column value_date=HEADER if it holds "+
+				"the due dates, or --column value_date= if the debts are due now", t.fileName, t.header[cellIndex], column.futureDate)
+		}
+	}
+	return nil
+}
+
 // getValueDate returns YYYY-MM-DD or "". Without ReadOptions.HasAttributes, it only checks that the debt is due.
 func (r *row) getValueDate() string {
 	cell, options := r.getCell("value_date"), &r.source.options
 	if cell == "" {
 		return ""
 	}
-	dates, today := r.table.listDates(cell), options.Now.Format(time.DateOnly)
+	dates, today := r.table.listDates(cell), r.table.today
 	isFuture := func(date string) bool { return date > today }
 	isValid := func(date string) bool {
 		_, err := time.Parse(time.DateOnly, date)

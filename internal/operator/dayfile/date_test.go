@@ -90,3 +90,17 @@ func TestReaderWithoutAttributesRequiresDebtsToBeDueInUTC(t *testing.T) {
 		requireErrorContaining(t, err, "ambiguous")
 	}
 }
+
+func TestUnusedColumnOfFutureDatesNeedsAMapping(t *testing.T) {
+	path := writeFile(t, commaHeader+",Invoice date,Invoice,Fällig\n1,a,b,1,5,01.03.27,46999,31.03.2027\n")
+	options := ReadOptions{Now: testNow, HasAttributes: true}
+	_, err := mixedFormat.NewReader(options).LoadObligations(path)
+	requireErrorContaining(t, err, `the column "Fällig" has the future date "31.03.2027"`)
+	for headerName, expected := range map[string]string{"Fällig": "2027-03-31", "": ""} {
+		options.HeaderNames = map[string]string{"value_date": headerName}
+		book, err := mixedFormat.NewReader(options).LoadObligations(path)
+		if err != nil || book.Obligations[0].GetAttributes().ValueDate != expected {
+			t.Errorf("value_date=%q: book = %+v, %v; expected the date %q", headerName, book, err, expected)
+		}
+	}
+}

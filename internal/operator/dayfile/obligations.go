@@ -37,8 +37,7 @@ func (r *Reader) getObligationSchema() schema {
 
 // checkDefaultDebtor refuses to give every row ReadOptions.Debtor if an unused column names it for only some of them.
 func (t *table) checkDefaultDebtor() error {
-	_, isMapped := t.schema.headerNames["debtor"]
-	if isMapped || t.options.Debtor == "" || t.getCellIndex("debtor") >= 0 || !slices.Contains(t.schema.columns, "debtor") {
+	if t.options.Debtor == "" || !t.lacksColumn("debtor") {
 		return nil
 	}
 	for _, cellIndex := range t.listUnusedIndexes() {

@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/money"
@@ -21,7 +22,9 @@ type survey struct {
 
 type columnSurvey struct {
 	// debtorCount counts the cells that equal ReadOptions.Debtor.
-	valueCount, currencyCount, debtorCount int
+	valueCount, currencyCount, debtorCount, dateCount int
+	// futureDate is a cell that is after today in every reading, or "".
+	futureDate string
 }
 
 // surveyRows stops at a syntax error, which the main pass reports.
@@ -67,6 +70,17 @@ func (s *columnSurvey) addValue(t *table, value string) {
 		s.debtorCount++
 	} else if t.format.isCurrency(value) {
 		s.currencyCount++
+	}
+	// Digits alone may be any number. The limit keeps the date parser off a column of text.
+	const maxNonDateCount = 100
+	if s.valueCount-s.dateCount > maxNonDateCount || strings.Trim(value, "0123456789") == "" || serialDate.MatchString(value) {
+		return
+	}
+	if readings := parseDate(value, t.options.Now).readings; len(readings) > 0 {
+		s.dateCount++
+		if !slices.ContainsFunc(readings, func(reading dateReading) bool { return reading.text <= t.today }) {
+			s.futureDate = value
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 const (
@@ -52,6 +53,8 @@ type table struct {
 	getSurvey func() *survey
 	format    Format
 	options   *ReadOptions
+	// today is the date of ReadOptions.Now as YYYY-MM-DD.
+	today string
 	// numberIndex is the number column's index in a record, or -1.
 	// lastRequiredIndex is the greatest index of that column and the required ones.
 	numberIndex, lastRequiredIndex int
@@ -85,7 +88,7 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 		)
 	}
 	input := &table{
-		fileName: path, schema: layout, format: r.format, options: &r.options,
+		fileName: path, schema: layout, format: r.format, options: &r.options, today: r.options.Now.Format(time.DateOnly),
 		maxDecimalPlaces: slices.Max(append([]int{0}, r.format.DecimalPlaces...)),
 	}
 	input.getSurvey = sync.OnceValue(input.surveyRows)
@@ -97,7 +100,7 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 	for _, column := range layout.requiredColumns {
 		input.lastRequiredIndex = max(input.lastRequiredIndex, input.getCellIndex(column))
 	}
-	return input, errors.Join(input.inferCurrency(), input.checkDefaultDebtor())
+	return input, errors.Join(input.inferCurrency(), input.checkDefaultDebtor(), input.checkUnusedDates())
 }
 
 // findHeader finds the first line that names every required or mapped column.
@@ -204,6 +207,12 @@ func (t *table) getCellIndex(column string) int {
 		return t.cellIndexes[columnIndex]
 	}
 	return -1
+}
+
+// lacksColumn reports whether the schema has column, but neither the header nor ReadOptions.HeaderNames does.
+func (t *table) lacksColumn(column string) bool {
+	_, isMapped := t.schema.headerNames[column]
+	return !isMapped && slices.Contains(t.schema.columns, column) && t.getCellIndex(column) < 0
 }
 
 // getCell returns the cell of column, or "" if the header or cells lacks it.
