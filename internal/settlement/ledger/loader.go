@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -31,6 +32,7 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 		return nil, fmt.Errorf("ledger=%d, expected %d", status.GetLedger(), l.config.ID)
 	}
 	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
+	l.version = uint8(header.FormatVersion)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
@@ -157,8 +159,9 @@ func (l *Ledger) Restore(reader io.Reader) error {
 			return loader.loadField(field, value)
 		}
 		return loadEncoded(value, func(header *pb.LedgerSnapshotHeader) (err error) {
-			if header.FormatVersion != formatVersion {
-				return fmt.Errorf("format_version=%d, expected %d", header.FormatVersion, formatVersion)
+			if header.FormatVersion < machine.OldestVersion || header.FormatVersion > machine.NewestVersion {
+				return fmt.Errorf("format_version=%d, expected %d to %d",
+					header.FormatVersion, machine.OldestVersion, machine.NewestVersion)
 			}
 			loader, err = NewLoader(l, header)
 			return err

@@ -7,14 +7,12 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// formatVersion covers the snapshot and the history keys and values.
-	formatVersion = 2
-
 	// Field numbers of LedgerSnapshot.
 	fieldSnapshotHeader      = 1
 	fieldSnapshotAccounts    = 2
@@ -86,7 +84,8 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 
 func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 	header := &pb.LedgerSnapshotHeader{
-		FormatVersion: formatVersion,
+		// The format, which also covers history, follows the rules of the last entry. Older members can read it until then.
+		FormatVersion: uint32(max(l.version, machine.OldestVersion)),
 		Status:        l.GetStatus(),
 		QueueSequence: l.queueSequence,
 		ResumeAtMs:    l.resumeAtMS,
