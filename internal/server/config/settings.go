@@ -57,8 +57,9 @@ type Settings struct {
 	HistoryRetention time.Duration `key:"history_retention" default:"168h" min:"1s"`
 	IDRetention      time.Duration `key:"id_retention" default:"9600h" min:"1s"`
 
-	// Gateway. A rate limit of 0 disables the limit.
+	// Gateway. 0 disables a limit.
 	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`
+	ParticipantIDLimit   int `key:"participant_id_limit" default:"200000" min:"0" local:"true"`
 
 	// Process.
 	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error" local:"true"`

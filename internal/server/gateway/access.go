@@ -101,17 +101,31 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	if client.isOperator() || claims.Scope == auth.ScopeAuditor && isReadOnly(method) {
 		return context.WithValue(ctx, callerKey{}, client), endSession, nil
 	}
-	if claims.Scope == auth.ScopeParticipant && participantMethods[method] {
-		client.quota, err = g.quotas.startCall(claims.Subject, classifyMethod(method))
-	} else {
-		err = pb.NewError(codePermissionDenied, "method=%.64q needs an operator's token, not one with scope=%s",
-			method, claims.Scope)
-	}
-	if err != nil {
+	if err := g.admitParticipantCall(client, method); err != nil {
 		endSession()
 		return nil, nil, err
 	}
-	return context.WithValue(ctx, callerKey{}, client), func() { g.quotas.endCall(client.quota, classifyMethod(method)); endSession() }, nil
+	return context.WithValue(ctx, callerKey{}, client), func() {
+		g.quotas.endCall(client.quota, classifyMethod(method))
+		endSession()
+	}, nil
+}
+
+// admitParticipantCall sets client.quota. Unless it fails, the call must be ended with endCall.
+func (g *Gateway) admitParticipantCall(client *caller, method string) (err *pb.Error) {
+	if client.claims.Scope != auth.ScopeParticipant || !participantMethods[method] {
+		return pb.NewError(codePermissionDenied, "method=%.64q needs an operator's token, not one with scope=%s",
+			method, client.claims.Scope)
+	}
+	client.quota, err = g.quotas.startCall(client.claims.Subject, classifyMethod(method))
+	// Only this method stores IDs without a writePlan: up to one on each ledger.
+	if err == nil && method == "ConfigureParticipant" {
+		err = g.quotas.chargeIDs(client.quota, idCounts{idClassRequest: len(g.ledgers)})
+		if err != nil {
+			g.quotas.endCall(client.quota, classifyMethod(method))
+		}
+	}
+	return err
 }
 
 // interruptIOWhenDone unblocks a handler that waits for its client when the

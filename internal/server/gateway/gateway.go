@@ -76,7 +76,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config:  config,
 		tokens:  newTokenRegistry(config.TokenVerifier),
-		quotas:  newQuotaTable(config.GetSettings().ParticipantRateLimit),
+		quotas:  newQuotaTable(config.GetSettings()),
 		metrics: newMetrics(config.Registerer),
 
 		finderLimits: newReadLimits(),

@@ -33,7 +33,7 @@ func (l *ledgerGroup) submitBatch(
 			err = l.expandResults(response, writeCount)
 		}
 		if err != nil {
-			response = &pb.LedgerResponse{Results: slices.Repeat([]*pb.LedgerResult{{Error: err}}, writeCount)}
+			response = newFailedResponse(err, writeCount)
 		}
 		handle(response)
 	}
@@ -42,6 +42,10 @@ func (l *ledgerGroup) submitBatch(
 		return
 	}
 	l.client.Submit(batch, priority, finish)
+}
+
+func newFailedResponse(err *pb.Error, writeCount int) *pb.LedgerResponse {
+	return &pb.LedgerResponse{Results: slices.Repeat([]*pb.LedgerResult{{Error: err}}, writeCount)}
 }
 
 // expandResults gives response one result for each write.

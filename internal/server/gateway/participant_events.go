@@ -143,7 +143,7 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 			Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
 		}}
 		// An operator's streams of a participant do not take that participant's slots.
-		release, err := ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).claims.Subject+"\x00"+f.participant)
+		release, err := ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).getShareKey()+"\x00"+f.participant)
 		if err != nil {
 			return false, err
 		}

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,6 +17,8 @@ const burstDuration = time.Second
 type quotaTable struct {
 	// rateLimit is in calls and writes per second; 0 disables it.
 	rateLimit int
+	// idLimit is in stored IDs of each idClass per idLimitPeriod; 0 disables it.
+	idLimit int
 
 	mutex  sync.Mutex
 	quotas map[string]*quota
@@ -27,10 +31,14 @@ type quota struct {
 	callCounts  [classCount]int
 	// paidUntil is the time up to which the rate limit is spent (the generic cell rate algorithm).
 	paidUntil time.Time
+	// idsPaidUntil is the same for idLimit.
+	idsPaidUntil [idClassCount]time.Time
 }
 
-func newQuotaTable(rateLimit int) *quotaTable {
-	return &quotaTable{rateLimit: rateLimit, quotas: map[string]*quota{}}
+func newQuotaTable(settings *config.Settings) *quotaTable {
+	return &quotaTable{
+		rateLimit: settings.ParticipantRateLimit, idLimit: settings.ParticipantIDLimit, quotas: map[string]*quota{},
+	}
 }
 
 // startCall admits a call, which the caller ends with endCall.
@@ -94,7 +102,8 @@ func (t *quotaTable) pruneLocked() {
 	}
 	now := time.Now()
 	maps.DeleteFunc(t.quotas, func(_ string, used *quota) bool {
-		return used.callCounts == [classCount]int{} && used.paidUntil.Before(now)
+		return used.callCounts == [classCount]int{} && used.paidUntil.Before(now) &&
+			!slices.ContainsFunc(used.idsPaidUntil[:], now.Before)
 	})
 	t.pruneAtCount = 2*len(t.quotas) + 1024
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -133,6 +132,8 @@ type writePart struct {
 	batch []byte
 	// indexes holds each write's position in its message or stream.
 	indexes []uint64
+	// idClasses holds each write's class, unless the client has no quota.
+	idClasses []idClass
 	// expectedCount sizes the buffers.
 	expectedCount int
 }
@@ -176,6 +177,9 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 		part.batch = wire.StartWrites(make([]byte, usualPostBytes*(part.expectedCount+2)), p.client.getActor())
 		part.indexes = make([]uint64, 0, part.expectedCount)
 	}
+	if p.client.quota != nil {
+		part.idClasses = append(part.idClasses, classifyID(routed))
+	}
 	if part.indexes = append(part.indexes, index); routed.command == nil {
 		part.batch = wire.AppendPost(part.batch, &routed.post)
 	} else {
@@ -192,7 +196,7 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 			continue
 		}
 		ledger := p.gateway.ledgers[ledgerIndex]
-		ledger.submitBatch(part.batch, len(indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		p.submitPart(ledger, part, func(response *pb.LedgerResponse) {
 			storage, results := make([]pb.WriteResult, len(indexes)), make([]*pb.WriteResult, len(indexes))
 			for offset, source := range response.Results {
 				result := &storage[offset]

@@ -2841,11 +2841,11 @@ func (x *PaymentsQuery) GetPageToken() []byte {
 	return nil
 }
 
-// PositionsQuery sums a participant's open obligations. Each page is as of its own cursor, and has the whole position.
+// PositionsQuery sums a participant's open obligations. Each page is as of its own cursor.
 type PositionsQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	// Adds one page of the positions with each counterparty, in order of name.
+	// Returns one page of the positions with each counterparty, in order of name, instead of the total.
 	ByCounterparty bool   `protobuf:"varint,2,opt,name=by_counterparty,json=byCounterparty,proto3" json:"by_counterparty,omitempty"`
 	Limit          uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken      []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// idClass groups the writes that share a participant's quota of stored IDs. The quotas
+// are separate, so that a member that has spent one can still use the other.
+type idClass uint8
+
+const (
+	// idClassRequest has every write that is not in idClassDebt, a newly added one included.
+	idClassRequest idClass = iota
+	// idClassDebt has the writes that open and close obligations.
+	idClassDebt
+	idClassCount
+)
+
+// idLimitPeriod is the period of participant_id_limit.
+const idLimitPeriod = 24 * time.Hour
+
+var idClasses = [idClassCount]struct {
+	description string
+	// burst is how much of its limit a participant can spend at once.
+	burst time.Duration
+}{
+	idClassRequest: {description: "writes other than posts, payments and cancellations", burst: idLimitPeriod},
+	// By default, this covers posting and cancelling a debtor's maximum of open obligations on a ledger.
+	idClassDebt: {description: "posts, payments and cancellations", burst: 10 * idLimitPeriod},
+}
+
+// idCounts is indexed by idClass.
+type idCounts [idClassCount]int
+
+func classifyID(write *routedCommand) idClass {
+	switch write.command.GetKind().(type) {
+	case nil, *pb.LedgerCommand_Post, *pb.LedgerCommand_PayObligation, *pb.LedgerCommand_CancelObligation:
+		return idClassDebt
+	}
+	return idClassRequest
+}
+
+// hasStoredID is false for a repetition, and for a failure that its client will repeat.
+func hasStoredID(result *pb.LedgerResult) bool {
+	return !result.Duplicate && !result.Error.GetRetryable() &&
+		result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+}
+
+func (t *quotaTable) computeIDCost(idCount int) time.Duration {
+	return time.Duration(idCount) * (idLimitPeriod / time.Duration(t.idLimit))
+}
+
+// chargeIDs spends all of counts or none. Like chargeLocked, it lets the last batch overdraw.
+func (t *quotaTable) chargeIDs(used *quota, counts idCounts) *pb.Error {
+	if used == nil || t.idLimit == 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, paidUntil := time.Now(), used.idsPaidUntil
+	for class, count := range counts {
+		debt := max(paidUntil[class].Sub(now), 0)
+		if excess := debt + t.computeIDCost(1) - idClasses[class].burst; count > 0 && excess > 0 {
+			return pb.NewError(codeRateLimited, "participant %q exceeds participant_id_limit=%d a day for %s; retry in %s",
+				used.participant, t.idLimit, idClasses[class].description, excess.Round(time.Millisecond))
+		}
+		paidUntil[class] = now.Add(debt + t.computeIDCost(count))
+	}
+	used.idsPaidUntil = paidUntil
+	return nil
+}
+
+func (t *quotaTable) refundIDs(used *quota, counts idCounts) {
+	if t.idLimit == 0 || counts == (idCounts{}) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for class, count := range counts {
+		used.idsPaidUntil[class] = used.idsPaidUntil[class].Add(-t.computeIDCost(count))
+	}
+}
+
+// submitPart sends part to ledger if the client's quota of stored IDs permits. handle gets one result for each write.
+func (p *writePlan) submitPart(ledger *ledgerGroup, part writePart, handle func(*pb.LedgerResponse)) {
+	quotas, used, classes := p.gateway.quotas, p.client.quota, part.idClasses
+	var counts idCounts
+	for _, class := range classes {
+		counts[class]++
+	}
+	if err := quotas.chargeIDs(used, counts); err != nil {
+		handle(newFailedResponse(err, len(part.indexes)))
+		return
+	}
+	ledger.submitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		var unusedCounts idCounts
+		for offset, class := range classes {
+			if !hasStoredID(response.Results[offset]) {
+				unusedCounts[class]++
+			}
+		}
+		quotas.refundIDs(used, unusedCounts)
+		handle(response)
+	})
+}
