@@ -4,9 +4,26 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// maxStorageDelay lets entries, reads, snapshots and crashes come before a background write.
+const maxStorageDelay = 400 * time.Millisecond
+
+// scheduleStorageWork runs a flush, a merge, a block of records, a writeback or a removal
+// later. Its delay is drawn apart from the world's, so it does not change a seed's faults.
+func (m *member) scheduleStorageWork(work func()) {
+	w := m.world
+	random := rand.New(rand.NewPCG(w.eventCount, uint64(w.now)))
+	// Most delays are short.
+	delay := time.Duration(random.Int64N(int64(maxStorageDelay))) >> random.IntN(10)
+	m.runAfter(delay, func() {
+		w.statistics["background writes"]++
+		work()
+	})
+}
 
 // cloneDisk keeps none (0) or all (100) of the data that is not synchronized. With
 // any other share the result would depend on the order of a map. Torn writes are

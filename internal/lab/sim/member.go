@@ -63,7 +63,7 @@ type incarnationState struct {
 func (m *member) getStorageOptions() storage.Options {
 	return storage.Options{
 		FS: m.disk, Directory: dataDirectory, Group: m.group.name, Member: m.id,
-		Synchronous: true, SegmentBytes: 16 << 10, MemtableBytes: 8 << 10,
+		Schedule: m.scheduleStorageWork, SegmentBytes: 16 << 10, MemtableBytes: 8 << 10, BufferBytes: 8 << 10,
 	}
 }
 

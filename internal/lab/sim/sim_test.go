@@ -23,6 +23,7 @@ const defaultSeedCount = 60
 // requiredStatistics are events that the default seeds must reach. Without them
 // a change could leave the simulation passing and checking nothing.
 var requiredStatistics = []string{
+	"background writes",
 	"outcome: SETTLED", "outcome: REFUSED", "outcome: REFUNDED", "derived outcomes", "finder submissions",
 	"queued reservations", "rejected reveals", "LEG_STATE_CLAIMED by RELEASE_CAUSE_RELAY",
 	"LEG_STATE_REFUNDED by RELEASE_CAUSE_TIMEOUT", "snapshots installed", "fault: wipe", "fault: rollback",
