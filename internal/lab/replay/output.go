@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +19,9 @@ import (
 // output writes a run's files as its results arrive. It is safe for concurrent use.
 type output struct {
 	directory string
-	format    dayfile.Format
+	// format has an entry for every possible ledger, which is valid after requireFormat.
+	format        dayfile.Format
+	formatLoaders [audit.MaxLedgerCount]func() bool
 
 	cycleMutex sync.Mutex
 	cycles     *dayfile.File[dayfile.CycleRow]
@@ -33,7 +36,10 @@ type legPart struct {
 }
 
 // createOutput also removes an earlier run's results, which a failed run would otherwise leave in place.
-func createOutput(directory string, format dayfile.Format) (created *output, err error) {
+// readDecimalPlaces is called once for each ledger that format lacks, and fails the run unless it returns true.
+func createOutput(
+	directory string, format dayfile.Format, readDecimalPlaces func(ledger uint32) (int, bool),
+) (created *output, err error) {
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return nil, err
 	}
@@ -42,7 +48,15 @@ func createOutput(directory string, format dayfile.Format) (created *output, err
 			return nil, err
 		}
 	}
+	initialPlaces := format.DecimalPlaces
+	format.DecimalPlaces = slices.Concat(initialPlaces, make([]int, audit.MaxLedgerCount-len(initialPlaces)))
 	created = &output{directory: directory, format: format}
+	for index := len(initialPlaces); index < audit.MaxLedgerCount; index++ {
+		created.formatLoaders[index] = sync.OnceValue(func() (isKnown bool) {
+			format.DecimalPlaces[index], isKnown = readDecimalPlaces(uint32(index + 1))
+			return isKnown
+		})
+	}
 	if created.cycles, err = format.CreateCycleFile(directory); err != nil {
 		return nil, err
 	}
@@ -55,6 +69,12 @@ func createOutput(directory string, format dayfile.Format) (created *output, err
 	return created, nil
 }
 
+// requireFormat reports whether the amounts of ledger can be written. It may have been added during the run.
+func (o *output) requireFormat(ledger uint32) bool {
+	load := o.formatLoaders[ledger-1]
+	return load == nil || load()
+}
+
 func (o *output) writeCycle(cycle *pb.Cycle, receivedAtMS int64) {
 	row := dayfile.CycleRow{
 		// A submission that its shard never began has no hashlock.
@@ -65,6 +85,9 @@ func (o *output) writeCycle(cycle *pb.Cycle, receivedAtMS int64) {
 	}
 	if len(cycle.Legs) > 0 {
 		row.Ledger = cycle.Legs[0].Ledger
+	}
+	if !o.requireFormat(row.Ledger) {
+		return
 	}
 	o.cycleMutex.Lock()
 	defer o.cycleMutex.Unlock()
@@ -80,6 +103,9 @@ func (o *output) writeCycle(cycle *pb.Cycle, receivedAtMS int64) {
 const supersededReason = "SUPERSEDED"
 
 func (o *output) writeLeg(leg audit.LegRow) {
+	if !o.requireFormat(leg.Ledger) {
+		return
+	}
 	row := dayfile.LegRow{
 		CycleID: leg.GetCycleID(), LegIndex: int(leg.LegIndex), Ledger: leg.Ledger, Payer: leg.Payer, Payee: leg.Payee,
 		ObligationID: leg.ObligationID, Amount: leg.Amount, State: strings.TrimPrefix(leg.State.String(), "LEG_STATE_"),
@@ -114,6 +140,9 @@ func (o *output) writeResults(accounts []*pb.Account, report *Report) error {
 		return cmp.Or(strings.Compare(a.Participant, b.Participant), cmp.Compare(a.Ledger, b.Ledger))
 	})
 	for _, account := range accounts {
+		if !o.requireFormat(account.Ledger) {
+			return errors.Join(fmt.Errorf("the decimal places of ledger=%d are unknown", account.Ledger), balances.Close())
+		}
 		if account.Participant != swap.Issuer {
 			row := dayfile.Account{Participant: account.Participant, Ledger: account.Ledger, Balance: account.Balance}
 			balances.Write(dayfile.BalanceRow{Account: row, Reserved: account.Reserved})

@@ -101,8 +101,10 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 		report, _, err := r.playAndAudit(ctx)
 		return report, err
 	}
+	// balances.csv is written after ctx has ended.
+	readDecimalPlaces := func(ledger uint32) (int, bool) { return r.readDecimalPlaces(context.WithoutCancel(ctx), ledger) }
 	var err error
-	if r.output, err = createOutput(options.OutputDirectory, r.recorder.format); err != nil {
+	if r.output, err = createOutput(options.OutputDirectory, r.recorder.format, readDecimalPlaces); err != nil {
 		return nil, err
 	}
 	report, accounts, err := r.playAndAudit(ctx)
@@ -111,6 +113,19 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 		return report, errors.Join(err, closeErr)
 	}
 	return report, errors.Join(err, r.output.writeResults(accounts, report))
+}
+
+// readDecimalPlaces is for a ledger that was added during the run. It fails the run if it returns false.
+func (r *run) readDecimalPlaces(ctx context.Context, ledger uint32) (int, bool) {
+	network, err := r.loadClients[0].GetNetwork(ctx, &pb.GetNetworkRequest{})
+	if err == nil && int(ledger) > len(network.Ledgers) {
+		err = fmt.Errorf("the gateway lists %d ledgers", len(network.Ledgers))
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("read the decimal places of ledger=%d: %w", ledger, err))
+		return 0, false
+	}
+	return int(network.Ledgers[ledger-1].DecimalPlaces), true
 }
 
 func (r *run) createAuditor() *audit.Auditor {

@@ -126,7 +126,8 @@ func (r *run) waitForAudit(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.getStallTimeout())
 	defer cancel()
-	for index, ledger := range status.Ledgers {
+	// The day has no row for a ledger that has been added since its start.
+	for index, ledger := range status.Ledgers[:min(len(status.Ledgers), r.settings.LedgerCount)] {
 		for number := uint32(index + 1); r.auditor.GetCursor(number) < ledger.Status.GetEventCursor(); {
 			if err := wait.SleepFor(ctx, 10*time.Millisecond); err != nil {
 				return fmt.Errorf("read the events of ledger %d: %w", number, err)
