@@ -35,11 +35,6 @@ func (c *Client) IterateTokens(ctx context.Context, request *pb.ListTokensReques
 	return iterateList(ctx, request, c.ListTokens, (*pb.ListTokensResponse).GetTokens)
 }
 
-// IteratePayments yields the payments of every page of request. An error is the last element.
-func (c *Client) IteratePayments(ctx context.Context, request *pb.ListPaymentsRequest) iter.Seq2[*pb.ObligationPayment, error] {
-	return iterateList(ctx, request, c.ListPayments, (*pb.ListPaymentsResponse).GetPayments)
-}
-
 // IteratePositions yields the positions of every page of request. An error is the last element.
 func (c *Client) IteratePositions(ctx context.Context, request *pb.ListPositionsRequest) iter.Seq2[*pb.Position, error] {
 	return iterateList(ctx, request, c.ListPositions, (*pb.ListPositionsResponse).GetPositions)

@@ -98,7 +98,7 @@ func newFundsCommand(connection *connectionFlags, name, summary string, move mov
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return accountTable.printOne(s, result.Account)
+		return printFundsResult(s, result)
 	})
 	command.Use += " --amount DECIMAL"
 	addAmountFlag(command, &amountText, "the amount")

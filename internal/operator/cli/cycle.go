@@ -66,27 +66,25 @@ func newCycleGetCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printCycle(s, cycle)
+			return printResult(s.command, cycle, func(writer io.Writer) { writeCycle(s, writer, cycle) })
 		}),
 	}
 }
 
-func printCycle(s *session, cycle *pb.Cycle) error {
-	return printResult(s.command, cycle, func(writer io.Writer) {
-		for index, cell := range cycleTable.getCells(s, cycle) {
-			if cell != "-" {
-				writeCells(writer, cycleTable.columns[index].title, cell)
-			}
+func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
+	for index, cell := range cycleTable.getCells(s, cycle) {
+		if cell != "-" {
+			writeCells(writer, cycleTable.columns[index].title, cell)
 		}
-		writeCells(writer, "CYCLE ID", cmp.Or(cycle.CycleId, "-"))
-		if cycle.BlockingLegIndex != nil {
-			writeCells(writer, "BLOCKING LEG", *cycle.BlockingLegIndex)
-		}
-		if len(cycle.AwaitedLedgers) > 0 {
-			writeCells(writer, "AWAITED LEDGERS", cycle.AwaitedLedgers)
-		}
-		writeLegs(writer, cycle)
-	})
+	}
+	writeCells(writer, "CYCLE ID", cmp.Or(cycle.CycleId, "-"))
+	if cycle.BlockingLegIndex != nil {
+		writeCells(writer, "BLOCKING LEG", *cycle.BlockingLegIndex)
+	}
+	if len(cycle.AwaitedLedgers) > 0 {
+		writeCells(writer, "AWAITED LEDGERS", cycle.AwaitedLedgers)
+	}
+	writeLegs(writer, cycle)
 }
 
 // writeLegs skips the legs that are unknown or that the token may not see.

@@ -3,11 +3,13 @@ package cli
 import (
 	"encoding/csv"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -39,16 +41,41 @@ The exit status is 0 only if the cycle is SETTLED.`,
 			leg.Allocations[0].Amount = submission.Amount
 		}
 		submission.SubmissionId = submissionID.getValue()
-		cycle, err := s.api.SubmitCycle(s.ctx, submission)
+		result, err := submitCycle(s, submission)
 		if err != nil {
 			return submissionID.explainError(err)
 		}
-		if err := printCycle(s, cycle); err != nil || cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		cycle := result.Cycle
+		writeText := func(writer io.Writer) { writeCycle(s, writer, cycle) }
+		if result.Duplicate {
+			err = printDuplicate(s, cycle, writeText)
+		} else {
+			err = printResult(command, cycle, writeText)
+		}
+		if err != nil || cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return err
 		}
 		return fmt.Errorf("submission %s is %s", cycle.SubmissionId, formatEnum(cycle.Status, "CYCLE_STATUS_"))
 	})
 	return command
+}
+
+// submitCycle uses a Submitter, because the reply of SubmitCycle does not tell a duplicate.
+func submitCycle(s *session, submission *pb.CycleSubmission) (*pb.SubmitResult, error) {
+	submitter, results := s.api.NewSubmitter(client.PipelineOptions{}), make(chan *pb.SubmitResult, 1)
+	defer submitter.Close()
+	if err := submitter.Send(s.ctx, submission, func(result *pb.SubmitResult) { results <- result }); err != nil {
+		return nil, err
+	}
+	select {
+	case result := <-results:
+		if result.Error != nil {
+			return nil, result.Error
+		}
+		return result, nil
+	case <-s.ctx.Done():
+		return nil, s.ctx.Err()
+	}
 }
 
 // parseLegs returns a closed ring whose allocations have no amounts yet.

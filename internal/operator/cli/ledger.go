@@ -79,19 +79,24 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 		}
 		// The calls are concurrent, so that an unreachable ledger does not delay the pause of the others.
 		id, problems := requestID.getValue(), make([]error, len(ledgers))
+		responses := make([]*pb.PauseLedgerResponse, len(ledgers))
 		var calls sync.WaitGroup
 		for index, ledger := range ledgers {
 			calls.Go(func() {
 				request := &pb.PauseLedgerRequest{RequestId: id, Ledger: ledger, Paused: paused, ResumePayments: resumePayments}
-				_, problems[index] = s.api.PauseLedger(s.ctx, request)
+				responses[index], problems[index] = s.api.PauseLedger(s.ctx, request)
 			})
 		}
 		calls.Wait()
 		result := pauseResult{Ledgers: []uint32{}, Paused: paused}
 		for index, problem := range problems {
-			if problem == nil {
+			switch {
+			case responses[index].GetDuplicate():
+				result.DuplicateLedgers = append(result.DuplicateLedgers, ledgers[index])
+				fallthrough
+			case problem == nil:
 				result.Ledgers = append(result.Ledgers, ledgers[index])
-			} else {
+			default:
 				problems[index] = fmt.Errorf("ledger %d: %w", ledgers[index], requestID.explainError(problem))
 			}
 		}
@@ -104,6 +109,8 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 type pauseResult struct {
 	Ledgers []uint32 `json:"ledgers"`
 	Paused  bool     `json:"paused"`
+	// DuplicateLedgers is the part of Ledgers that had applied the request ID before, and may have changed since.
+	DuplicateLedgers []uint32 `json:"duplicate_ledgers,omitempty"`
 }
 
 func (r pauseResult) writeText(writer io.Writer) {
@@ -111,8 +118,11 @@ func (r pauseResult) writeText(writer io.Writer) {
 	if r.Paused {
 		verb = "refuses"
 	}
+	writeDuplicateLedgers(writer, r.DuplicateLedgers)
 	for _, ledger := range r.Ledgers {
-		fmt.Fprintf(writer, "Ledger %d %s new cycles.\n", ledger, verb)
+		if !slices.Contains(r.DuplicateLedgers, ledger) {
+			fmt.Fprintf(writer, "Ledger %d %s new cycles.\n", ledger, verb)
+		}
 	}
 }
 

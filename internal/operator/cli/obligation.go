@@ -166,17 +166,6 @@ func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-// printChangeResult prints the obligation of an amendment or a cancellation, unless it has expired from history.
-func printChangeResult(s *session, result *pb.WriteResult) error {
-	if result.Obligation != nil {
-		return obligationTable.printOne(s, result.Obligation)
-	}
-	return printResult(s.command, result, func(writer io.Writer) {
-		fmt.Fprintf(writer, "Already applied. The debt closed as %s, and has expired from history.\n",
-			formatEnum(result.ObligationState, "OBLIGATION_STATE_"))
-	})
-}
-
 func newObligationGetCommand(connection *connectionFlags) *cobra.Command {
 	return newObligationIDCommand(connection, "get ID", "Show one debt", func(s *session, key *pb.GetObligationRequest) error {
 		obligation, err := s.api.GetObligation(s.ctx, key)

@@ -61,7 +61,7 @@ func newConfigureCommand(connection *connectionFlags, name, summary string, requ
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return accountTable.printAll(s, response.Accounts)
+		return printConfiguredAccounts(s, response)
 	})
 	return command
 }

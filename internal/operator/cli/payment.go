@@ -2,9 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -67,7 +70,20 @@ func newObligationPaymentsCommand(connection *connectionFlags) *cobra.Command {
 				},
 			}
 			request := &pb.ListPaymentsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Limit: getPageLimit(limit)}
-			return table.printList(s, s.api.IteratePayments(s.ctx, request), limit)
+			// The retained payments are printed before the error that reports the expired ones.
+			var expired *client.ExpiredPaymentsError
+			retained := func(yield func(*pb.ObligationPayment, error) bool) {
+				for payment, err := range s.api.IteratePayments(s.ctx, request) {
+					if errors.As(err, &expired) || !yield(payment, err) {
+						return
+					}
+				}
+			}
+			if err := table.printList(s, retained, limit); err != nil || expired == nil {
+				return err
+			}
+			return fmt.Errorf("the list is incomplete: earlier payments of %s %s have expired from history",
+				s.formatAmount(key.Ledger, expired.Amount), s.getCurrency(key.Ledger))
 		})
 	addLimitFlag(command, &limit)
 	return command

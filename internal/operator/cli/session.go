@@ -92,13 +92,25 @@ func (s *session) parseAmount(ledger uint32, text string) (int64, error) {
 	return amount, nil
 }
 
-// formatAmount returns minor units of ledger, which the API has named, as a decimal.
+// describeLedger is for a ledger that the API has named, which may have been added since the session began.
+func (s *session) describeLedger(ledger uint32) *pb.LedgerDescription {
+	if int(ledger) > len(s.network.Ledgers) {
+		network, _ := s.api.GetNetwork(s.ctx, &pb.GetNetworkRequest{})
+		if int(ledger) > len(network.GetLedgers()) {
+			return &pb.LedgerDescription{Ledger: ledger, Currency: "minor units"}
+		}
+		s.network = network
+	}
+	return s.network.Ledgers[ledger-1]
+}
+
+// formatAmount returns minor units of ledger as a decimal.
 func (s *session) formatAmount(ledger uint32, amount int64) string {
-	return money.Format(amount, int(s.network.Ledgers[ledger-1].DecimalPlaces))
+	return money.Format(amount, int(s.describeLedger(ledger).DecimalPlaces))
 }
 
 func (s *session) getCurrency(ledger uint32) string {
-	return s.network.Ledgers[ledger-1].Currency
+	return s.describeLedger(ledger).Currency
 }
 
 // ignoreInterrupt returns nil for a command that runs until the user stops it.

@@ -102,7 +102,7 @@ func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, 
 // writeStatementCSV frames the entries with rows for the two balances, so that
 // the file has one header and one shape.
 func writeStatementCSV(s *session, statement *pb.Statement) error {
-	ledger := s.network.Ledgers[statement.Ledger-1]
+	ledger := s.describeLedger(statement.Ledger)
 	decimalPlaces := int(ledger.DecimalPlaces)
 	writer := dayfile.NewWriter(s.command.OutOrStdout(), "participant", "ledger", "currency", "time", "kind", "counterparty",
 		"amount", "balance_change", "balance", "obligation_id", "cycle_id", "request_id")

@@ -34,6 +34,9 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 			return nil, result.Error
 		}
 		response.Accounts = append(response.Accounts, result.Account)
+		if result.Duplicate {
+			response.DuplicateLedgers = append(response.DuplicateLedgers, result.Account.GetLedger())
+		}
 	}
 	g.logAction(ctx, "participant configured", "request", request.String())
 	return response, nil
@@ -63,11 +66,12 @@ func (g *Gateway) PauseLedger(ctx context.Context, request *pb.PauseLedgerReques
 	command := &pb.SetPausedCommand{
 		RequestId: request.RequestId, Paused: request.Paused, LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
 	}
-	if result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}}); result.Error != nil {
+	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}})
+	if result.Error != nil {
 		return nil, result.Error
 	}
 	g.logAction(ctx, "ledger pause changed", "request", request.String())
-	return &pb.PauseLedgerResponse{}, nil
+	return &pb.PauseLedgerResponse{Duplicate: result.Duplicate}, nil
 }
 
 // InjectFault implements ClearingService.

@@ -90,14 +90,22 @@ func collectResults[Result interface{ GetIndex() uint64 }](ctx context.Context, 
 }
 
 // getOnlyResult turns the error of a call's single item into the call's error.
-func getOnlyResult[Result interface{ GetError() *pb.Error }](results []Result, err error) (none Result, _ error) {
+func getOnlyResult[Result interface {
+	GetError() *pb.Error
+	GetDuplicate() bool
+}](results []Result, err error) (none Result, _ error) {
 	if err != nil {
 		return none, err
 	}
-	if itemError := results[0].GetError(); itemError != nil {
-		return none, itemError
+	itemError := results[0].GetError()
+	if itemError == nil {
+		return results[0], nil
 	}
-	return results[0], nil
+	if results[0].GetDuplicate() {
+		// The call's error has no field for this, and its message may quote an outdated balance.
+		itemError.Message += " (a duplicate of an earlier request, whose answer this is)"
+	}
+	return none, itemError
 }
 
 func validateBatchSize(field string, count int) *pb.Error {

@@ -143,6 +143,8 @@ func (t *Tracker) handleReply(
 		if len(results) > 0 && int(results[0].Index) == index {
 			result, results = results[0], results[1:]
 		}
+		// The tracker's own resubmission is no duplicate to the client.
+		pending.isDuplicate = pending.isDuplicate || isFirstAttempt && result.GetDuplicate()
 		switch {
 		case err != nil && (err.Code == codeUnavailable || !isFirstAttempt):
 			t.requestCheckLocked(pending)
@@ -227,7 +229,7 @@ func (t *Tracker) answerLocked(pending *waiter, cycle *pb.Cycle, err *pb.Error, 
 func (t *Tracker) deliverResultLocked(pending *waiter, result *pb.SubmitResult, now time.Time) {
 	if t.removeWaiterLocked(pending) {
 		t.config.OnAnswered(now.Sub(pending.startedAt))
-		result.Index = pending.index
+		result.Index, result.Duplicate = pending.index, pending.isDuplicate
 		pending.receiver.AddResult(result)
 	}
 }

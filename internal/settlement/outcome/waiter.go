@@ -42,6 +42,8 @@ type waiter struct {
 	startedAt time.Time
 	// isAccepted is true once the shard has confirmed that the ID stands for this content.
 	isAccepted bool
+	// isDuplicate is true if the shard had the submission before this waiter sent it.
+	isDuplicate bool
 	// needsCheck is true if the shard's stream may never carry the outcome.
 	needsCheck bool
 	isAnswered bool
