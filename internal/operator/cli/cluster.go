@@ -13,5 +13,6 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterRotateCommand(),
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),
+		newClusterReapplyCommand(),
 	)
 }

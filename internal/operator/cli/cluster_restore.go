@@ -19,9 +19,10 @@ import (
 type restoreReport struct {
 	CapturedAt time.Time `json:"captured_at"`
 	// Loss is nil if no previous cluster was named.
-	Loss       *cluster.Loss `json:"loss,omitempty"`
-	LegsFile   string        `json:"legs_file,omitempty"`
-	WritesFile string        `json:"writes_file,omitempty"`
+	Loss     *cluster.Loss `json:"loss,omitempty"`
+	LegsFile string        `json:"legs_file,omitempty"`
+	// LossDirectory is the argument of "cluster reapply".
+	LossDirectory string `json:"loss_directory,omitempty"`
 	// Directory is empty unless the cluster was restored.
 	Directory string `json:"directory,omitempty"`
 }
@@ -39,6 +40,7 @@ func newClusterRestoreCommand() *cobra.Command {
 Everything that followed the backup is lost, settled cycles included. Without
 --accept-loss, the command only reports that loss. With --previous, it reads the
 ledgers that survive and lists each claimed leg and each write that the restore undoes.
+"cervane cluster reapply" then repeats those writes on the new cluster.
 
 The new cluster has new credentials, and its ledgers move no money until
 "cervane ledger resume all". It is local unless --hosts is given.`,
@@ -47,7 +49,8 @@ The new cluster has new credentials, and its ledgers move no money until
 	}
 	deployment := addDeploymentFlags(command)
 	command.Flags().StringVar(&previousCluster, "previous", "", "cluster `file` of the cluster that was backed up")
-	command.Flags().StringVar(&outputDirectory, "output", "restore-loss", "`directory` for legs.csv and writes.csv, which list the loss")
+	command.Flags().StringVar(&outputDirectory, "output", "restore-loss",
+		"new `directory` for the lists of lost legs and writes")
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "restore, and lose what followed the backup")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		backup, err := cluster.OpenBackup(arguments[0])
@@ -77,32 +80,43 @@ The new cluster has new credentials, and its ledgers move no money until
 	return command
 }
 
-func (r *restoreReport) measureLoss(command *cobra.Command, backup *cluster.Backup, previousCluster, outputDirectory string) error {
+func (r *restoreReport) measureLoss(
+	command *cobra.Command, backup *cluster.Backup, previousCluster, outputDirectory string,
+) error {
 	previous, err := cluster.Open(previousCluster)
 	if err != nil {
 		return err
 	}
 	defer previous.Close()
 	r.LegsFile = filepath.Join(outputDirectory, dayfile.LegsFile)
-	r.WritesFile = filepath.Join(outputDirectory, dayfile.WritesFile)
+	r.LossDirectory = outputDirectory
 	loss, err := previous.WriteLossReport(command.Context(), backup, outputDirectory)
 	r.Loss = &loss
 	return err
 }
 
 func (r restoreReport) writeText(writer io.Writer) {
-	fmt.Fprintf(writer, "The backup ends at %s. A restore undoes every later write and settled cycle.\n", r.CapturedAt.Format(time.RFC3339))
+	fmt.Fprintf(writer, "The backup ends at %s. A restore undoes every later write and settled cycle.\n",
+		r.CapturedAt.Format(time.RFC3339))
 	if r.Loss == nil {
 		fmt.Fprintln(writer, "The size of that loss is unknown. If any ledger survives, measure it with --previous.")
 	} else {
 		fmt.Fprintf(writer, "Since then, the previous cluster has claimed %d legs (listed in %s) and made %d other changes (%s).\n",
-			r.Loss.ClaimedLegCount, r.LegsFile, r.Loss.OtherChangeCount, r.WritesFile)
-		for _, ledger := range slices.Sorted(maps.Keys(r.Loss.UnreadLedgers)) {
-			fmt.Fprintf(writer, "The loss on ledger %d is not fully known: %s.\n", ledger, r.Loss.UnreadLedgers[ledger])
-		}
+			r.Loss.ClaimedLegCount, r.LegsFile, r.Loss.OtherChangeCount, r.LossDirectory)
+		writeUnknownLoss(writer, *r.Loss)
 	}
 	if r.Directory != "" {
 		fmt.Fprintf(writer, "Restored into %s, with every ledger paused. Stop the previous cluster, start this one,\n"+
-			"and reconcile. No money moves until you run \"cervane ledger resume all\".\n", r.Directory)
+			"and run \"cervane cluster reapply\". No cycle settles until you run \"cervane ledger resume all\".\n",
+			r.Directory)
+	}
+}
+
+func writeUnknownLoss(writer io.Writer, loss cluster.Loss) {
+	for _, ledger := range slices.Sorted(maps.Keys(loss.UnreadLedgers)) {
+		fmt.Fprintf(writer, "The loss on ledger %d is not fully known: %s.\n", ledger, loss.UnreadLedgers[ledger])
+	}
+	if loss.UnreadRegistry != "" {
+		fmt.Fprintf(writer, "The loss in the registry of members is not fully known: %s.\n", loss.UnreadRegistry)
 	}
 }

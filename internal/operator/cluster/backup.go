@@ -69,7 +69,8 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		if described.Settings, err = a.GetStoredSettings(ctx); err != nil {
 			return err
 		}
-		return errors.Join(described.Save(filepath.Join(staging, config.ClusterFileName)), job.manifest.saveFile(staging))
+		return errors.Join(described.Save(filepath.Join(staging, config.ClusterFileName)),
+			saveJSON(filepath.Join(staging, manifestFileName), job.manifest))
 	})
 }
 
@@ -109,7 +110,8 @@ func (j *backupJob) leasePause(ctx context.Context, duration time.Duration) erro
 	var group errgroup.Group
 	for index := range uint32(j.ledgerCount) {
 		group.Go(func() error {
-			request := &pb.PauseLedgerRequest{RequestId: "backup-" + rand.Text(), Ledger: index + 1, Paused: true, LeaseMs: new(duration.Milliseconds())}
+			request := &pb.PauseLedgerRequest{RequestId: "backup-" + rand.Text(), Ledger: index + 1, Paused: true,
+				LeaseMs: new(duration.Milliseconds())}
 			if _, err := j.api.PauseLedger(ctx, request); err != nil {
 				return fmt.Errorf("set the pause of ledger %d to %s: %w", request.Ledger, duration, err)
 			}
@@ -201,7 +203,9 @@ func countOpenLegs(status *pb.LedgerStatus) uint64 {
 }
 
 // exportSnapshot calls onCaptured with the first bytes, which prove that the snapshot is fixed.
-func exportSnapshot(ctx context.Context, group *replica.Client, directory string, entry *GroupSnapshot, onCaptured func()) error {
+func exportSnapshot(
+	ctx context.Context, group *replica.Client, directory string, entry *GroupSnapshot, onCaptured func(),
+) error {
 	file, err := os.OpenFile(entry.getPath(directory), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

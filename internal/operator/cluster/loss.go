@@ -25,22 +25,26 @@ var errEndOfRead = errors.New("reached the last record to read")
 // Loss is what the previous cluster did after a backup, and a restore would undo.
 type Loss struct {
 	ClaimedLegCount int `json:"claimed_leg_count"`
-	// OtherChangeCount counts the writes: postings, amendments, cancellations,
-	// deposits, withdrawals, transfers and account changes.
+	// OtherChangeCount counts the writes of every kind.
 	OtherChangeCount int `json:"other_change_count"`
 	// UnreadLedgers maps each ledger whose loss is not fully known to the cause.
 	UnreadLedgers map[uint32]string `json:"unread_ledgers"`
+	// UnreadRegistry is the cause if only the members with a lost account are known.
+	UnreadRegistry string `json:"unread_registry,omitempty"`
+
+	// openedNames lists the accounts that were opened after the backup.
+	openedNames []string
 }
 
-// LostEvent is a claimed leg or a write that a restore would undo.
+// LostEvent is either a claimed leg or a write that a restore would undo.
 type LostEvent struct {
 	Ledger uint32
-	Cursor uint64
-	*pb.LedgerEvent
+	Leg    *pb.LegEvent
+	Write  *LostWrite
 }
 
-// MeasureLoss reads the events that followed a backup from each ledger that
-// survives, and passes each claimed leg and each write to visit, in order.
+// MeasureLoss reads the journal that followed a backup from each ledger that
+// survives, and passes its claimed legs and its writes to visit, each in order.
 func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(LostEvent)) (Loss, error) {
 	if backup.ClusterID != a.Config.ID {
 		return Loss{}, fmt.Errorf("the backup has cluster_id=%s, but %s has cluster_id=%s",
@@ -52,29 +56,19 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 		if err != nil {
 			return loss, err
 		}
-		err = a.readEvents(ctx, ledger.ID, backupCursor, func(cursor uint64, event *pb.LedgerEvent) {
-			switch kind := event.Kind.(type) {
-			case *pb.LedgerEvent_Paused:
-				return // Every restored ledger is paused.
-			case *pb.LedgerEvent_Account:
-				// The ledger itself records a missed lock. Any write clears that flag.
-				if kind.Account.GetLockRecord().GetUnresponsive() {
-					return
-				}
-				loss.OtherChangeCount++
-			case *pb.LedgerEvent_Leg:
-				if kind.Leg.Status.GetState() != pb.LegState_LEG_STATE_CLAIMED {
-					return
-				}
+		collector := newWriteCollector(backupCursor, func(event LostEvent) {
+			if event.Leg != nil {
 				loss.ClaimedLegCount++
-			default:
+			} else {
 				loss.OtherChangeCount++
 			}
-			visit(LostEvent{Ledger: ledger.ID, Cursor: cursor, LedgerEvent: event})
+			visit(event)
 		})
-		if err != nil {
+		if err := a.readJournal(ctx, ledger.ID, collector); err != nil {
 			loss.UnreadLedgers[ledger.ID] = err.Error()
 		}
+		collector.finishWrites()
+		loss.openedNames = append(loss.openedNames, collector.openedNames...)
 	}
 	return loss, ctx.Err()
 }
@@ -98,9 +92,10 @@ func (b *Backup) readSnapshotIndex(ledger uint32) (uint64, error) {
 	return index, nil
 }
 
-// readEvents visits a ledger's events from afterCursor to its current end. If the
-// oldest of them have expired, it visits the others before it reports that.
-func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor uint64, visit func(uint64, *pb.LedgerEvent)) error {
+// readJournal passes a ledger's batches from the backup's cursor to its current end to collector.
+// If the oldest of them have expired, it passes the others before it reports that.
+func (a *Access) readJournal(ctx context.Context, ledgerID uint32, collector *writeCollector) error {
+	afterCursor := collector.backupCursor
 	ledger := a.NewGroupClient(config.RoleLedger, ledgerID)
 	defer ledger.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,31 +108,33 @@ func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor ui
 	}
 	// The snapshot's index may be that of a new leader's first entry, which a ledger does not see.
 	if status.Cursor+1 < afterCursor {
-		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data", status.Cursor, afterCursor)
+		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data",
+			status.Cursor, afterCursor)
 	}
 	names := journal.NewNameCache(ledgerID, ledger.QueryLinearizable)
 	var expiryErr error
 	for {
-		err := ledger.Subscribe(ctx, machine.StreamEvents, afterCursor, func(cursor uint64, _ int64, record []byte) error {
-			silence.Reset(silenceTimeout)
-			batch, err := names.BuildEvents(ctx, cursor, record)
-			if err != nil {
-				return err
-			}
-			for _, event := range batch.Events {
-				visit(cursor, event)
-			}
-			if afterCursor = cursor; cursor >= status.Cursor {
-				return errEndOfRead
-			}
-			return nil
-		})
+		err := ledger.Subscribe(ctx, machine.StreamEvents, afterCursor,
+			func(cursor uint64, _ int64, record []byte) error {
+				silence.Reset(silenceTimeout)
+				if err := names.PrepareRenderer(ctx, &collector.renderer, record); err != nil {
+					return err
+				}
+				if err := collector.collectBatch(cursor, record); err != nil {
+					return err
+				}
+				if afterCursor = cursor; cursor >= status.Cursor {
+					return errEndOfRead
+				}
+				return nil
+			})
 		if errors.Is(err, errEndOfRead) {
 			return expiryErr
 		} else if !errors.Is(err, machine.ErrCursorExpired) || afterCursor >= status.Cursor {
 			return err
 		}
-		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor, func() { silence.Reset(silenceTimeout) })
+		afterCursor = findRetainedCursor(ctx, ledger, afterCursor+1, status.Cursor,
+			func() { silence.Reset(silenceTimeout) })
 		expiryErr = fmt.Errorf("its events up to cursor=%d are older than history_retention", afterCursor)
 	}
 }
@@ -146,7 +143,8 @@ func (a *Access) readEvents(ctx context.Context, ledgerID uint32, afterCursor ui
 func findRetainedCursor(ctx context.Context, ledger *replica.Client, low, high uint64, onAnswer func()) uint64 {
 	for low < high {
 		probe := low + (high-low)/2
-		err := ledger.Subscribe(ctx, machine.StreamEvents, probe, func(uint64, int64, []byte) error { return errEndOfRead })
+		err := ledger.Subscribe(ctx, machine.StreamEvents, probe,
+			func(uint64, int64, []byte) error { return errEndOfRead })
 		if onAnswer(); errors.Is(err, machine.ErrCursorExpired) {
 			low = probe + 1
 		} else {

@@ -4,84 +4,84 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
+	"github.com/cervane/cervane/internal/base/atomicfile"
 	"github.com/cervane/cervane/internal/operator/dayfile"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-var obligationKinds = map[pb.ObligationAction]string{
-	pb.ObligationAction_OBLIGATION_ACTION_POSTED:    "post",
-	pb.ObligationAction_OBLIGATION_ACTION_AMENDED:   "amend",
-	pb.ObligationAction_OBLIGATION_ACTION_CANCELLED: "cancel",
-	pb.ObligationAction_OBLIGATION_ACTION_PAID:      "pay",
-	pb.ObligationAction_OBLIGATION_ACTION_HELD:      "hold",
-	pb.ObligationAction_OBLIGATION_ACTION_RELEASED:  "release",
+const (
+	lossFileName      = "loss.json"
+	lossReportVersion = 1
+)
+
+// lossReport is the content of loss.json, which describes the directory that WriteLossReport fills.
+type lossReport struct {
+	Version int `json:"version"`
+	// ClusterID and CapturedAt identify the backup.
+	ClusterID  string    `json:"cluster_id"`
+	CapturedAt time.Time `json:"captured_at"`
+	Loss
+	// WriteCounts has the number of lines in each ledger's file, so that a truncated file is noticed.
+	WriteCounts map[uint32]int `json:"write_counts"`
+	// Settings lists the previous cluster's settings as "KEY=VALUE".
+	Settings []string     `json:"settings"`
+	Registry registryLoss `json:"registry"`
 }
 
-// WriteLossReport lists the result of MeasureLoss in directory: the claimed legs
-// in legs.csv, and every other event in writes.csv.
+// WriteLossReport stores the result of MeasureLoss in a directory that is empty or absent: the
+// claimed legs in legs.csv, each ledger's writes in ledger-N.jsonl, and the rest in loss.json.
 func (a *Access) WriteLossReport(ctx context.Context, backup *Backup, directory string) (Loss, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return Loss{}, err
+	report := lossReport{
+		Version: lossReportVersion, ClusterID: backup.ClusterID, CapturedAt: backup.CapturedAt,
+		Settings: a.Config.Settings.ListStoredValues(),
 	}
-	// An earlier report may come from ledgers that have been lost since.
-	for _, name := range []string{dayfile.LegsFile, dayfile.WritesFile} {
-		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
-			return Loss{}, fmt.Errorf("%s exists; choose another --output directory", filepath.Join(directory, name))
+	// An earlier report is never replaced, because it may come from ledgers that have been lost since.
+	err := atomicfile.CreateDirectory(directory, lossFileName, func(staging string) error {
+		if err := a.writeLedgerLoss(ctx, backup, staging, &report); err != nil {
+			return err
 		}
-	}
+		if err := a.measureRegistryLoss(ctx, backup, staging, &report); err != nil {
+			return err
+		}
+		return saveJSON(filepath.Join(staging, lossFileName), report)
+	})
+	return report.Loss, err
+}
+
+func (a *Access) writeLedgerLoss(ctx context.Context, backup *Backup, directory string, report *lossReport) error {
 	var format dayfile.Format
 	for _, ledger := range a.Config.Settings.GetLedgers() {
 		format.DecimalPlaces = append(format.DecimalPlaces, ledger.Decimals)
 	}
 	legsFile, err := format.CreateLegFile(directory)
 	if err != nil {
-		return Loss{}, err
+		return err
 	}
-	writesFile, err := format.CreateWriteFile(directory)
-	if err != nil {
-		return Loss{}, errors.Join(err, legsFile.Close())
-	}
-	loss, err := a.MeasureLoss(ctx, backup, func(event LostEvent) {
-		if leg := event.GetLeg(); leg != nil {
-			writeClaimedLeg(legsFile, leg)
+	writeFiles := lostWriteFiles{directory: directory, writeCounts: map[uint32]int{}}
+	report.Loss, err = a.MeasureLoss(ctx, backup, func(event LostEvent) {
+		if event.Leg != nil {
+			writeClaimedLeg(legsFile, event.Leg)
 		} else {
-			writesFile.Write(describeWrite(event))
+			writeFiles.appendWrite(event.Ledger, event.Write)
 		}
 	})
-	return loss, errors.Join(err, legsFile.Close(), writesFile.Close())
+	report.WriteCounts = writeFiles.writeCounts
+	return errors.Join(err, legsFile.Close(), writeFiles.closeFile())
 }
 
-// describeWrite names a kind that it does not know after the event's field, so that none is omitted.
-func describeWrite(event LostEvent) dayfile.WriteRow {
-	// The event was decoded from the wire, so its strings are valid.
-	encoded, _ := protojson.Marshal(event.LedgerEvent)
-	row := dayfile.WriteRow{Ledger: event.Ledger, Cursor: event.Cursor, TimeMS: event.TimeMs, Event: string(encoded)}
-	row.Participant, row.Counterparty = event.GetParties()
-	message := event.ProtoReflect()
-	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")); field != nil {
-		row.Kind = string(field.Name())
+func loadLossReport(directory string) (*lossReport, error) {
+	path, report := filepath.Join(directory, lossFileName), &lossReport{}
+	if err := loadJSON(path, report); err != nil {
+		return nil, fmt.Errorf(`%w; expected the --output of "cervane cluster restore --previous"`, err)
 	}
-	switch kind := event.Kind.(type) {
-	case *pb.LedgerEvent_Obligation:
-		if name, isKnown := obligationKinds[kind.Obligation.Action]; isKnown {
-			row.Kind = name
-		}
-		row.ID, row.Amount = kind.Obligation.Obligation.Id, &kind.Obligation.Obligation.Amount
-	case *pb.LedgerEvent_Transfer:
-		row.ID, row.Amount = kind.Transfer.RequestId, &kind.Transfer.Amount
-		if kind.Transfer.Payer == swap.Issuer {
-			row.Kind, row.Participant, row.Counterparty = "deposit", kind.Transfer.Payee, ""
-		} else if kind.Transfer.Payee == swap.Issuer {
-			row.Kind, row.Counterparty = "withdrawal", ""
-		}
+	if report.Version != lossReportVersion {
+		return nil, fmt.Errorf("%s: version=%d: expected %d", path, report.Version, lossReportVersion)
 	}
-	return row
+	return report, nil
 }
 
 func writeClaimedLeg(legsFile *dayfile.File[dayfile.LegRow], event *pb.LegEvent) {

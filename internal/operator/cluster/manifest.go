@@ -15,6 +15,8 @@ import (
 const (
 	manifestFileName = "backup.json"
 	manifestVersion  = 2
+	// originFileName is a copy of the manifest in the directory of a restored cluster.
+	originFileName = "restored-from.json"
 )
 
 // Manifest describes a backup: one snapshot of each group, with no leg open in any.
@@ -57,12 +59,23 @@ func newManifest(cluster *config.Cluster) *Manifest {
 	return manifest
 }
 
-func (m *Manifest) saveFile(directory string) error {
-	content, err := json.MarshalIndent(m, "", "  ")
+func saveJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
+	return atomicfile.Write(path, append(content, '\n'))
+}
+
+func loadJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // Backup is a directory that CreateBackup wrote.
@@ -74,14 +87,9 @@ type Backup struct {
 
 // OpenBackup reads a backup's manifest and settings. Restore verifies the snapshots.
 func OpenBackup(directory string) (*Backup, error) {
-	path := filepath.Join(directory, manifestFileName)
-	content, err := os.ReadFile(path)
-	if err != nil {
+	path, backup := filepath.Join(directory, manifestFileName), &Backup{directory: directory}
+	if err := loadJSON(path, &backup.Manifest); err != nil {
 		return nil, err
-	}
-	backup := &Backup{directory: directory}
-	if err := json.Unmarshal(content, &backup.Manifest); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if backup.Version < 1 || backup.Version > manifestVersion {
 		return nil, fmt.Errorf("%s: version=%d: expected 1 to %d", path, backup.Version, manifestVersion)

@@ -94,7 +94,7 @@ func TestRestoreAccountsForEverySettledLeg(t *testing.T) {
 
 	original.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/3"})
 	undoneCounts := map[string]int64{}
-	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) { undoneCounts[event.GetLeg().Leg.Payer]++ })
+	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) { undoneCounts[event.Leg.Leg.Payer]++ })
 	if err != nil || len(loss.UnreadLedgers) != 1 || loss.UnreadLedgers[3] == "" || loss.ClaimedLegCount == 0 {
 		t.Fatalf("MeasureLoss = %+v, %v; expected claimed legs, and only ledger 3 unread", loss, err)
 	}

@@ -56,11 +56,17 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 		if err != nil {
 			return err
 		}
+		if err := saveJSON(filepath.Join(staging, originFileName), b.Manifest); err != nil {
+			return err
+		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for _, node := range cluster.Nodes {
 			if node.ID.Role.IsReplicated() {
-				group.Go(func() error { return b.restoreMember(ctx, node.ID, layout.getRestoredData(node), firstIndex) })
+				group.Go(func() error {
+					return b.restoreMember(ctx, node.ID, layout.getRestoredData(node),
+						firstIndex)
+				})
 			}
 		}
 		return group.Wait()
@@ -87,12 +93,15 @@ func (l layout) getRestoredData(node config.Node) string {
 	return l.getNodePath(node.ID, dataDirectoryName)
 }
 
-func (b *Backup) restoreMember(ctx context.Context, id config.NodeID, dataDirectory string, firstIndex uint64) (err error) {
+func (b *Backup) restoreMember(
+	ctx context.Context, id config.NodeID, dataDirectory string, firstIndex uint64) (err error,
+) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// OpenBackup has checked that every group is listed.
-	entry := b.Groups[slices.IndexFunc(b.Groups, func(entry GroupSnapshot) bool { return entry.Group == id.GetGroupName() })]
+	entry := b.Groups[slices.IndexFunc(b.Groups,
+		func(entry GroupSnapshot) bool { return entry.Group == id.GetGroupName() })]
 	file, err := os.Open(entry.getPath(b.directory))
 	if err != nil {
 		return err

@@ -2,10 +2,8 @@ package cluster_test
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -214,74 +212,31 @@ func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
 	}
 }
 
-// readLossReport returns the columns from kind to amount of each row of writes.csv.
-func readLossReport(t *testing.T, started *clustertest.Cluster, backup *cluster.Backup) (loss cluster.Loss, rows []string) {
+func waitUntilExpired(t *testing.T, api *client.Client, afterCursor uint64) {
 	t.Helper()
-	directory := t.TempDir()
-	loss, err := started.WriteLossReport(t.Context(), backup, directory)
-	requireNoError(t, err)
-	file, err := os.Open(filepath.Join(directory, "writes.csv"))
-	requireNoError(t, err)
-	defer file.Close()
-	records, err := csv.NewReader(file).ReadAll()
-	requireNoError(t, err)
-	for _, record := range records[1:] {
-		row := strings.Join(record[3:8], ",")
-		for _, setting := range []string{"selfLocking", "suspended"} {
-			if strings.Contains(record[8], setting) {
-				row += " " + setting
-			}
+	clustertest.WaitUntil(t, func() error {
+		_, err := readTransferIDs(t.Context(), api, false, afterCursor, 0)
+		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+			return errors.Join(fmt.Errorf("the event after cursor=%d has not expired", afterCursor), err)
 		}
-		rows = append(rows, row)
-	}
-	return loss, rows
-}
-
-func TestLossReportListsEveryWrite(t *testing.T) {
-	started := clustertest.Start(t, minimalProfile...)
-	api, ctx := started.NewOperatorClient(), t.Context()
-	depositFunds(t, api, "bob", "kept")
-	backup, _ := createBackup(t, started)
-	requireResult := func(_ any, err error) { requireNoError(t, err) }
-	depositFunds(t, api, "alice", "d")
-	requireResult(api.Withdraw(ctx, newFundsRequest("alice", "w", 200)))
-	requireResult(api.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 300, RequestId: "t"}))
-	requireResult(api.PostObligation(ctx, &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Creditor: "bob", Id: "o", Amount: 400}))
-	requireResult(api.AmendObligation(ctx, &pb.AmendObligationRequest{Ledger: 1, Debtor: "alice", Id: "o", Amount: 500, RequestId: "a"}))
-	requireResult(api.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Debtor: "alice", Id: "o", RequestId: "c"}))
-	requireResult(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "m", Participant: "alice", SelfLocking: new(true)}))
-	requireResult(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "s", Participant: "bob", Suspended: new(true)}))
-
-	expected := []string{
-		"deposit,d,alice,,10.00", "withdrawal,w,alice,,2.00", "transfer,t,alice,bob,3.00",
-		"post,o,alice,bob,4.00", "amend,o,alice,bob,5.00", "cancel,o,alice,bob,0.00",
-		"account,,alice,, selfLocking", "account,,bob,, suspended",
-	}
-	loss, rows := readLossReport(t, started, backup)
-	if !slices.Equal(rows, expected) || loss.OtherChangeCount != len(expected) || len(loss.UnreadLedgers) > 0 {
-		t.Errorf("loss = %+v with rows %q, expected %q", loss, rows, expected)
-	}
+		return nil
+	})
 }
 
 func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
-	waitUntilExpired := func(api *client.Client, afterCursor uint64) {
-		clustertest.WaitUntil(t, func() error {
-			_, err := readTransferIDs(t.Context(), api, false, afterCursor, 0)
-			if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
-				return errors.Join(fmt.Errorf("the event after cursor=%d has not expired", afterCursor), err)
-			}
-			return nil
-		})
-	}
 	original := clustertest.Start(t, shortRetentionProfile...)
 	api := original.NewOperatorClient()
 	keptCursor := depositFunds(t, api, "alice", "kept")
 	backup, _ := createBackup(t, original)
-	waitUntilExpired(api, depositFunds(t, api, "alice", "expired")-1)
+	waitUntilExpired(t, api, depositFunds(t, api, "alice", "expired")-1)
 	depositFunds(t, api, "alice", "lost")
-	loss, rows := readLossReport(t, original, backup)
-	if !slices.Equal(rows, []string{"deposit,lost,alice,,10.00"}) || !strings.Contains(loss.UnreadLedgers[1], "history_retention") {
-		t.Errorf("loss = %+v with rows %q, expected the retained deposit and a report of the expired events", loss, rows)
+	var lostIDs []string
+	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) {
+		lostIDs = append(lostIDs, event.Write.Command.GetTransfer().GetRequestId())
+	})
+	requireNoError(t, err)
+	if !slices.Equal(lostIDs, []string{"lost"}) || !strings.Contains(loss.UnreadLedgers[1], "history_retention") {
+		t.Errorf("loss = %+v with IDs %q, expected the retained deposit and a report of the expired events", loss, lostIDs)
 	}
 	original.Kill()
 
@@ -289,7 +244,7 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 	_, api = restoreBackup(t, backup, shortRetentionProfile)
 	resumeLedger(t, api, "resume")
 	requireTransferIDs(t, api, 0, keptCursor, "kept")
-	waitUntilExpired(api, keptCursor-1)
+	waitUntilExpired(t, api, keptCursor-1)
 	if elapsed := time.Since(startTime); elapsed < 6*time.Second {
 		t.Errorf("the backup's history expired %s after the restore, expected history_retention=6s or more", elapsed)
 	}

@@ -21,10 +21,11 @@ type Reader struct {
 	TimeMS       int64
 	Actor        Actor
 
-	records, body   decoder
-	prefix          string
-	schedule        schedule
-	allocationCount int
+	records, body    decoder
+	prefix           string
+	schedule         schedule
+	allocationCount  int
+	includesRequests bool
 }
 
 // Reset moves to the start of batch. An empty batch, as in a heartbeat, has no records.
@@ -71,8 +72,10 @@ func (r *Reader) ReadRecord() bool {
 		case KindPaused:
 			r.Payer, r.Payee = NoAccount, NoAccount
 		default:
-			r.readSharedValues()
-			continue
+			if r.readSharedValues(); !r.includesRequests || r.Kind != kindActor || !body.hasMore() {
+				continue
+			}
+			r.Kind, r.Payer, r.Payee = KindRequest, NoAccount, NoAccount
 		}
 		return !d.isMalformed() && !body.isMalformed()
 	}

@@ -119,6 +119,9 @@ func (l *Ledger) applyOnce(
 			l.history.PutID(key, machine.IDRecord{Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode())})
 			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
 		}
+		if result.Error == nil && l.version >= 3 {
+			l.journal.AddRequest(command)
+		}
 		return result
 	}
 	if record.Digest != digest {

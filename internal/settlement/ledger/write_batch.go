@@ -10,7 +10,8 @@ import (
 // the results that say more than that the write was accepted.
 func (l *Ledger) applyWriteBatch(request machine.Request) *pb.LedgerResponse {
 	response := &pb.LedgerResponse{}
-	if request.Caller != machine.RoleGateway {
+	// The admin repeats the writes that a restore has undone.
+	if request.Caller != machine.RoleGateway && (request.Caller != machine.RoleAdmin || l.version < 3) {
 		response.Results = append(response.Results,
 			newRejection(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not send writes", request.Caller))
 		return response

@@ -1,0 +1,185 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// WriteCounts counts the lost writes of one kind by their result.
+type WriteCounts struct {
+	Applied int `json:"applied"`
+	// Duplicate counts those that the cluster already had.
+	Duplicate int `json:"duplicate"`
+	Rejected  int `json:"rejected"`
+}
+
+// RejectedWrite is a lost write that was not applied. Its ID stays unused.
+type RejectedWrite struct {
+	File string `json:"file"`
+	// Line is 0 for a change of the registry, and for a whole file.
+	Line  int    `json:"line,omitempty"`
+	Kind  string `json:"kind"`
+	Cause string `json:"cause"`
+}
+
+// ReapplyResult is what ReapplyWrites did, or in a dry run would do.
+type ReapplyResult struct {
+	Loss         Loss                   `json:"loss"`
+	CountsByKind map[string]WriteCounts `json:"counts_by_kind"`
+	Rejected     []RejectedWrite        `json:"rejected"`
+	// DifferingSettings lists the previous cluster's settings that this one does not have, as "KEY=VALUE".
+	DifferingSettings []string `json:"differing_settings"`
+}
+
+func (r *ReapplyResult) addCounts(kind string, added WriteCounts) {
+	if r.CountsByKind == nil {
+		r.CountsByKind = map[string]WriteCounts{}
+	}
+	counts := r.CountsByKind[kind]
+	r.CountsByKind[kind] = WriteCounts{
+		Applied: counts.Applied + added.Applied, Duplicate: counts.Duplicate + added.Duplicate,
+		Rejected: counts.Rejected + added.Rejected,
+	}
+}
+
+func (r *ReapplyResult) addResult(write RejectedWrite, isDuplicate bool, rejection *pb.Error) {
+	switch {
+	case rejection != nil:
+		write.Cause = rejection.Message
+		r.Rejected = append(r.Rejected, write)
+		r.addCounts(write.Kind, WriteCounts{Rejected: 1})
+	case isDuplicate:
+		r.addCounts(write.Kind, WriteCounts{Duplicate: 1})
+	default:
+		r.addCounts(write.Kind, WriteCounts{Applied: 1})
+	}
+}
+
+func (r *ReapplyResult) addWrite(path string, lineNumber int, command *pb.LedgerCommand, result *pb.LedgerResult) {
+	kind, _ := getCommandKind(command)
+	if command.GetTransfer().GetPayer() == swap.Issuer {
+		kind = "deposit"
+	} else if command.GetTransfer().GetPayee() == swap.Issuer {
+		kind = "withdrawal"
+	}
+	r.addResult(RejectedWrite{File: path, Line: lineNumber, Kind: kind}, result.Duplicate, result.Error)
+}
+
+// ReapplyWrites repeats the writes that WriteLossReport stored in directory, on the cluster that was
+// restored from the same backup. Each ledger's writes keep their order and their IDs, so repeating the
+// call, or a client's own retry, applies none twice. Nothing is sent before every file has been checked.
+func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun bool) (*ReapplyResult, error) {
+	report, err := loadLossReport(directory)
+	if err != nil {
+		return nil, err
+	}
+	result := &ReapplyResult{Loss: report.Loss}
+	if err := a.checkOrigin(report); err != nil {
+		return nil, err
+	}
+	presentIDs, err := a.compareSettings(ctx, report, directory, result)
+	if err != nil {
+		return nil, err
+	}
+	var ledgers []*ledgerReapplication
+	for _, id := range presentIDs {
+		group := a.NewGroupClient(config.RoleLedger, id)
+		defer group.Close()
+		ledgers = append(ledgers, &ledgerReapplication{
+			config: ledger.Config{ID: id, LedgerCount: a.Config.Settings.LedgerCount, ClusterID: a.Config.ID},
+			group:  group, directory: directory, writeCount: report.WriteCounts[id],
+		})
+	}
+	// A simulation holds a whole ledger in memory.
+	if err := runOnLedgers(ctx, ledgers, min(runtime.GOMAXPROCS(0), 4),
+		(*ledgerReapplication).simulateWrites); err != nil {
+		return nil, fmt.Errorf("%w; nothing was applied", err)
+	}
+	err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), isDryRun, result)
+	if err == nil && !isDryRun {
+		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).submitWrites)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; repeat the command to continue", err)
+	}
+	for _, reapplied := range ledgers {
+		result.Rejected = append(result.Rejected, reapplied.result.Rejected...)
+		for kind, counts := range reapplied.result.CountsByKind {
+			result.addCounts(kind, counts)
+		}
+	}
+	return result, nil
+}
+
+func runOnLedgers(
+	ctx context.Context, ledgers []*ledgerReapplication, limit int,
+	run func(*ledgerReapplication, context.Context) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, reapplied := range ledgers {
+		group.Go(func() error { return run(reapplied, ctx) })
+	}
+	return group.Wait()
+}
+
+// checkOrigin keeps the report's deposits out of any cluster but those restored from its backup.
+func (a *Access) checkOrigin(report *lossReport) error {
+	var origin Manifest
+	err := loadJSON(filepath.Join(a.layout.getDirectory(), originFileName), &origin)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if origin.ClusterID != report.ClusterID || !origin.CapturedAt.Equal(report.CapturedAt) {
+		return fmt.Errorf("%s was not restored from the backup with cluster_id=%s and captured_at=%s; "+
+			"name the restored cluster with --cluster", a.ClusterFile, report.ClusterID,
+			report.CapturedAt.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// compareSettings lists the previous cluster's other settings, and returns the ledgers whose writes can be applied.
+// A ledger that was added after the backup follows in a later run, so that it inherits the reapplied controls.
+func (a *Access) compareSettings(
+	ctx context.Context, report *lossReport, directory string, result *ReapplyResult,
+) (presentIDs []uint32, err error) {
+	stored, err := a.GetStoredSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := stored.WithStoredValues(report.Settings)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", lossFileName, err)
+	}
+	result.DifferingSettings = subtractNames(report.Settings, stored.ListStoredValues())
+	for _, id := range slices.Sorted(maps.Keys(report.WriteCounts)) {
+		expected, actual := previous.GetLedger(id), stored.GetLedger(id)
+		if int(id) <= stored.LedgerCount && actual.Currency == expected.Currency &&
+			actual.Decimals == expected.Decimals {
+			presentIDs = append(presentIDs, id)
+			continue
+		}
+		const kind = "write on an added ledger"
+		result.addCounts(kind, WriteCounts{Rejected: report.WriteCounts[id]})
+		result.Rejected = append(result.Rejected, RejectedWrite{
+			File: getLostWritesPath(directory, id), Kind: kind,
+			Cause: fmt.Sprintf(`there is no ledger %d with currency=%s and decimals=%d; after this command, `+
+				`run "cervane cluster add ledger"`, id, expected.Currency, expected.Decimals),
+		})
+	}
+	return presentIDs, nil
+}

@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
+const reapplyBatchSize = 2000
+
+var reapplyActor = wire.Actor{Subject: auth.AdminID.String()}
+
+// ledgerReapplication repeats the lost writes of one ledger.
+//
+// A ledger's rejection uses up the write's ID. So the writes first run on a copy of the
+// ledger, and those that it rejects are not sent: a later run can still apply them.
+type ledgerReapplication struct {
+	config     ledger.Config
+	group      *replica.Client
+	directory  string
+	writeCount int
+	// resumeCommand is nil unless the ledger's payments are still suspended.
+	resumeCommand *pb.LedgerCommand
+	// isNew is indexed by line number less one, and is true for each write that the copy has applied.
+	isNew  []bool
+	result ReapplyResult
+}
+
+func (r *ledgerReapplication) getPath() string { return getLostWritesPath(r.directory, r.config.ID) }
+
+// simulateWrites runs the writes on a copy of the ledger's present state.
+func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
+	status, err := getLedgerStatus(ctx, r.group)
+	if err != nil {
+		return err
+	}
+	if status.PaymentsSuspended {
+		resume := &pb.SetPausedCommand{RequestId: "reapply-" + rand.Text(), Paused: true, ResumePayments: true}
+		r.resumeCommand = &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: resume}}
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(r.group.ExportSnapshot(ctx, writer)) }()
+	state, groupName := ledger.New(r.config), config.NodeID{Role: config.RoleLedger, Group: r.config.ID}.GetGroupName()
+	return withSnapshotCopy(reader, groupName, r.directory, state, func(copied snapshotCopy) error {
+		execute := func(command *pb.LedgerCommand) (*pb.LedgerResult, error) {
+			return copied.executeCommand(state, command)
+		}
+		if r.resumeCommand != nil {
+			if _, err := execute(r.resumeCommand); err != nil {
+				return err
+			}
+		}
+		return r.classifyWrites(ctx, execute)
+	})
+}
+
+// classifyWrites also rejects what follows a rejected write of the same obligation. Otherwise a
+// cancellation would write off the part that a rejected payment should have settled.
+func (r *ledgerReapplication) classifyWrites(
+	ctx context.Context, execute func(*pb.LedgerCommand) (*pb.LedgerResult, error),
+) error {
+	rejectedLines := map[obligationKey]int{}
+	return readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) (err error) {
+		key, result := getObligationKey(command), &pb.LedgerResult{}
+		if earlierLine := rejectedLines[key]; earlierLine != 0 {
+			result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"it follows line %d, a rejected write of the same obligation", earlierLine)
+		} else if result, err = execute(command); err != nil {
+			return err
+		} else if result.Error != nil && key != (obligationKey{}) {
+			rejectedLines[key] = lineNumber
+		}
+		isNew := result.Error == nil && !result.Duplicate
+		r.isNew = append(r.isNew, isNew)
+		r.result.addWrite(r.getPath(), lineNumber, command, result)
+		return ctx.Err()
+	})
+}
+
+// getObligationKey returns the zero value unless command names an obligation.
+func getObligationKey(command *pb.LedgerCommand) obligationKey {
+	_, body := getCommandKind(command)
+	if named, isNamed := body.(interface {
+		GetDebtor() string
+		GetId() string
+	}); isNamed {
+		return obligationKey{named.GetDebtor(), named.GetId()}
+	}
+	return obligationKey{}
+}
+
+// getCommandKind returns the name and the value of the field that is set in command.
+func getCommandKind(command *pb.LedgerCommand) (name string, body any) {
+	message := command.ProtoReflect()
+	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("kind"))
+	return string(field.Name()), message.Get(field).Message().Interface()
+}
+
+// executeCommand applies command to state, the copy's ledger, in an entry of its own.
+func (c *snapshotCopy) executeCommand(state *ledger.Ledger, command *pb.LedgerCommand) (*pb.LedgerResult, error) {
+	c.position.Index++
+	entry := &machine.Entry{
+		Index: c.position.Index, Version: c.position.Version, TimeMS: c.position.TimeMS, NeedsResponses: true,
+		Requests: []machine.Request{{Caller: machine.RoleAdmin, Payload: encodeWrites(command)}},
+	}
+	c.store.History.BeginEntry(entry.Index, entry.TimeMS, 0)
+	responses := state.Apply(entry, c.store.History)
+	if err := c.store.History.EndEntry(); err != nil {
+		return nil, err
+	}
+	results, err := decodeResults(responses[0], 1)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+func encodeWrites(commands ...*pb.LedgerCommand) []byte {
+	batch := wire.StartWrites(nil, reapplyActor)
+	for _, command := range commands {
+		batch = wire.AppendLedgerCommand(batch, command)
+	}
+	return batch
+}
+
+// decodeResults returns one result for each write of a batch.
+func decodeResults(reply []byte, writeCount int) ([]*pb.LedgerResult, error) {
+	var response pb.LedgerResponse
+	if err := response.UnmarshalVT(reply); err != nil {
+		return nil, err
+	}
+	if int(response.WriteCount) != writeCount {
+		return nil, fmt.Errorf("the ledger executed %d of %d writes: %v", response.WriteCount, writeCount,
+			response.Results)
+	}
+	results := slices.Repeat([]*pb.LedgerResult{{}}, writeCount)
+	for position, index := range response.ResultIndexes {
+		results[index] = response.Results[position]
+	}
+	return results, nil
+}
+
+// submitWrites sends the writes that the copy has applied, one batch at a time to keep their order.
+func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
+	if r.resumeCommand != nil {
+		if err := r.submitBatch(ctx, []*pb.LedgerCommand{r.resumeCommand}); err != nil {
+			return err
+		}
+	}
+	var batch []*pb.LedgerCommand
+	return readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) error {
+		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
+			batch = append(batch, command)
+		}
+		if len(batch) == 0 || len(batch) < reapplyBatchSize && lineNumber < r.writeCount {
+			return nil
+		}
+		err := r.submitBatch(ctx, batch)
+		batch = batch[:0]
+		return err
+	})
+}
+
+func (r *ledgerReapplication) submitBatch(ctx context.Context, commands []*pb.LedgerCommand) error {
+	reply, err := r.group.Execute(ctx, encodeWrites(commands...), replica.PriorityHigh)
+	if err != nil {
+		return err
+	}
+	results, err := decodeResults(reply, len(commands))
+	for index, result := range results {
+		if result.Error != nil {
+			return fmt.Errorf("the ledger has changed since it was copied, and rejects {%v}: %w", commands[index],
+				result.Error)
+		}
+	}
+	return err
+}

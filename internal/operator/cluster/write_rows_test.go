@@ -1,0 +1,308 @@
+package cluster_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cervane/cervane/client"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// writeID starts with a character that a spreadsheet reads as a formula.
+const writeID = "-id"
+
+// writeRow is one kind of write or control. Each scenario of write_matrix_test.go runs every row.
+type writeRow struct {
+	name string
+	// kinds lists the results of listWriteKinds that the row covers.
+	kinds []string
+	// prepare, which may be nil, follows the common state of prepareState.
+	prepare func(*writeSubject) error
+	// write uses the same IDs at each call.
+	write func(*writeSubject) error
+	// revert undoes a write whose second execution would otherwise be invisible. It may be nil.
+	revert func(*writeSubject) error
+	// expected is the result of describeState after the write.
+	expected string
+	// control is the result of describeControls on a ledger that is added later, or empty.
+	control string
+}
+
+var writeRows = []writeRow{
+	{
+		name: "post",
+		kinds: []string{
+			"PostObligation", "Write.post", "LedgerCommand.post", "PostCommand.debtor", "PostCommand.id",
+			"PostCommand.creditor", "PostCommand.amount", "PostCommand.value_date", "PostCommand.due_at_ms",
+			"PostCommand.reference", "PostCommand.counterparty_id",
+		},
+		write: func(s *writeSubject) error {
+			request := s.buildPost(writeID, 70)
+			request.ValueDate, request.Reference, request.CounterpartyId = "2099-01-02", "=1+1", "+7"
+			return dropResult(s.api.PostObligation(s.ctx, request))
+		},
+		expected: "1000 0 | debt 0/500 | -id 0/70 2099-01-02 =1+1 +7",
+	},
+	{
+		name:  "post after a rejected attempt",
+		kinds: []string{"PostCommand.attempt", "PostCommand.rejection"},
+		prepare: func(s *writeSubject) error {
+			requireNoError(s.t, s.configureDebtor(&pb.ConfigureParticipantRequest{RequestId: "on",
+				Suspended: new(true)}))
+			requireErrorCode(s.t, dropResult(s.api.PostObligation(s.ctx, s.buildPost(writeID, 70))),
+				pb.ErrorCode_ERROR_CODE_SUSPENDED)
+			return s.configureDebtor(&pb.ConfigureParticipantRequest{RequestId: "off", Suspended: new(false)})
+		},
+		write: func(s *writeSubject) error {
+			request := s.buildPost(writeID, 70)
+			request.Attempt = 1
+			return dropResult(s.api.PostObligation(s.ctx, request))
+		},
+		expected: "1000 0 | debt 0/500 | -id 0/70",
+	},
+	{
+		name: "amend",
+		kinds: []string{
+			"AmendObligation", "Write.amend", "LedgerCommand.amend", "AmendObligationRequest.ledger",
+			"AmendObligationRequest.debtor", "AmendObligationRequest.id", "AmendObligationRequest.amount",
+			"AmendObligationRequest.request_id", "AmendObligationRequest.currency",
+		},
+		write: func(s *writeSubject) error {
+			return s.amendDebt(&pb.AmendObligationRequest{RequestId: writeID, Amount: 600})
+		},
+		revert: func(s *writeSubject) error {
+			return s.amendDebt(&pb.AmendObligationRequest{RequestId: "back", Amount: 500})
+		},
+		expected: "1000 0 | debt 0/600",
+	},
+	{
+		name:  "amend value date",
+		kinds: []string{"AmendObligationRequest.value_date"},
+		write: func(s *writeSubject) error {
+			return s.amendDebt(&pb.AmendObligationRequest{RequestId: writeID, ValueDate: "2099-01-02"})
+		},
+		revert: func(s *writeSubject) error {
+			return s.amendDebt(&pb.AmendObligationRequest{RequestId: "back", ValueDate: "2099-03-04"})
+		},
+		expected: "1000 0 | debt 0/500 2099-01-02",
+	},
+	{
+		name:  "cancel",
+		kinds: []string{"CancelObligation", "Write.cancel", "LedgerCommand.cancel_obligation"},
+		write: func(s *writeSubject) error {
+			request := &pb.CancelObligationRequest{Ledger: 1, Debtor: s.debtor, Id: "debt", RequestId: writeID}
+			return dropResult(s.api.CancelObligation(s.ctx, request))
+		},
+		expected: "1000 0",
+	},
+	{
+		name:     "pay",
+		kinds:    []string{"PayObligation", "Write.pay", "LedgerCommand.pay_obligation"},
+		write:    func(s *writeSubject) error { return s.payDebt(writeID, 200) },
+		expected: "800 200 | debt 200/500",
+	},
+	{name: "pay in full", write: func(s *writeSubject) error { return s.payDebt(writeID, 0) }, expected: "500 500"},
+	{
+		name:     "hold",
+		kinds:    []string{"HoldObligation", "Write.hold", "LedgerCommand.hold_obligation"},
+		write:    func(s *writeSubject) error { return s.holdDebt(writeID, s.creditor, true) },
+		revert:   func(s *writeSubject) error { return s.holdDebt("back", s.creditor, false) },
+		expected: "1000 0 | debt 0/500 held_by_creditor",
+	},
+	{
+		name:     "release",
+		prepare:  func(s *writeSubject) error { return s.holdDebt("hold", s.debtor, true) },
+		write:    func(s *writeSubject) error { return s.holdDebt(writeID, s.debtor, false) },
+		revert:   func(s *writeSubject) error { return s.holdDebt("back", s.debtor, true) },
+		expected: "1000 0 | debt 0/500",
+	},
+	{
+		name:  "transfer",
+		kinds: []string{"Transfer", "Write.transfer", "LedgerCommand.transfer"},
+		write: func(s *writeSubject) error {
+			request := &pb.TransferRequest{Ledger: 1, Payer: s.debtor, Payee: s.creditor, Amount: 30,
+				RequestId: writeID}
+			return dropResult(s.api.Transfer(s.ctx, request))
+		},
+		expected: "970 30 | debt 0/500",
+	},
+	{
+		name:  "deposit",
+		kinds: []string{"Deposit", "Write.deposit"},
+		write: func(s *writeSubject) error {
+			return dropResult(s.api.Deposit(s.ctx, newFundsRequest(s.debtor, writeID, 40)))
+		},
+		expected: "1040 0 | debt 0/500",
+	},
+	{
+		name:  "withdraw",
+		kinds: []string{"Withdraw", "Write.withdraw"},
+		write: func(s *writeSubject) error {
+			return dropResult(s.api.Withdraw(s.ctx, newFundsRequest(s.debtor, writeID, 50)))
+		},
+		expected: "950 0 | debt 0/500",
+	},
+	newControlRow("suspended", func(isSet bool) *pb.ConfigureParticipantRequest {
+		return &pb.ConfigureParticipantRequest{Suspended: &isSet}
+	}, "ConfigureParticipant", "LedgerCommand.configure_account", "ConfigureParticipantRequest.request_id",
+		"ConfigureParticipantRequest.participant", "ConfigureParticipantRequest.ledgers",
+		"ConfigureParticipantRequest.currency"),
+	newControlRow("self_locking", func(isSet bool) *pb.ConfigureParticipantRequest {
+		return &pb.ConfigureParticipantRequest{SelfLocking: &isSet}
+	}),
+	newControlRow("escrow_cap", func(isSet bool) *pb.ConfigureParticipantRequest {
+		return &pb.ConfigureParticipantRequest{EscrowCap: new(map[bool]int64{true: 10}[isSet])}
+	}),
+	{
+		name:  "add member",
+		kinds: []string{"AddMember", "AddMembers", "RegistryCommand.register_members"},
+		write: func(s *writeSubject) error {
+			return dropResult(s.api.AddMember(s.ctx, &pb.AddMemberRequest{Participant: s.thirdParty}))
+		},
+		expected: "1000 0 | debt 0/500 | member",
+	},
+}
+
+// exemptKinds maps the reason for which a kind needs no row to those kinds.
+var exemptKinds = map[string][]string{
+	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
+	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
+		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
+		"LedgerCommand.reserve", "LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.cancel_swap",
+		"LedgerCommand.relay", "LedgerCommand.retain",
+	},
+	"a restored cluster refuses every earlier token": {
+		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
+	},
+	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},
+	"each cluster derives it from its own state": {
+		"RegistryCommand.import_members", "RegistryCommand.finish_import",
+		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
+	},
+	"changes no stored state": {"CheckObligations", "InjectFault"},
+	"no method sends it":      {"RegistryCommand.remove_member"},
+}
+
+// newControlRow returns the row that sets one field of ConfigureParticipantRequest on all ledgers.
+func newControlRow(field string, build func(isSet bool) *pb.ConfigureParticipantRequest, kinds ...string) writeRow {
+	configure := func(requestID string, isSet bool) func(*writeSubject) error {
+		return func(s *writeSubject) error {
+			request := build(isSet)
+			request.RequestId = requestID
+			return s.configureDebtor(request)
+		}
+	}
+	return writeRow{
+		name: field, kinds: append(kinds, "ConfigureParticipantRequest."+field),
+		write: configure(writeID, true), revert: configure("back", false),
+		expected: "1000 0 " + field + " | debt 0/500", control: field,
+	}
+}
+
+// writeSubject holds the members that one row has to itself.
+type writeSubject struct {
+	row                          writeRow
+	debtor, creditor, thirdParty string
+	initialState                 string
+
+	t   *testing.T
+	ctx context.Context
+	api *client.Client
+}
+
+func newWriteSubject(row writeRow) *writeSubject {
+	prefix := strings.ReplaceAll(row.name, " ", "-")
+	return &writeSubject{row: row, debtor: prefix + "-debtor", creditor: prefix + "-creditor",
+		thirdParty: prefix + "-third"}
+}
+
+func dropResult(_ any, err error) error { return err }
+
+// prepareState gives the debtor a balance of 1000 and a debt of 500 to the creditor.
+func (s *writeSubject) prepareState() {
+	depositFunds(s.t, s.api, s.debtor, s.debtor)
+	requireNoError(s.t, dropResult(s.api.AddMember(s.ctx, &pb.AddMemberRequest{Participant: s.creditor})))
+	requireNoError(s.t, dropResult(s.api.PostObligation(s.ctx, s.buildPost("debt", 500))))
+	if s.row.prepare != nil {
+		requireNoError(s.t, s.row.prepare(s))
+	}
+	s.initialState = s.describeState()
+}
+
+func (s *writeSubject) buildPost(id string, amount int64) *pb.PostObligationRequest {
+	return &pb.PostObligationRequest{Ledger: 1, Debtor: s.debtor, Creditor: s.creditor, Id: id, Amount: amount}
+}
+
+func (s *writeSubject) amendDebt(request *pb.AmendObligationRequest) error {
+	request.Ledger, request.Debtor, request.Id = 1, s.debtor, "debt"
+	return dropResult(s.api.AmendObligation(s.ctx, request))
+}
+
+// payDebt pays in full if amount is 0.
+func (s *writeSubject) payDebt(requestID string, amount int64) error {
+	return dropResult(s.api.PayObligation(s.ctx, &pb.PayObligationRequest{
+		Ledger: 1, Debtor: s.debtor, Id: "debt", RequestId: requestID, Amount: amount, InFull: amount == 0,
+	}))
+}
+
+func (s *writeSubject) holdDebt(requestID, party string, isHeld bool) error {
+	return dropResult(s.api.HoldObligation(s.ctx, &pb.HoldObligationRequest{
+		Ledger: 1, Debtor: s.debtor, Id: "debt", RequestId: requestID, Party: party, Release: !isHeld,
+	}))
+}
+
+func (s *writeSubject) configureDebtor(request *pb.ConfigureParticipantRequest) error {
+	request.Participant = s.debtor
+	return dropResult(s.api.ConfigureParticipant(s.ctx, request))
+}
+
+// joinWords leaves out the empty words.
+func joinWords(words ...string) string {
+	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
+}
+
+func describeFlag(name string, isSet bool) string {
+	if isSet {
+		return name
+	}
+	return ""
+}
+
+func describeControls(account *pb.Account) string {
+	return joinWords(describeFlag("suspended", account.GetSuspended()),
+		describeFlag("self_locking", account.GetSelfLocking()),
+		describeFlag("escrow_cap", account.GetEscrowCap() == 10))
+}
+
+// describeState lists, on ledger 1, both balances with the debtor's controls, then each open
+// debt as "ID SETTLED/AMOUNT" with its attributes, then "member" if the third party is one.
+func (s *writeSubject) describeState() string {
+	s.t.Helper()
+	debtor, err := s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: 1, Participant: s.debtor})
+	requireNoError(s.t, err)
+	creditor, err := s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: 1, Participant: s.creditor})
+	requireNoError(s.t, err)
+	parts := []string{joinWords(fmt.Sprint(debtor.Balance, creditor.Balance), describeControls(debtor))}
+	request := &pb.ListObligationsRequest{Ledger: 1, Debtor: s.debtor, State: pb.ObligationState_OBLIGATION_STATE_OPEN}
+	for debt, err := range s.api.IterateObligations(s.ctx, request) {
+		requireNoError(s.t, err)
+		parts = append(parts, joinWords(debt.Id, fmt.Sprintf("%d/%d", debt.Settled, debt.Amount), debt.ValueDate,
+			debt.Reference, debt.CounterpartyId,
+			describeFlag("held_by_debtor", debt.HeldByDebtor), describeFlag("held_by_creditor", debt.HeldByCreditor)))
+	}
+	for member, err := range s.api.IterateMembers(s.ctx, &pb.ListMembersRequest{}) {
+		if requireNoError(s.t, err); member.Participant == s.thirdParty {
+			parts = append(parts, "member")
+		}
+	}
+	return strings.Join(parts, " | ")
+}
+
+func (s *writeSubject) requireState(expected string) {
+	s.t.Helper()
+	if actual := s.describeState(); actual != expected {
+		s.t.Fatalf("state = %q, expected %q", actual, expected)
+	}
+}
