@@ -13,6 +13,7 @@ const (
 	selectFinished    = pb.CycleSelection_CYCLE_SELECTION_FINISHED
 	selectRecent      = pb.CycleSelection_CYCLE_SELECTION_RECENT
 	selectNewestFirst = pb.CycleSelection_CYCLE_SELECTION_NEWEST_FIRST
+	selectUnconfirmed = pb.CycleSelection_CYCLE_SELECTION_UNCONFIRMED
 )
 
 // ListCycles implements ClearingService.
@@ -76,6 +77,9 @@ func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.
 			query.Kind = &pb.CoordinatorQuery_InFlight{
 				InFlight: &pb.InFlightCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
 			}
+		case selectUnconfirmed:
+			return readUnconfirmedCycles(ctx, shard, status,
+				&pb.InFlightCyclesQuery{Participant: participant, Limit: limit, PageToken: token, Unconfirmed: true})
 		default:
 			query.Kind = &pb.CoordinatorQuery_Finished{
 				Finished: &pb.FinishedCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
@@ -84,4 +88,31 @@ func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.
 		result, err := shard.executeQuery(ctx, query)
 		return result.Cycles, result.NextPageToken, err
 	}}
+}
+
+// readUnconfirmedCycles reads a page of unconfirmed cycles, and then their outcomes, which it filters by status.
+// A cycle whose outcome has expired from history has no status.
+func readUnconfirmedCycles(
+	ctx context.Context, shard *shardGroup, status pb.CycleStatus, query *pb.InFlightCyclesQuery,
+) (cycles []*pb.Cycle, nextToken []byte, err *pb.Error) {
+	listed, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
+	if err != nil || len(listed.Cycles) == 0 {
+		return nil, nil, err
+	}
+	lookup := &pb.CyclesQuery{}
+	for _, cycle := range listed.Cycles {
+		lookup.SubmissionIds = append(lookup.SubmissionIds, cycle.SubmissionId)
+	}
+	outcomes, err := shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: lookup}})
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, outcome := range outcomes.Cycles {
+		cycle := listed.Cycles[index]
+		cycle.Status, cycle.Reason, cycle.FinishedAtMs = outcome.Status, outcome.Reason, outcome.FinishedAtMs
+		if status == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED || status == cycle.Status {
+			cycles = append(cycles, cycle)
+		}
+	}
+	return cycles, listed.NextPageToken, nil
 }

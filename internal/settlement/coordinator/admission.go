@@ -42,6 +42,8 @@ type conditions struct {
 // load counts the records by the status that a query reports for them.
 type load struct {
 	pendingCount, inDoubtCount, cancellingCount int
+	// unconfirmedCount is the part of cancellingCount that has a leg on an unavailable ledger.
+	unconfirmedCount int
 	// pendingCounts is maintained only while conditions.isLagging.
 	pendingCounts byLedger[int]
 }
@@ -156,7 +158,11 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 
 func (m *Machine) exceedsCongestionLimit() bool {
 	limit := int(m.admission.GetCongestionLimit())
-	return limit > 0 && m.load.pendingCount+m.load.cancellingCount >= limit
+	cycleCount := m.load.pendingCount + m.load.cancellingCount
+	if m.entry.Version >= unconfirmedVersion {
+		cycleCount -= m.load.unconfirmedCount
+	}
+	return limit > 0 && cycleCount >= limit
 }
 
 // getMaxClockSpreadMS bounds the distance between the clocks of a cycle's
@@ -218,6 +224,9 @@ func (m *Machine) countRecord(record *Record, delta int) {
 	case record.phase == phaseRetired:
 	case record.phase == phaseCancelling:
 		m.load.cancellingCount += delta
+		if record.getUnconfirmedLedgers(m.conditions.unavailable) != 0 {
+			m.load.unconfirmedCount += delta
+		}
 	case record.getAwaitedLedgers(m.conditions.unavailable) != 0:
 		m.load.inDoubtCount += delta
 	default:

@@ -94,31 +94,39 @@ func (p *cyclePage) matchesParticipant(submission *wire.Submission) bool {
 // selectRecords returns the cycles in flight that match the query's filter and isSelected.
 func (p *cyclePage) selectRecords(records recordView, isSelected func(*Record) bool) (selected []*Record) {
 	for record := range records.iterateRecords() {
-		if record.hasOutcome() || !isSelected(record) || !p.matchesStatus(p.view.getStatus(record)) {
-			continue
+		if !record.hasOutcome() && isSelected(record) && p.matchesStatus(p.view.getStatus(record)) &&
+			p.matchesRecordParticipant(record) {
+			selected = append(selected, record)
 		}
-		if p.query.GetParticipant() != "" {
-			if record.decodeSubmission(&p.outcome.Submission); !p.matchesParticipant(&p.outcome.Submission) {
-				continue
-			}
-		}
-		selected = append(selected, record)
 	}
 	return selected
+}
+
+func (p *cyclePage) matchesRecordParticipant(record *Record) bool {
+	if p.query.GetParticipant() == "" {
+		return true
+	}
+	record.decodeSubmission(&p.outcome.Submission)
+	return p.matchesParticipant(&p.outcome.Submission)
+}
+
+// addRecords adds the descriptions of records in submission order, as far as there is room.
+func (p *cyclePage) addRecords(records []*Record, describe func(*Record, *wire.Renderer) *pb.Cycle) {
+	slices.SortFunc(records, compareSequences)
+	for _, record := range records {
+		if !p.hasRoom() {
+			return
+		}
+		p.addCycle(describe(record, &p.renderer))
+		p.position.LastSequence = record.sequence
+	}
 }
 
 func (m *Machine) prepareInFlightQuery(query *pb.InFlightCyclesQuery) queryStep {
 	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
 		selected := p.selectRecords(records,
 			func(record *Record) bool { return record.sequence > p.position.LastSequence })
-		slices.SortFunc(selected, compareSequences)
-		for _, record := range selected {
-			if !p.hasRoom() {
-				break
-			}
-			p.addCycle(p.view.describeCycle(record, &p.renderer))
-			p.position.LastSequence = record.sequence
-		}
+		p.addRecords(selected, p.view.describeCycle)
 		return nil
 	})
 }

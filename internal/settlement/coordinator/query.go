@@ -40,6 +40,9 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 	case *pb.CoordinatorQuery_Cycles:
 		return m.prepareCyclesQuery(kind.Cycles)
 	case *pb.CoordinatorQuery_InFlight:
+		if kind.InFlight.Unconfirmed {
+			return m.prepareUnconfirmedQuery(kind.InFlight), nil
+		}
 		return m.prepareInFlightQuery(kind.InFlight), nil
 	case *pb.CoordinatorQuery_Finished:
 		return m.prepareFinishedQuery(kind.Finished), nil
@@ -58,6 +61,7 @@ func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 		InFlightCount:          uint64(m.load.pendingCount + m.load.inDoubtCount),
 		InDoubtCount:           uint64(m.load.inDoubtCount),
 		CancellingCount:        uint64(m.load.cancellingCount),
+		UnconfirmedCount:       uint64(m.load.unconfirmedCount),
 		SubmittedCount:         m.submittedCount,
 		SupersededAttemptCount: m.supersededAttemptCount,
 		Outcomes:               m.outcomeCounts.listCounts(),

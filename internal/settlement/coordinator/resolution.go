@@ -61,8 +61,9 @@ func (d *Driver) advanceAborted(c *cycle) {
 	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
 	switch {
 	case c.record.hasOutcome():
-		// Past the release bound, a ledger that returns refunds by itself.
-		if isReleased || d.isPastReleaseBound(c) {
+		// Past the release bound, a ledger refunds by itself. While it is unavailable, only
+		// this record tells that it may hold an escrow.
+		if isReleased || d.isPastReleaseBound(c) && d.selectUnavailableLegs(c) == 0 {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
 	case c.refusalMarker != reasonNone && !d.mayMissAbandonment(c):

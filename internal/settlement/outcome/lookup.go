@@ -50,7 +50,15 @@ func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnk
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && !isUnknownToShard && !haveAllAnswered {
 		return nil, isUnknownToShard && haveAllAnswered
 	}
+	setUnconfirmedLedgers(found.cycle, found.views)
 	return found.cycle, isUnknownToShard && haveAllAnswered
+}
+
+// setUnconfirmedLedgers names the ledgers without a view on which a cycle that did not settle may hold an escrow.
+func setUnconfirmedLedgers(cycle *pb.Cycle, views ledgerViews) {
+	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED || cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED {
+		cycle.UnconfirmedLedgers = listSilentLedgers(listLedgers(cycle), views)
+	}
 }
 
 // findInShards returns the one cycle that query names, or nil.
@@ -105,5 +113,6 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
 		}
 	}
+	setUnconfirmedLedgers(cycle, found.views)
 	return cycle
 }

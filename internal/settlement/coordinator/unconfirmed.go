@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// An aborted cycle is unconfirmed from its outcome until each of its ledgers is
+// available again or has confirmed the cancellation. It may hold an escrow there.
+
+// unconfirmedVersion is the first version in which such cycles do not count against the congestion limit.
+const unconfirmedVersion = 3
+
+// getUnconfirmedLedgers returns the empty set unless the cycle is unconfirmed.
+func (r *Record) getUnconfirmedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
+	if unavailable == 0 || r.phase != phaseCancelling {
+		return 0
+	}
+	return r.getLedgerSet() & unavailable
+}
+
+// describeUnconfirmedCycle leaves out the outcome, which is only in history.
+func (v inFlightView) describeUnconfirmedCycle(record *Record, renderer *wire.Renderer) *pb.Cycle {
+	var description wire.Outcome
+	record.describeCycle(&description, pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED, reasonNone, 0)
+	cycle := renderer.BuildCycle(&description)
+	cycle.UnconfirmedLedgers = record.getUnconfirmedLedgers(v.unavailable).ListLedgers()
+	return cycle
+}
+
+func (m *Machine) prepareUnconfirmedQuery(query *pb.InFlightCyclesQuery) queryStep {
+	return m.prepareRecordPage(query, func(p *cyclePage, records recordView) error {
+		var selected []*Record
+		for record := range records.iterateRecords() {
+			if record.sequence > p.position.LastSequence && record.getUnconfirmedLedgers(p.view.unavailable) != 0 &&
+				p.matchesRecordParticipant(record) {
+				selected = append(selected, record)
+			}
+		}
+		p.addRecords(selected, p.view.describeUnconfirmedCycle)
+		return nil
+	})
+}

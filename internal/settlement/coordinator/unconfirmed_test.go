@@ -1,0 +1,63 @@
+package coordinator_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func listUnconfirmedCycles(cluster *sim.Cluster, participant string) (descriptions []string) {
+	query := &pb.InFlightCyclesQuery{Unconfirmed: true, Participant: participant}
+	for _, cycle := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}}).Cycles {
+		descriptions = append(descriptions, fmt.Sprint(cycle.SubmissionId, cycle.UnconfirmedLedgers))
+	}
+	return descriptions
+}
+
+// startUnconfirmedCycle has the cycle "stuck" of alice and bob refused while ledger 4 is down.
+func startUnconfirmedCycle(t *testing.T) *sim.Cluster {
+	cluster := sim.NewCluster(t)
+	hops := []sim.Hop{{Payer: "alice", Ledger: 1}, {Payer: "bob", Ledger: 4}}
+	cluster.Deposit(100, hops...)
+	submission := cluster.PostCycle("stuck", 100, hops...)
+	cluster.GetLedger(4).IsDown = true
+	cluster.Submit(submission)
+	requireRefusal(t, cluster, "stuck", 5*time.Second, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+	return cluster
+}
+
+func TestRefusedCycleIsUnconfirmedUntilItsLedgerReturns(t *testing.T) {
+	cluster := startUnconfirmedCycle(t)
+	// The release bound of two hops is 90 s.
+	cluster.RunFor(100 * time.Second)
+	cluster.Shard.Restart()
+	cluster.RunFor(5 * time.Second)
+	for participant, expected := range map[string][]string{"": {"stuck[4]"}, "bob": {"stuck[4]"}, "carol": nil} {
+		if listed := listUnconfirmedCycles(cluster, participant); !slices.Equal(listed, expected) {
+			t.Errorf("participant=%q has the unconfirmed cycles %q, expected %q", participant, listed, expected)
+		}
+	}
+	if count := cluster.Shard.GetStatus().UnconfirmedCount; count != 1 {
+		t.Errorf("unconfirmed_count=%d, expected 1", count)
+	}
+
+	cluster.GetLedger(4).IsDown = false
+	requireIdle(t, cluster)
+	if count := cluster.Shard.GetStatus().UnconfirmedCount; count != 0 {
+		t.Errorf("unconfirmed_count=%d after the outage, expected 0", count)
+	}
+}
+
+func TestUnconfirmedCycleDoesNotCountAgainstTheCongestionLimit(t *testing.T) {
+	cluster := startUnconfirmedCycle(t)
+	admission := cluster.Shard.GetStatus().Admission
+	limited := &pb.AdmissionConditions{Ledgers: admission.Ledgers, CongestionLimit: 1}
+	cluster.Shard.Execute(machine.RoleSelf, &pb.CoordinatorRequest{DriverUpdate: &pb.DriverUpdate{Admission: limited}})
+	requireAdmission(t, cluster, "first", 1, 2, admitted)
+	requireAdmission(t, cluster, "second", 1, 2, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
+}
