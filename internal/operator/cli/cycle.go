@@ -84,6 +84,9 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 	if len(cycle.AwaitedLedgers) > 0 {
 		writeCells(writer, "AWAITED LEDGERS", cycle.AwaitedLedgers)
 	}
+	if len(cycle.UnconfirmedLedgers) > 0 {
+		writeCells(writer, "MAY BE IN ESCROW ON", cycle.UnconfirmedLedgers)
+	}
 	writeLegs(writer, cycle)
 }
 
@@ -94,6 +97,12 @@ func writeLegs(writer io.Writer, cycle *pb.Cycle) {
 		states[int(status.LegIndex)] = formatEnum(status.State, "LEG_STATE_")
 		if len(status.AwaitedLedgers) > 0 {
 			states[int(status.LegIndex)] += fmt.Sprintf(", OVERDUE, awaits ledgers %v", status.AwaitedLedgers)
+		}
+		if status.PayerSuspended {
+			states[int(status.LegIndex)] += ", payer suspended"
+		}
+		if status.PayeeSuspended {
+			states[int(status.LegIndex)] += ", payee suspended"
 		}
 	}
 	writeCells(writer, "\nLEG", "LEDGER", "PAYER", "PAYEE", "OBLIGATIONS", "FUNDING", "TIMEOUT", "STATE")
@@ -121,7 +130,8 @@ func newCycleListCommand(connection *connectionFlags) *cobra.Command {
 	addLimitFlag(command, &limit)
 	command.Flags().StringVar(&request.Participant, "participant", "", "only cycles of this participant `ID`")
 	command.Flags().StringVar(&statusName, "status", "", "only cycles with this `status`: pending, in_doubt, settled, refused, refunded or partial")
-	command.Flags().StringVar(&selectionName, "select", "", "only this `selection`: in_flight, finished (oldest first) or recent (newest first)")
+	command.Flags().StringVar(&selectionName, "select", "",
+		"only this `selection`: in_flight, finished (oldest first), recent (newest first) or unconfirmed (may be in escrow)")
 	command.RunE = connection.withSession(func(s *session) error {
 		status, err := parseEnumFlag("status", statusName, "CYCLE_STATUS_", pb.CycleStatus_value)
 		if err != nil {

@@ -32,7 +32,9 @@ func (c *caller) redactCycle(cycle *pb.Cycle) bool {
 		case int(status.LegIndex) >= len(cycle.Legs) || !isOwnLeg(cycle.Legs[status.LegIndex]):
 			cycle.LegStatuses[index] = &pb.LegStatus{LegIndex: status.LegIndex}
 		case cycle.Legs[status.LegIndex].Payer != c.claims.Subject:
-			status.Reason = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+			status.Reason, status.PayerSuspended = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED, false
+		default:
+			status.PayeeSuspended = false
 		}
 	}
 	return true

@@ -11,6 +11,10 @@ const (
 	noRefusal = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 	// nameSeparator occurs in no valid name.
 	nameSeparator = "\x00"
+
+	// These bits of leg.reason mark the parties whose suspension refused the leg. Fields would enlarge every leg.
+	reasonPayerSuspended uint8 = 1 << 6
+	reasonPayeeSuspended uint8 = 1 << 7
 )
 
 // leg is one hop of a swap on this ledger. Its transitions are:
@@ -38,6 +42,19 @@ type leg struct {
 
 func (g *leg) getState() pb.LegState { return pb.LegState(g.state) }
 
+func (g *leg) getReason() pb.RefusalReason {
+	return pb.RefusalReason(g.reason &^ (reasonPayerSuspended | reasonPayeeSuspended))
+}
+
+func (g *leg) markSuspendedParties(isPayerSuspended, isPayeeSuspended bool) {
+	if isPayerSuspended {
+		g.reason |= reasonPayerSuspended
+	}
+	if isPayeeSuspended {
+		g.reason |= reasonPayeeSuspended
+	}
+}
+
 // isGranted reports whether the leg holds its funds and obligations.
 func (g *leg) isGranted() bool { return g.getState() == pb.LegReserved || g.getState() == pb.LegLocked }
 
@@ -53,18 +70,20 @@ func (g *leg) buildStatus() *pb.LegStatus {
 	return &pb.LegStatus{
 		LegIndex:       uint32(g.legIndex),
 		State:          g.getState(),
-		Reason:         pb.RefusalReason(g.reason),
+		Reason:         g.getReason(),
 		AwaitsPayer:    g.awaitsPayer,
 		LockedAtMs:     g.lockedAtMS,
 		ReleasedAtMs:   g.releasedAtMS,
 		AwaitedLedgers: g.awaitedLedgers.ListLedgers(),
+		PayerSuspended: g.reason&reasonPayerSuspended != 0,
+		PayeeSuspended: g.reason&reasonPayeeSuspended != 0,
 	}
 }
 
 // getFlatStatus returns a status that is valid until the next change of the leg.
 func (l *Ledger) getFlatStatus(source *leg) wire.LegStatus {
 	status := wire.LegStatus{
-		State: source.getState(), Reason: pb.RefusalReason(source.reason), LegIndex: source.legIndex,
+		State: source.getState(), Reason: source.getReason(), LegIndex: source.legIndex,
 		AwaitsPayer: source.awaitsPayer, AwaitedLedgers: source.awaitedLedgers,
 	}
 	if source.isPairLeg && source.isGranted() {
@@ -142,6 +161,11 @@ func (l *Ledger) releaseLeg(state *swapState, target *leg, reason pb.RefusalReas
 
 func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReason) {
 	target.reason = uint8(reason)
+	// A leg that inherits the reason from its submission's marker may have a party without an account.
+	if reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED && target.payer != compact.None && l.version >= 3 {
+		target.markSuspendedParties(l.accounts.records.Get(target.payer).suspended,
+			l.accounts.records.Get(target.payee).suspended)
+	}
 	l.setLegState(state, target, pb.LegRefused)
 }
 

@@ -44,6 +44,7 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	}
 	added := l.swaps.addLeg(state, uint8(status.LegIndex))
 	added.state, added.reason, added.awaitsPayer = uint8(status.State), uint8(status.Reason), status.AwaitsPayer
+	added.markSuspendedParties(status.PayerSuspended, status.PayeeSuspended)
 	added.lockedAtMS, added.releasedAtMS = status.LockedAtMs, status.ReleasedAtMs
 	added.awaitedLedgers = wire.NewLedgerSet(status.AwaitedLedgers...)
 	added.isSetOff, added.isPairLeg, added.locksOnGrant = source.SetOff, record.IsPairLeg, record.LockOnGrant
