@@ -125,6 +125,26 @@ func (b *browser) waitForText(t *testing.T, patterns ...string) {
 	})
 }
 
+// waitForScript waits until expression is true.
+func (b *browser) waitForScript(t *testing.T, expression string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		if err == nil && !isTrue {
+			return fmt.Errorf("%s is false, expected true", expression)
+		}
+		return err
+	})
+}
+
+// requireNoText fails if the page's visible text matches pattern.
+func (b *browser) requireNoText(t *testing.T, pattern string) {
+	t.Helper()
+	if text := evaluateScript[string](t, b, "document.body.innerText"); regexp.MustCompile(pattern).MatchString(text) {
+		t.Errorf("expected no match of %q in:\n%s", pattern, text)
+	}
+}
+
 func (b *browser) saveScreenshot(t *testing.T, name string) {
 	t.Helper()
 	if *screenshotDirectory == "" {

@@ -89,11 +89,18 @@ type consoleTest struct {
 	settled *pb.Cycle
 }
 
-func TestConsoleInBrowser(t *testing.T) {
+// startConsoleTest starts a cluster with the "KEY=VALUE" overrides, and an empty tab.
+func startConsoleTest(t *testing.T, overrides ...string) *consoleTest {
 	executable := findBrowser(t)
-	cluster := clustertest.Start(t, "lock_timeout=20s", "reservation_timeout=20s")
-	test := &consoleTest{browser: startBrowser(t, executable, cluster.GetGatewayAddresses()[0]), cluster: cluster,
-		api: cluster.NewOperatorClient()}
+	cluster := clustertest.Start(t, overrides...)
+	return &consoleTest{
+		browser: startBrowser(t, executable, cluster.GetGatewayAddresses()[0]),
+		cluster: cluster, api: cluster.NewOperatorClient(),
+	}
+}
+
+func TestConsoleInBrowser(t *testing.T) {
+	test := startConsoleTest(t, "lock_timeout=20s", "reservation_timeout=20s")
 	postRing(t, test.api, "ring", true, []string{"alice", markupName, "carol", "dave"}, 1, 2, 2, 3)
 	postRing(t, test.api, "unfunded", false, []string{"erin", "frank"}, 1, 2)
 	test.settled = waitForCycle(t, test.api, "alice", pb.CycleStatus_CYCLE_STATUS_SETTLED)
@@ -206,10 +213,11 @@ func (c *consoleTest) checkFaultControls(t *testing.T) {
 	if !evaluateScript[bool](t, c.browser, `document.activeElement === link && link.isConnected`) {
 		t.Error("a new notice moved the keyboard focus")
 	}
-	// DoubleClick sends only the second click.
-	c.runSteps(t, chromedp.DoubleClick(chromedp.CSS("button[name=kill]")))
+	kill := chromedp.CSS("button[name=kill]")
+	c.runSteps(t, chromedp.Click(kill), chromedp.SendKeys(kill, "\r\r"))
+	c.waitForText(t, `this target takes no other fault`)
 	if count := evaluateScript[int](t, c.browser, `faultCount`); count != 1 {
-		t.Errorf("a double click requested %d faults, expected 1", count)
+		t.Errorf("repeated clicks and key presses requested %d faults, expected 1", count)
 	}
 }
 

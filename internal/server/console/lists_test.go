@@ -56,9 +56,21 @@ func (c *consoleTest) checkSuspendedPayee(t *testing.T) {
 	postRing(t, c.api, "suspended", true, []string{"wholesaler-of-the-north", "wholesaler-of-the-south"}, 1, 2)
 	requireSuccess(t)(c.api.SubmitCycle(t.Context(),
 		newSubmission("suspended", "suspended", "wholesaler-of-the-north", "wholesaler-of-the-south")))
+	for participant, isSuspended := range map[string]bool{"wholesaler-of-the-south": false, "wholesaler-of-the-north": true} {
+		requireSuccess(t)(c.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{
+			RequestId: "exchange", Participant: participant, Ledgers: []uint32{1}, Suspended: &isSuspended,
+		}))
+	}
 	c.openRoute(t, "/cycle?id=suspended")
-	c.waitForText(t, `a party was suspended.*Suspended now: wholesaler-of-the-south\.`, `whol…-north`, `whol…-south`)
+	c.waitForText(t, `a party was suspended.*Suspended at the time: wholesaler-of-the-south\. No money has moved`,
+		`whol…-north`, `whol…-south`)
 	c.saveScreenshot(t, "refused-cycle")
+
+	c.signInAsParticipant(t, "wholesaler-of-the-north")
+	c.openRoute(t, "/cycle?id=suspended")
+	c.waitForText(t, `a party was suspended`)
+	c.requireNoText(t, `Suspended at the time`)
+	c.signInAsOperator(t)
 }
 
 func (c *consoleTest) checkOldCycles(t *testing.T) {

@@ -74,11 +74,17 @@ func (c *consoleTest) checkMemberActions(t *testing.T) {
 	c.waitForText(t, `Posted amount\s+100\.00 \w+\s+Settled\s+60\.00 \w+\s+Cancelled\s+40\.00 \w+\s+Remainder\s+0\.00`)
 }
 
+// captureDownloads stores the text of a download in window.csv, and its file name in window.fileName.
+func (b *browser) captureDownloads(t *testing.T) {
+	t.Helper()
+	evaluateScript[bool](t, b,
+		`URL.createObjectURL = (blob) => { blob.text().then((text) => { window.csv = text; }); return '#/'; };
+		HTMLAnchorElement.prototype.click = function () { window.fileName = this.download; }; true`)
+}
+
 func (c *consoleTest) checkStatement(t *testing.T) {
 	c.openRoute(t, "/")
-	evaluateScript[bool](t, c.browser,
-		`URL.createObjectURL = (blob) => { blob.text().then((text) => { window.csv = text; }); return '#/'; };
-		HTMLAnchorElement.prototype.click = () => {}; true`)
+	c.captureDownloads(t)
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=statement]")))
 	expected := regexp.MustCompile(`(?s)opening balance.*"landlord","rent-0","",60\.00,-60\.00,440\.00\r\n,closing balance,+440\.00`)
 	clustertest.WaitUntil(t, func() error {

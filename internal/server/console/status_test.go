@@ -5,18 +5,12 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestConsoleWithShortRetention(t *testing.T) {
-	executable := findBrowser(t)
-	cluster := clustertest.Start(t, "replica_count=1", "finder_count=1", "history_retention=8s",
+	test := startConsoleTest(t, "replica_count=1", "finder_count=1", "history_retention=8s",
 		"first_timeout=3s", "stagger=200ms", "max_stagger=200ms", "max_clock_skew=200ms")
-	test := &consoleTest{
-		browser: startBrowser(t, executable, cluster.GetGatewayAddresses()[0]),
-		cluster: cluster, api: cluster.NewOperatorClient(),
-	}
 	test.postDebts(t, "old", 1, 1, "mill", "farm")
 	requireSuccess(t)(test.api.Deposit(t.Context(),
 		&pb.FundsRequest{Ledger: 1, Participant: "mill", Amount: 50_000, RequestId: "deposit"}))
@@ -56,18 +50,23 @@ func (b *browser) requireNoOverflow(t *testing.T) {
 	}
 }
 
-func (c *consoleTest) checkHoveredTable(t *testing.T) {
-	c.runSteps(t, chromedp.EmulateViewport(390, 800))
-	c.openRoute(t, "/participant?id=mill")
-	c.waitForText(t, `Open obligations: 1\s`, `Download statement`, `Legs in flight`)
-	c.requireNoOverflow(t)
-	c.saveScreenshot(t, "phone")
+func (c *consoleTest) hoverObligationRow(t *testing.T) {
+	t.Helper()
 	point := evaluateScript[[2]float64](t, c.browser, `{
 		const link = document.querySelector('a[href^="#/obligation?"]');
 		link.scrollIntoView({block: 'center'});
 		const {x, y} = link.getBoundingClientRect();
 		[x + 2, y + 2] }`)
 	c.runSteps(t, chromedp.MouseEvent("mouseMoved", point[0], point[1]))
+}
+
+func (c *consoleTest) checkHoveredTable(t *testing.T) {
+	c.runSteps(t, chromedp.EmulateViewport(390, 800))
+	c.openRoute(t, "/participant?id=mill")
+	c.waitForText(t, `Open obligations: 1\s`, `Download statement`, `Legs in flight`)
+	c.requireNoOverflow(t)
+	c.saveScreenshot(t, "phone")
+	c.hoverObligationRow(t)
 	c.postDebts(t, "new", 1, 1, "mill", "farm")
 	c.runSteps(t, chromedp.WaitVisible(chromedp.CSS(".paused")))
 	c.waitForText(t, `Open obligations: 1\s`)

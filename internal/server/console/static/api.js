@@ -1,5 +1,7 @@
 // Calls of the gateway's HTTP/JSON API, and the token that authorises them.
 
+import {ApiError, hasErrorCode} from './errors.js';
+
 /** @import {ListResponse, Responses} from './types.js' */
 
 const TOKEN_KEY = 'cervane.token';
@@ -10,58 +12,11 @@ const MAX_CALLS_PER_PAGE = 16;
 /** The field that holds the items of each list method. */
 const ITEM_FIELDS = {
   ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments',
-    ListPositions: 'positions',
+  ListPositions: 'positions',
 };
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */
 const NUMERIC_FIELD = /(^count|Count|Ms|Index|^term)$/;
-
-/** Replace the API's messages, which name fields and minor units. @type {Record<string, string>} */
-const REJECTION_MESSAGES = {
-  ERROR_CODE_INSUFFICIENT_FUNDS: 'Your free funds on this ledger do not cover that amount.',
-  ERROR_CODE_AMOUNT_COMMITTED: 'That is more than is left to pay, apart from cycles in flight.',
-  ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
-  ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
-  ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',
-};
-
-export class ApiError extends Error {
-  /**
-   * @param {string} code The RPC status, such as "not_found".
-   * @param {string} message
-   */
-  constructor(code, message) {
-    super(message);
-    this.code = code;
-  }
-}
-
-/** @param {unknown} error @param {...string} codes */
-export function hasErrorCode(error, ...codes) {
-  return error instanceof ApiError && codes.includes(error.code);
-}
-
-/** Reports whether a failed request may still have taken effect. @param {unknown} error */
-export function isResultUnknown(error) {
-  return hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'internal', 'unknown');
-}
-
-/** Describes an error to the user. @param {unknown} error */
-export function getErrorMessage(error) {
-  const message = error instanceof Error ? error.message : String(error);
-  if (hasErrorCode(error, 'unauthenticated')) {
-    const cause = message.match(/expired|revoked/)?.[0];
-    return cause ? `This token is ${cause}. Ask the operator for a new one.`
-      : 'This is not a token of this network. Check that it was copied whole.';
-  }
-  if (hasErrorCode(error, 'permission_denied')) {
-    return 'Your token does not give access to this.';
-  }
-  if (hasErrorCode(error, 'not_found')) {
-    return 'Not found. It does not exist, has expired from the history, or belongs to other members.';
-  }
-  return message;
-}
 
 /** The token lives in sessionStorage: it ends with the tab, and no request carries it by itself. */
 export function getToken() {
@@ -105,10 +60,10 @@ export async function callApi(method, request = {}) {
     });
     body = await response.json();
   } catch {
-    throw new ApiError('unavailable', 'The gateway does not answer.');
+    throw new ApiError('unavailable', `${method} has no response`);
   }
   if (!response.ok) {
-    throw new ApiError(body.code, REJECTION_MESSAGES[body.details?.[0]?.debug?.code] ?? body.message);
+    throw new ApiError(body.code ?? 'unknown', body.message ?? '', body.details?.[0]?.debug);
   }
   return /** @type {Responses[Method]} */ (convertValue(body));
 }

@@ -2,6 +2,8 @@
 
 /** @import {Child, Tone} from './types.js' */
 
+const MAX_UNWRAPPED_ID_LENGTH = 16;
+
 /**
  * @template {Element} Target
  * @param {Target} element
@@ -30,10 +32,24 @@ export function setChildren(element, children) {
   }));
 }
 
+/** Nodes with different keys may have different event listeners or meanings. @param {Node} node */
+function getNodeKey(node) {
+  const attribute = node instanceof HTMLOptionElement ? 'value' : 'name';
+  return `${node.nodeName} ${node instanceof Element ? node.getAttribute(attribute) : node.nodeValue}`;
+}
+
+/** @param {Element} target @param {Element} source */
+function patchAttributes(target, source) {
+  target.getAttributeNames().filter((name) => !source.hasAttribute(name))
+    .forEach((name) => target.removeAttribute(name));
+  [...source.attributes].filter(({name, value}) => target.getAttribute(name) !== value)
+    .forEach(({name, value}) => target.setAttribute(name, value));
+}
+
 /**
- * Makes the children of target equal to those of source, and keeps the nodes
- * that are unchanged, so that a refresh disturbs no selection, focus or click.
- * It does not copy event listeners.
+ * Makes the children of target equal to those of source. It keeps each node whose key is
+ * unchanged, so that a refresh disturbs no input, selection, focus or click. A kept node also
+ * keeps its first event listeners, which must therefore not refer to other nodes.
  * @param {Node} target
  * @param {Node} source
  */
@@ -41,12 +57,14 @@ export function patchChildren(target, source) {
   const current = [...target.childNodes];
   const expected = [...source.childNodes];
   expected.forEach((node, index) => {
-    if (index >= current.length) {
+    const kept = current[index];
+    if (!kept) {
       target.appendChild(node);
-    } else if (current[index].cloneNode().isEqualNode(node.cloneNode())) {
-      patchChildren(current[index], node);
-    } else {
-      current[index].replaceWith(node);
+    } else if (getNodeKey(kept) !== getNodeKey(node)) {
+      kept.replaceWith(node);
+    } else if (kept instanceof Element && node instanceof Element) {
+      patchAttributes(kept, node);
+      patchChildren(kept, node);
     }
   });
   current.slice(expected.length).forEach((node) => node.remove());
@@ -135,9 +153,38 @@ export function createLink(page, parameters, ...children) {
   return createElement('a', {href: getRoute(page, parameters)}, ...children);
 }
 
-/** @param {string} name @param {string} label @param {() => void} handleClick The second click of a double click is ignored. */
-export function createButton(name, label, handleClick) {
-  const button = createElement('button', {name, type: 'button'}, label);
-  button.addEventListener('click', (event) => event.detail <= 1 && handleClick());
+/** An ID of any length, which wraps instead of widening a table. @param {string} id */
+export function createIdText(id) {
+  return id.length > MAX_UNWRAPPED_ID_LENGTH ? createElement('span', {class: 'long-id'}, id) : id;
+}
+
+/**
+ * @param {string} name
+ * @param {string} label
+ * @param {() => void} handleClick The second click of a double click is ignored.
+ * @param {boolean} isDisabled A disabled button keeps the keyboard focus.
+ */
+export function createButton(name, label, handleClick, isDisabled = false) {
+  const button = createElement('button', {name, type: 'button', 'aria-disabled': String(isDisabled)}, label);
+  button.addEventListener('click', (event) => event.detail <= 1 && button.ariaDisabled !== 'true' && handleClick());
   return button;
+}
+
+/**
+ * @param {string} name
+ * @param {(form: HTMLFormElement) => void} handleSubmit Reads its inputs from form, with getFormInput.
+ * @param {...Child} children
+ */
+export function createForm(name, handleSubmit, ...children) {
+  const form = createElement('form', {name, class: 'row'}, ...children);
+  form.addEventListener('submit', (event) => {
+    event.preventDefault();
+    handleSubmit(form);
+  });
+  return form;
+}
+
+/** @param {HTMLFormElement} form @param {string} name */
+export function getFormInput(form, name) {
+  return /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
 }

@@ -22,15 +22,19 @@ export function formatAmount(ledger, minorUnits) {
 }
 
 /**
- * Converts a decimal amount to minor units. Returns undefined unless it is positive and exact.
+ * Converts an amount to minor units, also as formatMoney prints it. Returns undefined unless it is positive and exact.
  * @param {number} ledger
  * @param {string} text
  */
 export function parseAmount(ledger, text) {
-  const {decimalPlaces} = session.network.ledgers[ledger - 1];
-  const [, whole = '0', fraction = ''] = text.trim().match(/^(\d+)(?:\.(\d+))?$/) ?? [];
-  const value = BigInt(whole + fraction.padEnd(decimalPlaces, '0'));
-  return value > 0n && fraction.length <= decimalPlaces ? String(value) : undefined;
+  const {decimalPlaces, currency} = session.network.ledgers[ledger - 1];
+  const number = text.trim().replace(/\s*[a-z]+$/i, (suffix) =>
+    (suffix.trim().toUpperCase() === currency ? '' : suffix));
+  const [, whole = '0', fraction = ''] = number.match(/^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$/) ?? [];
+  // With three or more decimal places, "1,000" may also have a decimal comma.
+  const isAmbiguous = decimalPlaces >= 3 && /^\d+,\d+$/.test(number);
+  const value = BigInt(whole.replaceAll(',', '') + fraction.padEnd(decimalPlaces, '0'));
+  return value > 0n && fraction.length <= decimalPlaces && !isAmbiguous ? value : undefined;
 }
 
 /** @param {number} ledger @param {string | bigint} minorUnits */

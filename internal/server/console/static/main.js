@@ -1,7 +1,8 @@
 // Signs in, draws the header and shows the page that the URL's fragment names.
 
-import {getErrorMessage, getToken, hasErrorCode, setToken} from './api.js';
+import {getToken, setToken} from './api.js';
 import {createElement, createLink, createNotice, getRoute, setChildren} from './dom.js';
+import {getErrorMessage, hasErrorCode} from './errors.js';
 import {runMonitor} from './monitor.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
@@ -10,6 +11,7 @@ import {createObligationPage} from './pages/obligation.js';
 import {createOverviewPage} from './pages/overview.js';
 import {createParticipantPage} from './pages/participant.js';
 import {createSearchPage} from './pages/search.js';
+import {restorePosition, switchPosition} from './position.js';
 import {runSections} from './refresh.js';
 import {isParticipant, loadSession, session} from './session.js';
 
@@ -90,9 +92,9 @@ function showPage(main) {
   for (const link of document.querySelectorAll('nav a')) {
     link.ariaCurrent = link.getAttribute('href') === getRoute(name) ? 'page' : null;
   }
+  const position = switchPosition(main, name);
   setChildren(main, page.controls ?? []);
-  runSections(main, page);
-  scrollTo(0, 0);
+  restorePosition(main, position, runSections(main, page));
 }
 
 /** Moves a token from the fragment, which is never sent to a server, out of the address bar. */
@@ -137,7 +139,7 @@ async function startConsole() {
   if (!isParticipant()) {
     runMonitor();
   }
-  const main = createElement('main');
+  const main = createElement('main', {tabindex: -1});
   setChildren(document.body, [createHeader(), main]);
   addEventListener('hashchange', () => showPage(main));
   showPage(main);

@@ -16,12 +16,14 @@ const LATENCY_SAMPLE_SIZE = 200;
  * @typedef {{timeMs: number, settled?: number, unsettled?: number, posted?: number, discharged?: number, p50Ms?: number, p99Ms?: number}} Sample
  */
 
+/** @typedef {{status: ClusterStatus, requestedAtMs: number}} TimedStatus */
+
 export const monitor = {
   /** @type {Sample[]} */
   samples: [],
   /** @type {ClusterStatus | undefined} */
   status: undefined,
-  /** @type {Promise<ClusterStatus> | undefined} The latest finished poll, or the first one. */
+  /** @type {Promise<TimedStatus> | undefined} The latest finished poll, or the first one. */
   result: undefined,
 };
 
@@ -74,7 +76,9 @@ function createSample(before, after, recentCycles) {
   };
 }
 
+/** @returns {Promise<TimedStatus>} */
 async function readStatus() {
+  const requestedAtMs = Date.now();
   const status = await callApi('GetClusterStatus');
   // A ledger can be added to a running cluster.
   session.network.ledgers = status.ledgers.map(({description}) => description);
@@ -88,7 +92,7 @@ async function readStatus() {
       .filter((sample) => sample.timeMs >= status.timeMs - WINDOW_MS);
   }
   monitor.status = status;
-  return status;
+  return {status, requestedAtMs};
 }
 
 /** Polls until the page is unloaded. A hidden tab costs the cluster nothing. */
@@ -107,5 +111,5 @@ export async function runMonitor() {
 
 /** Resolves to the latest status, or rejects with the latest poll's error. */
 export function getClusterStatus() {
-  return monitor.result ?? callApi('GetClusterStatus');
+  return monitor.result ?? readStatus();
 }

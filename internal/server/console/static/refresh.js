@@ -1,18 +1,37 @@
-// Renders a page's sections periodically, and reports their failures in one notice.
+// Renders a page's sections periodically, and reports their failures and their age in one notice.
 
-import {getErrorMessage, hasErrorCode} from './api.js';
 import {createElement, createNotice, patchChildren} from './dom.js';
+import {getErrorMessage, hasErrorCode} from './errors.js';
 import {formatDuration} from './format.js';
 
-/** @import {Child, Page} from './types.js' */
+/** @import {Page, SectionRenderer} from './types.js' */
 
-/** @typedef {{content: HTMLElement, renderedAtMs: number, errorMessage: string}} Section */
+/**
+ * @typedef {object} Section
+ * @property {HTMLElement} content
+ * @property {SectionRenderer} render
+ * @property {number} dataTimeMs When the data that is shown was requested, or 0.
+ * @property {boolean} isPaused
+ * @property {string} errorMessage
+ */
 
 const REFRESH_INTERVAL_MS = 2000;
+const AGE_INTERVAL_MS = 500;
+/** The age from which a periodic section is stale. Two reads that each wait for an unreachable ledger take less. */
+const MAX_DATA_AGE_MS = 7000;
+
 const refreshRequests = new EventTarget();
+let refreshRequestCount = 0;
+
+/** A touch leaves an element hovered until the next one. */
+let isPointerMouse = true;
+addEventListener('pointerover', (event) => {
+  isPointerMouse = event.pointerType === 'mouse';
+});
 
 /** Renders every section of the current page without waiting for its interval. */
 export function requestRefresh() {
+  refreshRequestCount++;
   refreshRequests.dispatchEvent(new Event('refresh'));
 }
 
@@ -31,67 +50,94 @@ async function waitForRefresh(isPeriodic) {
 }
 
 /**
- * Reports whether an update would change the rows of a table that is hovered or has keyboard focus.
+ * Reports whether an update would change the rows of a table that is under the mouse or has keyboard focus.
  * @param {Element} content
  * @param {Element} update
  */
 function changesActiveRows(content, update) {
   /** @param {Element} root */
   const getTargets = (root) => [...root.querySelectorAll('tbody a')].map((link) => link.getAttribute('href')).join();
-  return content.querySelector('tbody:hover a, tbody a:focus-visible') !== null &&
-    getTargets(content) !== getTargets(update);
-}
-
-/** @param {HTMLElement} container @param {Section[]} sections */
-function showErrors(container, sections) {
-  const failed = sections.filter(({errorMessage}) => errorMessage !== '');
-  const staleSinceMs = Math.min(...failed.map(({renderedAtMs}) => renderedAtMs || Infinity));
-  const isStale = staleSinceMs !== Infinity;
-  const messages = [...new Set(failed.map(({errorMessage}) => errorMessage))];
-  // An overlay does not move the content.
-  container.className = isStale ? 'overlay' : '';
-  patchChildren(container, createElement('div', {}, messages.length > 0 && createNotice('bad',
-    messages.join(' '), isStale && ` The grey data is ${formatDuration(Date.now() - staleSinceMs)} old.`)));
+  const isActive = content.querySelector('tbody a:focus-visible') ??
+    (isPointerMouse && content.querySelector('tbody:hover a'));
+  return Boolean(isActive) && getTargets(content) !== getTargets(update);
 }
 
 /**
- * After a failure, the section keeps its last content, marked as stale.
- * @param {Section} section
- * @param {() => Child[] | Promise<Child[]>} render
+ * Greys out each section that has failed or has had no answer for long, and gives the age of the oldest.
+ * @param {HTMLElement} container
+ * @param {Section[]} sections
  * @param {boolean} isSnapshot
  */
-async function renderSection(section, render, isSnapshot) {
+function showStaleness(container, sections, isSnapshot) {
+  const stale = sections.filter(({errorMessage, dataTimeMs, isPaused}) => errorMessage !== '' ||
+    (!isSnapshot && !isPaused && dataTimeMs !== 0 && Date.now() - dataTimeMs > MAX_DATA_AGE_MS));
+  for (const section of sections) {
+    section.content.classList.toggle('stale', stale.includes(section));
+    section.content.classList.toggle('paused', section.isPaused);
+  }
+  const ageMs = Date.now() - Math.min(...stale.map(({dataTimeMs}) => dataTimeMs || Infinity));
+  const hasOldData = ageMs !== -Infinity;
+  const messages = [...new Set(stale.map(({errorMessage}) => errorMessage).filter(Boolean))];
+  // An overlay does not move the content.
+  container.className = hasOldData ? 'overlay' : '';
+  patchChildren(container, createElement('div', {}, stale.length > 0 && createNotice('bad',
+    messages.join(' ') || 'Waiting for an answer.',
+    hasOldData && createElement('span', {'aria-live': 'off'}, ` The grey data is ${formatDuration(ageMs)} old.`))));
+}
+
+/** After a failure, the section keeps its last content. @param {Section} section @param {boolean} isSnapshot */
+async function renderSection(section, isSnapshot) {
+  const data = {timeMs: Date.now()};
   try {
-    const update = createElement('div', {}, ...await render());
-    const isPaused = !isSnapshot && changesActiveRows(section.content, update);
-    if (!isPaused) {
+    const update = createElement('div', {}, ...await section.render(data));
+    section.isPaused = !isSnapshot && changesActiveRows(section.content, update);
+    if (!section.isPaused) {
       patchChildren(section.content, update);
-      section.renderedAtMs = Date.now();
+      section.dataTimeMs = data.timeMs;
     }
-    section.content.className = isPaused ? 'paused' : '';
     section.errorMessage = '';
   } catch (error) {
     if (hasErrorCode(error, 'unauthenticated')) {
       location.reload();
     }
-    section.content.className = 'stale';
     section.errorMessage = getErrorMessage(error);
   }
   section.content.dataset.rendered = 'true';
 }
 
-/** Appends the sections of page to main, and refreshes them until they are removed. @param {HTMLElement} main @param {Page} page */
-export function runSections(main, {sections: renderers, isSnapshot = false}) {
-  const errors = createElement('div', {role: 'alert'});
-  const sections = renderers.map(() => ({content: createElement('div'), renderedAtMs: 0, errorMessage: ''}));
-  main.append(errors, ...sections.map(({content}) => content));
+/**
+ * Appends the sections of page to main, and refreshes them until they are removed.
+ * @param {HTMLElement} main
+ * @param {Page} page
+ * @returns {Promise<unknown>} Resolves once each section has been rendered or has failed.
+ */
+export function runSections(main, {sections: parts, isSnapshot = false}) {
+  const notice = createElement('div', {role: 'alert'});
+  /** @type {Section[]} */
+  const sections = [];
+  main.append(notice, ...parts.map((part) => {
+    if (part instanceof HTMLElement) {
+      return part;
+    }
+    const content = createElement('div');
+    sections.push({content, render: part, dataTimeMs: 0, isPaused: false, errorMessage: ''});
+    return content;
+  }));
   // Ends the loops of the preceding page.
   requestRefresh();
-  sections.forEach(async (section, index) => {
+  const ageTimer = setInterval(() =>
+    (notice.isConnected ? showStaleness(notice, sections, isSnapshot) : clearInterval(ageTimer)), AGE_INTERVAL_MS);
+  /** @param {Section} section @param {(value?: unknown) => void} handleRender */
+  async function refreshSection(section, handleRender) {
     while (section.content.isConnected) {
-      await renderSection(section, renderers[index], isSnapshot);
-      showErrors(errors, sections);
-      await waitForRefresh(!isSnapshot || section.errorMessage !== '');
+      const handledCount = refreshRequestCount;
+      await renderSection(section, isSnapshot);
+      showStaleness(notice, sections, isSnapshot);
+      handleRender();
+      if (handledCount === refreshRequestCount) {
+        await waitForRefresh(!isSnapshot || section.errorMessage !== '');
+      }
     }
-  });
+  }
+  return Promise.all(sections.map((section) => new Promise((resolve) => refreshSection(section, resolve))));
 }

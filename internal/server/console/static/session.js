@@ -5,7 +5,10 @@ import {callApi} from './api.js';
 /** @import {Identity, Network} from './types.js' */
 
 /** @type {{identity: Identity, network: Network}} */
-export const session = {identity: {role: '', subject: ''}, network: {ledgers: [], faultInjection: false}};
+export const session = {
+  identity: {role: '', subject: ''},
+  network: {ledgers: [], firstTimeoutMs: 0, faultInjection: false},
+};
 
 export async function loadSession() {
   [session.identity, session.network] = await Promise.all([callApi('GetIdentity'), callApi('GetNetwork')]);

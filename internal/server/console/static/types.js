@@ -6,7 +6,7 @@
 
 /** @typedef {{role: string, subject: string}} Identity */
 /** @typedef {{ledger: number, currency: string, decimalPlaces: number, commitDelayMs: number}} LedgerDescription */
-/** @typedef {{ledgers: LedgerDescription[], faultInjection: boolean}} Network */
+/** @typedef {{ledgers: LedgerDescription[], firstTimeoutMs: number, faultInjection: boolean}} Network */
 
 /**
  * @typedef {object} Account
@@ -41,6 +41,7 @@
  */
 
 /** @typedef {{ledger: number, debtor: string, id: string}} ObligationKey */
+/** @typedef {{duplicate: boolean, obligation?: Obligation}} WriteResult */
 /** @typedef {{timeMs: number, amount: string, unsettled: string, submissionId: string}} Payment */
 /** @typedef {{due: string, notDue: string, obligationCount: number}} DebtTotals */
 /** @typedef {{ledger: number, payable: DebtTotals, receivable: DebtTotals, net: string, isCapped: boolean}} Position */
@@ -51,7 +52,7 @@
 /** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
 
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */
-/** @typedef {{legIndex: number, state: string, awaitsPayer: boolean, lockedAtMs: number, releasedAtMs: number, awaitedLedgers: number[]}} LegStatus */
+/** @typedef {{legIndex: number, state: string, awaitsPayer: boolean, lockedAtMs: number, releasedAtMs: number, awaitedLedgers: number[], payerSuspended: boolean, payeeSuspended: boolean}} LegStatus */
 /** @typedef {{terms: {submissionId: string, amount: string}, leg: Leg, status: LegStatus, timeoutMs: number}} OpenLeg */
 
 /**
@@ -71,6 +72,7 @@
  * @property {string[]} supersededCycleIds
  * @property {number} [blockingLegIndex]
  * @property {number[]} awaitedLedgers
+ * @property {number[]} unconfirmedLedgers
  */
 
 /**
@@ -89,7 +91,7 @@
 /** @typedef {{name: string, reachable: boolean, leader: boolean, fenced: boolean, term: number, appliedIndex: number}} Replica */
 /** @typedef {{description: LedgerDescription, replicas: Replica[], status?: LedgerStatus, watcherLagMs: number}} LedgerInfo */
 /** @typedef {{status: string, reason: string, count: number}} OutcomeCount */
-/** @typedef {{inFlightCount: number, inDoubtCount: number, staggerMs: number, outcomes: OutcomeCount[]}} ShardStatus */
+/** @typedef {{inFlightCount: number, inDoubtCount: number, unconfirmedCount: number, staggerMs: number, outcomes: OutcomeCount[]}} ShardStatus */
 /** @typedef {{shard: number, replicas: Replica[], status?: ShardStatus}} ShardInfo */
 /** @typedef {{active: boolean, idle: boolean, openObligationCount: number, pendingSearchCount: number, inFlightCycleCount: number}} FinderStatus */
 /** @typedef {{name: string, status?: FinderStatus}} FinderInfo */
@@ -119,11 +121,15 @@
  * @property {ListResponse & {legs: OpenLeg[]}} ListOpenLegs
  * @property {ListResponse & {payments: Payment[]}} ListPayments
  * @property {ListResponse & {positions: Position[]}} ListPositions
- * @property {Account} GetAccount
  * @property {ListResponse & {statement: Statement}} GetStatement
- * @property {object} HoldObligation
- * @property {object} PayObligation
+ * @property {WriteResult} HoldObligation
+ * @property {WriteResult} PayObligation
  * @property {object} InjectFault
+ */
+
+/**
+ * A renderer that shows data from before its call sets data.timeMs to when that was requested.
+ * @typedef {(data: {timeMs: number}) => Child[] | Promise<Child[]>} SectionRenderer
  */
 
 /**
@@ -131,7 +137,7 @@
  * node holds up no other.
  * @typedef {object} Page
  * @property {string} title
- * @property {(() => Child[] | Promise<Child[]>)[]} sections Each is rendered again periodically.
+ * @property {(SectionRenderer | HTMLElement)[]} sections A renderer is called periodically; an element updates itself.
  * @property {boolean} [isSnapshot] If true, a section that has loaded is rendered again only on request.
  * @property {Child[]} [controls] Rendered once, above the sections, so that they keep their input.
  */

@@ -6,31 +6,34 @@ import {createCycleTable, createOpenLegTable, createPartialNotice} from '../widg
 
 /** @import {Page} from '../types.js' */
 
-const MAX_ITEM_COUNT = 50;
+const REQUEST = {limit: 50, allowPartial: true};
+
+/** @param {string} title @param {object} filter @param {Record<string, string>} route That of the whole list. */
+async function renderCycles(title, filter, route) {
+  const response = await readListPage('ListCycles', {...REQUEST, ...filter});
+  return [createCard(title, response.nextPageToken ? createLink('cycles', route, 'All of them') : null,
+    createPartialNotice(response), createCycleTable(response))];
+}
 
 /** @returns {Page} */
 export function createAttentionPage() {
-  const request = {limit: MAX_ITEM_COUNT, allowPartial: true};
   return {
     title: 'Overdue and in doubt',
     sections: [
       () => [
         createHeading('Overdue and in doubt'),
-        createMutedText('The outcome of these cycles depends on an unreachable ledger. An escrow is OVERDUE 30 s after its cycle’s final timeout. ',
-          'An unreachable ledger cannot report its own escrows; the cycles in doubt give their amounts. ',
+        createMutedText('An escrow is OVERDUE 30 s after its cycle’s final timeout. ',
+          'An unreachable ledger cannot report its own escrows; the cycles below give their amounts. ',
           'They end by themselves as soon as that ledger is heard; nobody can force a refund.'),
       ],
       async () => {
-        const response = await callApi('ListOpenLegs', {...request, overdueOnly: true});
+        const response = await callApi('ListOpenLegs', {...REQUEST, overdueOnly: true});
         return [createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(response))];
       },
-      async () => {
-        const response = await readListPage('ListCycles',
-          {...request, selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'});
-        const link = response.nextPageToken
-          ? createLink('cycles', {view: 'in-flight', status: 'in-doubt'}, 'All of them') : null;
-        return [createCard('IN_DOUBT cycles', link, createPartialNotice(response), createCycleTable(response))];
-      },
+      () => renderCycles('IN_DOUBT cycles',
+        {selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'}, {status: 'in-doubt'}),
+      () => renderCycles('Refused cycles that may be in escrow',
+        {selection: 'CYCLE_SELECTION_UNCONFIRMED'}, {view: 'unconfirmed'}),
     ],
   };
 }

@@ -4,10 +4,10 @@ import {callApi, ignoreMissing} from '../api.js';
 import {createBadge, createCard, createElement, createFieldList, createHeading, createMutedText, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatDuration, formatList, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
-import {drawRing, drawTimeline, listLegViews} from '../widgets/legs.js';
+import {drawPayments, drawTimeline, isDerived, listLegViews} from '../widgets/legs.js';
 import {createObligationLink, createParticipantLink, createStateBadge, formatCycleAmount, getTone} from '../widgets/tables.js';
 
-/** @import {Cycle, Leg, Page} from '../types.js' */
+/** @import {Cycle, Page} from '../types.js' */
 /** @import {LegView} from '../widgets/legs.js' */
 
 /** Looks id up as a submission ID and, if it has that form, as a cycle ID. @param {string} id */
@@ -44,25 +44,41 @@ function describePendingStep(cycle, views) {
     : 'Every leg is locked. Waits for the coordinator to reveal the secret; otherwise each leg is refunded at its timeout.';
 }
 
-/** A refusal does not record which party of leg was suspended, so their accounts are read. @param {Leg} leg */
-async function describeSuspension({ledger, payer, payee}) {
-  const accounts = await Promise.allSettled([payer, payee].map((participant) =>
-    callApi('GetAccount', {ledger, participant})));
-  const names = accounts.flatMap((result) =>
-    (result.status === 'fulfilled' && result.value.suspended ? [result.value.participant] : []));
-  return names.length > 0 ? `Suspended now: ${names.join(', ')}.` : `That was ${payer} or ${payee}.`;
+/** Names the parties that a ledger found suspended when it refused their leg. @param {LegView[]} views */
+function describeSuspension(views) {
+  const names = views.flatMap(({leg, status}) =>
+    [status?.payerSuspended && leg?.payer, status?.payeeSuspended && leg?.payee]).filter(Boolean);
+  return names.length > 0 ? ` Suspended at the time: ${[...new Set(names)].join(', ')}.` : '';
 }
 
-/** @param {Cycle} cycle @param {LegView | undefined} blocking */
-async function describeRefusal(cycle, blocking) {
-  const reason = describeRefusalReason(cycle.reason);
-  const suspension = getEnumName(cycle.reason) === 'PARTICIPANT_SUSPENDED' && blocking?.leg
-    ? ` ${await describeSuspension(blocking.leg)}` : '';
-  return `Refused${reason && `: ${reason}`}${blocking ? `, at ${describeLeg(blocking)}` : ''}.${suspension} No money has moved.`;
+/**
+ * Says where a cycle that did not settle still holds money, or may.
+ * @param {Cycle} cycle
+ * @param {LegView[]} views
+ * @param {string} releasedText Applies if it holds none.
+ */
+function describeEscrows(cycle, views, releasedText) {
+  const lockedLedgers = views.flatMap(({leg, status}) =>
+    (leg && !leg.setOff && status?.state === 'LEG_STATE_LOCKED' ? [leg.ledger] : []));
+  const amountText = formatCycleAmount(cycle);
+  return [
+    lockedLedgers.length > 0 &&
+      `${amountText} is still in escrow on ${formatList('ledger', [...new Set(lockedLedgers)])}, until its refund.`,
+    cycle.unconfirmedLedgers.length > 0 &&
+      `${amountText} may be in escrow on ${formatList('ledger', cycle.unconfirmedLedgers)}, ` +
+      'which cannot be reached. Any escrow there is refunded when it returns.',
+  ].filter(Boolean).join(' ') || releasedText;
 }
 
 /** @param {Cycle} cycle @param {LegView[]} views */
-async function describeStatus(cycle, views) {
+function describeRefusal(cycle, views) {
+  const [reason, blocking] = [describeRefusalReason(cycle.reason), views[cycle.blockingLegIndex ?? -1]];
+  return `Refused${reason && `: ${reason}`}${blocking ? `, at ${describeLeg(blocking)}` : ''}.` +
+    `${describeSuspension(views)} ${describeEscrows(cycle, views, 'No money has moved.')}`;
+}
+
+/** @param {Cycle} cycle @param {LegView[]} views */
+function describeStatus(cycle, views) {
   if (cycle.awaitedLedgers.length > 0) {
     return `Waits for ${formatList('ledger', cycle.awaitedLedgers)}, on which the outcome depends. Escrows stay held until it is heard.`;
   }
@@ -70,9 +86,9 @@ async function describeStatus(cycle, views) {
     case 'SETTLED':
       return 'Every leg is claimed.';
     case 'REFUSED':
-      return describeRefusal(cycle, views[cycle.blockingLegIndex ?? -1]);
+      return describeRefusal(cycle, views);
     case 'REFUNDED':
-      return 'The secret was not revealed in time, so every leg is refunded.';
+      return `The secret was not revealed in time. ${describeEscrows(cycle, views, 'Every leg is refunded.')}`;
     case 'PARTIAL':
       return 'Some legs are claimed and others refunded, which is possible only without the refund guard.';
     default:
@@ -87,9 +103,9 @@ function createLegTable(views) {
     {title: 'Ledger', getCell: ({leg}) => leg?.ledger},
     {title: 'Payer', getCell: ({leg}) => leg && createParticipantLink(leg.payer)},
     {title: 'Payee', getCell: ({leg}) => leg && createParticipantLink(leg.payee)},
-    {title: 'Obligations', getCell: ({leg}) => leg?.allocations.flatMap(({obligationId, amount}, index) =>
-      [index > 0 && ', ', createObligationLink(leg.ledger, leg.payer, obligationId),
-        ` ${formatAmount(leg.ledger, amount)}`])},
+    {title: 'Obligations', getCell: ({leg}) => leg && createElement('div', {},
+      ...leg.allocations.map(({obligationId, amount}) => createElement('div', {},
+        createObligationLink(leg.ledger, leg.payer, obligationId), ` ${formatAmount(leg.ledger, amount)}`)))},
     {title: 'Funded by', getCell: ({leg}) => leg && (leg.setOff ? 'set-off' : 'cash')},
     {title: 'State', getCell: ({stateName}) =>
       (stateName === '' ? undefined : createBadge(getTone(stateName), stateName))},
@@ -101,26 +117,27 @@ function createLegTable(views) {
 }
 
 /** @param {Cycle} cycle */
-async function renderCycle(cycle) {
+function renderCycle(cycle) {
   const views = listLegViews(cycle);
   const amountText = formatCycleAmount(cycle) ?? '';
   const fields = createFieldList([
     ['Cycle ID', cycle.cycleId && createElement('code', {}, cycle.cycleId)],
     ['Amount of each leg', amountText],
-    ['Submitted', formatTime(cycle.submittedAtMs)],
-    ['Finished', formatTime(cycle.finishedAtMs)],
+    ['Submitted', isDerived(cycle) ? 'unknown without its coordinator shard' : formatTime(cycle.submittedAtMs)],
+    [isDerived(cycle) ? 'Finished (ledger clock)' : 'Finished', formatTime(cycle.finishedAtMs)],
     ['Stagger', cycle.staggerMs && formatDuration(cycle.staggerMs)],
     ['Earlier attempts', cycle.supersededCycleIds.length > 0 &&
       createElement('code', {}, cycle.supersededCycleIds.join(' '))],
   ]);
   return [
     createHeading(`Cycle ${cycle.submissionId}`, createStateBadge(cycle.status)),
-    createNotice(getTone(getEnumName(cycle.status)), await describeStatus(cycle, views)),
+    createNotice(getTone(getEnumName(cycle.status)), describeStatus(cycle, views)),
     createElement('div', {class: 'columns'},
       views.length > 0 && createCard('Payments', createMutedText('dashed: set-off, needs no cash'),
-        drawRing(views, amountText)),
+        drawPayments(views, amountText)),
       createElement('div', {class: 'stack'},
-        views.length > 0 && createCard('Timeline', createMutedText('time from submission · bar: claim window'),
+        views.length > 0 && createCard('Timeline',
+          createMutedText(`time from ${isDerived(cycle) ? 'its start' : 'submission'} · bar: claim window`),
           drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
     createCard('Legs', null, createLegTable(views)),

@@ -8,6 +8,15 @@ import {createCycleTable, createObligationTable} from '../widgets/tables.js';
 
 /** @import {Page} from '../types.js' */
 
+const IN_FLIGHT_STATUSES = ['pending', 'in-doubt'];
+const FINAL_STATUSES = ['settled', 'refused', 'refunded', 'partial'];
+const CYCLE_VIEWS = [
+  ['newest-first', 'outcomes, newest first'],
+  ['in-flight', 'in flight'],
+  ['finished', 'outcomes, oldest first'],
+  ['unconfirmed', 'refused, may be in escrow'],
+];
+
 /**
  * Shows the URL's parameter in control, and opens the first page when it changes.
  * @param {string} page
@@ -57,23 +66,31 @@ function getListTitle(title, parameters) {
   return parameters.get('participant') ? `${title} of ${parameters.get('participant')}` : title;
 }
 
+/** Lists the views that can hold a cycle with status. The first is the default. @param {string | null} status */
+function listCycleViews(status) {
+  const isInFlight = IN_FLIGHT_STATUSES.includes(status ?? '');
+  return CYCLE_VIEWS.filter(([view]) => !status || (view === 'in-flight') === isInFlight);
+}
+
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createCyclesPage(parameters) {
   const title = getListTitle('Cycles', parameters);
+  const views = listCycleViews(parameters.get('status'));
+  const [view] = views.find(([name]) => name === parameters.get('view')) ?? views[0];
+  const viewFilter = createFilter('cycles', parameters, 'view', views);
+  viewFilter.value = view;
   const request = {
     ...getListRequest(parameters),
-    selection: getEnumValue('CYCLE_SELECTION_', parameters.get('view') || 'newest-first'),
+    selection: getEnumValue('CYCLE_SELECTION_', view),
     status: getEnumValue('CYCLE_STATUS_', parameters.get('status')),
   };
-  const statuses = ['pending', 'in-doubt', 'settled', 'refused', 'refunded', 'partial'].map((name) =>
-    [name, name.replace('-', ' ')]);
+  const statuses = [...IN_FLIGHT_STATUSES, ...FINAL_STATUSES].map((name) => [name, name.replace('-', ' ')]);
   return {
     title,
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('cycles', parameters),
-      createFilter('cycles', parameters, 'view',
-        [['', 'outcomes, newest first'], ['in-flight', 'in flight'], ['finished', 'outcomes, oldest first']]),
+      viewFilter,
       createFilter('cycles', parameters, 'status', [['', 'any status'], ...statuses])))],
     sections: [async () => {
       const response = await readListPage('ListCycles', request);

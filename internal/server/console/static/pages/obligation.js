@@ -1,10 +1,10 @@
 // One obligation: its amounts, its payments, and why it is still open.
 
 import {callApi, readListPage} from '../api.js';
-import {createBadge, createCard, createFieldList, createHeading, createLink, createNotice, createTable} from '../dom.js';
+import {createBadge, createCard, createFieldList, createHeading, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
-import {createActionRenderer} from '../widgets/actions.js';
-import {createParticipantLink, createStateBadge, getRemainder} from '../widgets/tables.js';
+import {ActionPanel} from '../widgets/actions.js';
+import {createCycleLink, createParticipantLink, createStateBadge, getIncrease, getRemainder} from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
 
@@ -13,7 +13,7 @@ const MAX_PAYMENT_COUNT = 1000;
 /** @param {Obligation} obligation */
 function createDetails(obligation) {
   const {ledger} = obligation;
-  const total = BigInt(obligation.amount) + BigInt(obligation.cancelled);
+  const increase = getIncrease(obligation);
   return createCard('Details', null, createFieldList([
     ['Ledger', ledger],
     ['Debtor', createParticipantLink(obligation.debtor)],
@@ -21,7 +21,7 @@ function createDetails(obligation) {
     ['Reference', obligation.reference],
     ['Value date', obligation.valueDate],
     ['Posted amount', formatMoney(ledger, obligation.postedAmount)],
-    ['Raised to', total !== BigInt(obligation.postedAmount) && formatMoney(ledger, total)],
+    ['Raised by', increase !== 0n && formatMoney(ledger, increase)],
     ['Settled', formatMoney(ledger, obligation.settled)],
     ['Cancelled', obligation.cancelled !== '0' && formatMoney(ledger, obligation.cancelled)],
     ['Remainder', formatMoney(ledger, getRemainder(obligation))],
@@ -45,7 +45,7 @@ async function renderPayments(key) {
       {title: 'Amount', isNumeric: true, getCell: ({amount}) => formatMoney(key.ledger, amount)},
       {title: 'Remainder after it', isNumeric: true, getCell: ({unsettled}) => formatAmount(key.ledger, unsettled)},
       {title: 'Paid by', getCell: ({submissionId}) =>
-        (submissionId ? createLink('cycle', {id: submissionId}, submissionId) : 'direct payment')},
+        (submissionId ? createCycleLink(submissionId) : 'direct payment')},
     ], payments, unlisted > 0n ? '' : 'None.'))];
 }
 
@@ -68,17 +68,17 @@ async function renderExplanation(key) {
 export function createObligationPage(parameters) {
   const key = {ledger: Number(parameters.get('ledger')), debtor: parameters.get('debtor') ?? '',
     id: parameters.get('id') ?? ''};
-  const renderActions = createActionRenderer(key);
+  const actions = ActionPanel.openPanel(key);
   async function renderObligation() {
     const obligation = await callApi('GetObligation', key);
+    actions.showObligation(obligation);
     return [
       createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state),
         obligation.heldByDebtor && createBadge('warning', 'held by the debtor'),
         obligation.heldByCreditor && createBadge('warning', 'held by the creditor')),
       createDetails(obligation),
-      renderActions(obligation),
     ];
   }
   return {title: `Obligation ${key.id}`,
-    sections: [renderObligation, () => renderExplanation(key), () => renderPayments(key)]};
+    sections: [renderObligation, actions.element, () => renderExplanation(key), () => renderPayments(key)]};
 }

@@ -47,6 +47,7 @@ function listProblems({ledgers, shards, finders}) {
     ...finders.filter(({status}) => !status),
   ].map(({name}) => name);
   const inDoubtCount = sumStatuses(shards, (status) => status.inDoubtCount);
+  const unconfirmedCount = sumStatuses(shards, (status) => status.unconfirmedCount);
   const silentLedgers = ledgers.filter(({status}) => !status).map(({description}) => description.ledger);
   const silentShards = shards.filter(({status}) => !status).map(({shard}) => shard);
   return [
@@ -57,6 +58,9 @@ function listProblems({ledgers, shards, finders}) {
     silentShards.length > 0 && createNotice('bad',
       `No quorum on ${formatList('coordinator shard', silentShards)}. The ledgers claim or refund its cycles by themselves.`),
     inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatCount(inDoubtCount)}. `,
+      createLink('attention', {}, 'List them')),
+    unconfirmedCount > 0 && createNotice('bad',
+      `Refused cycles that may be in escrow on an unreachable ledger: ${formatCount(unconfirmedCount)}. `,
       createLink('attention', {}, 'List them')),
     silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),
     pausedLedgers.length > 0 && createNotice('warning',
@@ -128,8 +132,10 @@ function createOutcomeTable({shards}) {
   ], outcomes, shards.some(({status}) => status) ? 'No cycle has finished yet.' : 'No coordinator shard answers.');
 }
 
-async function renderCluster() {
-  const cluster = await getClusterStatus();
+/** @param {{timeMs: number}} data */
+async function renderCluster(data) {
+  const {status: cluster, requestedAtMs} = await getClusterStatus();
+  data.timeMs = requestedAtMs;
   return [
     ...listProblems(cluster),
     createTiles(cluster),

@@ -1,76 +1,137 @@
-// The controls that hold, release and pay an obligation.
+// The controls that hold, release and pay an obligation. They accept one write at a time.
 
-import {callApi, getErrorMessage, isResultUnknown} from '../api.js';
-import {createButton, createCard, createElement, createNotice} from '../dom.js';
-import {formatMoney, parseAmount} from '../format.js';
+import {createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren} from '../dom.js';
+import {getErrorMessage} from '../errors.js';
+import {formatClock, formatMoney, parseAmount} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {isParticipant, session} from '../session.js';
+import {executeWrite, loadUnfinishedWrite} from '../writes.js';
 
-/** @import {Child, Obligation, ObligationKey} from '../types.js' */
+/** @import {Obligation, ObligationKey, Tone} from '../types.js' */
+/** @import {Write} from '../writes.js' */
 
-/** Returns the function that renders the controls of one obligation. @param {ObligationKey} key */
-export function createActionRenderer(key) {
-  /** @type {Child} */
-  let notice = null;
-  let isBusy = false;
-  /** A request without a known result keeps its ID, so that a retry cannot apply twice. @type {Map<string, string>} */
-  const requestIds = new Map();
+/**
+ * A notice that has isHeld is shown only while the user's hold is in that state.
+ * @typedef {{tone: Tone, text: string, isHeld?: boolean}} Notice
+ */
 
-  /** @param {'HoldObligation' | 'PayObligation'} method @param {object} fields @param {string} successText */
-  async function sendRequest(method, fields, successText) {
-    if (isBusy) {
-      return;
+/** A panel outlives its page, because its write goes on. @type {Map<string, ActionPanel>} */
+const panels = new Map();
+
+export class ActionPanel {
+  element = createElement('div');
+  /** @type {Obligation | undefined} */
+  #obligation;
+  #isBusy = false;
+  /** @type {Notice | undefined} */
+  #notice;
+  #key;
+
+  /** Resumes the write that a reload has interrupted, if any. @param {ObligationKey} key */
+  constructor(key) {
+    this.#key = key;
+    const unfinished = loadUnfinishedWrite(key);
+    if (unfinished) {
+      this.#sendWrite(unfinished);
     }
-    isBusy = true;
-    const signature = method + JSON.stringify(fields);
-    const requestId = requestIds.get(signature) ?? crypto.randomUUID();
-    requestIds.delete(signature);
+  }
+
+  /** @param {Obligation} obligation */
+  showObligation(obligation) {
+    this.#obligation = obligation;
+    this.#renderControls();
+  }
+
+  /** @param {Tone} tone @param {string} text */
+  #showNotice(tone, text) {
+    this.#notice = {tone, text};
+    this.#renderControls();
+  }
+
+  /** @param {Write} write @returns {[progress: string, success: string]} */
+  #describeWrite({fields: {amount, release}}) {
+    if (amount) {
+      const money = formatMoney(this.#key.ledger, amount);
+      return [`Paying ${money}`, `Paid ${money}`];
+    }
+    return release ? ['Releasing your hold', 'Your hold is released']
+      : ['Placing your hold', 'The debt is on hold, and joins no new cycle'];
+  }
+
+  /** @param {Write} write */
+  async #sendWrite(write) {
+    const [progress, success] = this.#describeWrite(write);
+    this.#isBusy = true;
+    this.#showNotice('info', `${progress}…`);
     try {
-      await callApi(method, {...key, ...fields, requestId});
-      notice = createNotice('good', successText);
+      const result = await executeWrite(this.#key, write, (error) => this.#showNotice('warning',
+        `${progress}: no result yet. ${getErrorMessage(error)} Retrying; it applies at most once.`));
+      // A duplicate may describe the obligation as it was.
+      this.#obligation = (!result.duplicate && result.obligation) || this.#obligation;
+      this.#notice = {tone: 'good', text: `${success}. Confirmed at ${formatClock(Date.now())} UTC.`,
+        isHeld: write.fields.release === undefined ? undefined : !write.fields.release};
     } catch (error) {
-      notice = createNotice('bad', getErrorMessage(error));
-      if (isResultUnknown(error)) {
-        requestIds.set(signature, requestId);
-        notice = createNotice('warning', 'Result unknown. Repeating the same request on this page is safe.');
-      }
+      this.#notice = {tone: 'bad', text: getErrorMessage(error)};
     }
-    isBusy = false;
+    this.#isBusy = false;
+    this.#renderControls();
     requestRefresh();
   }
 
-  function createPaymentForm() {
-    const input = createElement('input', {name: 'amount', required: '', inputmode: 'decimal', autocomplete: 'off',
-      'aria-label': 'Amount', placeholder: 'Amount'});
-    const form = createElement('form', {class: 'row'}, input,
-      createElement('button', {name: 'pay', class: 'primary'}, 'Pay from my balance'));
-    form.addEventListener('submit', (event) => {
-      event.preventDefault();
-      const amount = parseAmount(key.ledger, input.value);
-      if (amount === undefined) {
-        notice = createNotice('bad',
-          `“${input.value}” is not a positive amount in this currency. Use digits and a decimal point.`);
-        requestRefresh();
-        return;
-      }
-      // The required input is then empty, so a double click pays once.
-      form.reset();
-      sendRequest('PayObligation', {amount}, `Paid ${formatMoney(key.ledger, amount)}.`);
-    });
-    return form;
+  /** @param {Write['method']} method @param {Omit<Write['fields'], 'requestId'>} fields */
+  #startWrite(method, fields) {
+    this.#sendWrite({method, fields: {...fields, requestId: crypto.randomUUID()}});
   }
 
-  return (/** @type {Obligation} */ obligation) => {
-    const isOpen = obligation.state === 'OBLIGATION_STATE_OPEN';
-    const isDebtor = obligation.debtor === session.identity.subject;
-    const isHeld = isDebtor ? obligation.heldByDebtor : obligation.heldByCreditor;
-    const holdButton = isHeld
-      ? createButton('release', 'Release my hold', () =>
-        sendRequest('HoldObligation', {release: true}, 'Your hold is released.'))
-      : createButton('hold', 'Hold', () =>
-        sendRequest('HoldObligation', {}, 'The debt is on hold, and joins no new cycle.'));
-    return isParticipant() && (isOpen || notice !== null) && createCard('Actions', null,
-      isOpen && createElement('div', {class: 'row'}, isDebtor && createPaymentForm(), holdButton),
-      notice instanceof Node && notice.cloneNode(true));
-  };
+  /** @param {HTMLFormElement} form */
+  #submitPayment(form) {
+    if (this.#isBusy) {
+      return;
+    }
+    const text = getFormInput(form, 'amount').value;
+    const amount = parseAmount(this.#key.ledger, text);
+    if (amount === undefined) {
+      const example = formatMoney(this.#key.ledger, 12_345_678n);
+      this.#showNotice('bad', `“${text}” is not a positive amount in this currency. Write it like ${example}.`);
+    } else if (amount > BigInt(this.#obligation?.amount ?? 0)) {
+      this.#showNotice('bad', 'That is more than is left to pay.');
+    } else {
+      // The required input is then empty, so a double click pays once.
+      form.reset();
+      this.#startWrite('PayObligation', {amount: String(amount)});
+    }
+  }
+
+  #createPaymentForm() {
+    return createForm('payment', (form) => this.#submitPayment(form),
+      createElement('input', {name: 'amount', required: '', inputmode: 'decimal', autocomplete: 'off',
+        'aria-label': 'Amount', placeholder: 'Amount', ...this.#isBusy && {readonly: ''}}),
+      createElement('button', {name: 'pay', class: 'primary', 'aria-disabled': String(this.#isBusy)},
+        'Pay from my balance'));
+  }
+
+  #renderControls() {
+    const [obligation, isBusy] = [this.#obligation, this.#isBusy];
+    const isOpen = obligation?.state === 'OBLIGATION_STATE_OPEN';
+    const isDebtor = this.#key.debtor === session.identity.subject;
+    const isHeld = (isDebtor ? obligation?.heldByDebtor : obligation?.heldByCreditor) ?? false;
+    const notice = (this.#notice?.isHeld ?? isHeld) === isHeld ? this.#notice : undefined;
+    const card = isParticipant() && (isOpen || notice) && createCard('Actions', null,
+      isOpen && createElement('div', {class: 'row'},
+        isDebtor && this.#createPaymentForm(),
+        createButton('hold', 'Hold', () => this.#startWrite('HoldObligation', {release: false}), isBusy || isHeld),
+        createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
+          isBusy || !isHeld)),
+      createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));
+    patchChildren(this.element, createElement('div', {}, card));
+  }
+
+  /** Returns a new panel, unless the obligation has one with a write in progress. @param {ObligationKey} key */
+  static openPanel(key) {
+    const id = JSON.stringify(key);
+    const earlier = panels.get(id);
+    const panel = earlier && earlier.#isBusy ? earlier : new ActionPanel(key);
+    panels.set(id, panel);
+    return panel;
+  }
 }

@@ -1,7 +1,8 @@
 // The demo's controls for killing, pausing and partitioning nodes.
 
-import {callApi, getErrorMessage, isResultUnknown} from '../api.js';
+import {callApi} from '../api.js';
 import {createButton, createElement, createMutedText} from '../dom.js';
+import {isResultUnknown} from '../errors.js';
 import {formatDuration} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {session} from '../session.js';
@@ -11,7 +12,7 @@ const DURATIONS_MS = [5000, 15_000, 60_000, 300_000];
 
 const ERROR_DISPLAY_MS = 10_000;
 
-/** @typedef {{description: string, state: 'requested' | 'active' | 'unknown' | 'refused', endMs: number, errorMessage?: string}} Fault */
+/** @typedef {{description: string, state: 'requested' | 'active' | 'unknown' | 'refused', endMs: number, note?: string}} Fault */
 
 /** The latest fault that this tab has requested for each target. @type {Map<string, Fault>} */
 const faults = new Map();
@@ -32,34 +33,44 @@ function listTargets() {
 
 /** @param {{action: string, target: string, durationMs: number}} request @param {string} description */
 async function injectFault(request, description) {
-  if (faults.get(request.target)?.state === 'requested') {
+  const earlier = faults.get(request.target);
+  // A target such as a leader would now be another replica, whose loss can cost the group its quorum.
+  if (earlier && earlier.state !== 'refused' && earlier.endMs > Date.now()) {
+    earlier.note = 'Until it ends, this target takes no other fault.';
+    requestRefresh();
     return;
   }
-  faults.set(request.target, {description, state: 'requested', endMs: Infinity});
+  /** @type {Fault} */
+  const fault = {description, state: 'requested', endMs: Infinity};
+  faults.set(request.target, fault);
   requestRefresh();
   try {
     await callApi('InjectFault', request);
-    faults.set(request.target, {description, state: 'active', endMs: Date.now() + request.durationMs});
+    Object.assign(fault, {state: 'active', endMs: Date.now() + request.durationMs});
   } catch (error) {
-    faults.set(request.target, isResultUnknown(error)
-      ? {description, state: 'unknown', endMs: Date.now() + request.durationMs + ERROR_DISPLAY_MS}
-      : {description, state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS, errorMessage: getErrorMessage(error)});
+    Object.assign(fault, isResultUnknown(error)
+      ? {state: 'unknown', endMs: Date.now() + request.durationMs + ERROR_DISPLAY_MS}
+      : {state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS, note: /** @type {Error} */ (error).message});
   }
   requestRefresh();
 }
 
+/** @param {Fault} fault */
+function describeFault({description, state, endMs, note = ''}) {
+  const remainingText = `${Math.ceil((endMs - Date.now()) / 1000)} s`;
+  const texts = {
+    requested: 'requested.',
+    active: `ends in ${remainingText}.`,
+    unknown: `Result unknown. The fault may still start, and last for ${remainingText}.`,
+    refused: 'refused.',
+  };
+  return `${description}: ${texts[state]} ${note}`;
+}
+
 /** Lists the faults of this tab that have not ended. */
 export function renderFaults() {
-  return [...faults.values()].filter(({endMs}) => endMs > Date.now()).map(({description, state, endMs, errorMessage}) =>
-    {
-    const texts = {
-      requested: 'requested.',
-      active: `ends in ${Math.ceil((endMs - Date.now()) / 1000)} s.`,
-      unknown: 'Result unknown. The fault may still start.',
-      refused: errorMessage,
-    };
-    return createMutedText(`${description}: ${texts[state]}`);
-  });
+  return [...faults.values()].filter(({endMs}) => endMs > Date.now())
+    .map((fault) => createMutedText(describeFault(fault)));
 }
 
 export function createFaultControls() {

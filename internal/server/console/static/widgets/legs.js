@@ -1,7 +1,8 @@
 // A cycle's legs, drawn as a ring and on a timeline.
 
-import {createSvgElement} from '../dom.js';
+import {createBadge, createElement, createMutedText, createSvgElement} from '../dom.js';
 import {formatDuration, getEnumName, shortenText} from '../format.js';
+import {session} from '../session.js';
 import {getTone} from './tables.js';
 
 /** @import {Cycle, Leg, LegStatus} from '../types.js' */
@@ -29,6 +30,16 @@ export function listLegViews(cycle) {
   });
 }
 
+/** Reports whether cycle comes from its ledgers alone, without the coordinator's times. @param {Cycle} cycle */
+export function isDerived(cycle) {
+  return cycle.submittedAtMs === 0;
+}
+
+/** A payer is also known as the payee of the preceding leg. @param {LegView[]} views */
+function listPayers(views) {
+  return views.map(({leg, index}) => leg?.payer ?? views.at(index - 1)?.leg?.payee ?? '');
+}
+
 const RING = {centerX: 260, centerY: 190, radius: 150};
 
 /** @param {number} angle Radians clockwise from the top. @param {number} radius */
@@ -42,7 +53,7 @@ function drawRingLeg({index, leg, stateName}, views) {
   const [angle, nodeGap, tone] = [index * step, 0.1, getTone(stateName)];
   const [node, start, end] = [angle, angle + nodeGap, angle + step - 1.5 * nodeGap].map((value) => getRingPoint(value));
   const [name, label] = [getRingPoint(angle, RING.radius + 20), getRingPoint(angle + step / 2, RING.radius - 42)];
-  const payers = views.map((view) => view.leg?.payer ?? views.at(view.index - 1)?.leg?.payee ?? '');
+  const payers = listPayers(views);
   const side = Math.round(Math.sin(angle) * 100);
   return createSvgElement('g', {class: tone},
     createSvgElement('path', {class: leg?.setOff ? 'line dashed' : 'line',
@@ -59,7 +70,7 @@ function drawRingLeg({index, leg, stateName}, views) {
 }
 
 /** @param {LegView[]} views @param {string} amountText */
-export function drawRing(views, amountText) {
+function drawRing(views, amountText) {
   return createSvgElement('svg', {class: 'figure ring', viewBox: '0 0 520 380', role: 'img',
     'aria-label': 'The ring of payments'},
     ...views.map((view) => drawRingLeg(view, views)),
@@ -67,7 +78,28 @@ export function drawRing(views, amountText) {
       amountText));
 }
 
-const TIMELINE = {left: 112, right: 600, top: 30, rowHeight: 38};
+/** The ring as a vertical list, which needs no scaling. @param {LegView[]} views */
+function drawChain(views) {
+  const payers = listPayers(views);
+  /** @param {number} index */
+  const createPayer = (index) => createElement('strong', {}, payers[index] || 'another member');
+  return createElement('div', {class: 'chain'},
+    ...views.flatMap(({index, leg, stateName}) => [
+      createPayer(index),
+      createElement('div', {class: `${getTone(stateName)}${leg?.setOff ? ' dashed' : ''}`},
+        createMutedText(`↓ ${leg ? `ledger ${leg.ledger}` : `leg ${index}`} `),
+        stateName !== '' && createBadge(getTone(stateName), stateName)),
+    ]),
+    createPayer(0));
+}
+
+/** The style sheet shows whichever drawing fits the width. @param {LegView[]} views @param {string} amountText */
+export function drawPayments(views, amountText) {
+  return createElement('div', {class: 'payments'}, drawRing(views, amountText), drawChain(views));
+}
+
+/** In pixels. Horizontal positions are percentages, so the text is never scaled. */
+const TIMELINE = {top: 26, rowHeight: 46};
 
 /** @param {LegView} view */
 function describeEscrow({leg, status}) {
@@ -81,43 +113,42 @@ function describeEscrow({leg, status}) {
 }
 
 /**
- * Draws each leg's claim window and the cycle's end, on the coordinator's clock. Escrow times
- * come from ledger clocks, which are skewed, so only their durations are shown.
+ * Draws each leg's claim window and, if the coordinator's clock has timed it, the cycle's end. Escrow
+ * times come from ledger clocks, which are skewed, so only their durations are shown.
  * @param {Cycle} cycle
  * @param {LegView[]} views
  */
 export function drawTimeline(cycle, views) {
-  const isFinished = cycle.finishedAtMs !== 0;
-  const startMs = cycle.submittedAtMs ||
-    Math.min(cycle.firstTimeoutMs, ...views.map(({status}) => status?.lockedAtMs || Infinity));
+  const startMs = isDerived(cycle) ? cycle.firstTimeoutMs - session.network.firstTimeoutMs : cycle.submittedAtMs;
+  const progressMs = isDerived(cycle) ? startMs : cycle.finishedAtMs || Date.now();
   const boundMs = views[0].timeoutMs + RELEASE_BOUND_MS;
-  const endMs = Math.max(boundMs, cycle.finishedAtMs || Date.now());
   const bottom = TIMELINE.top + views.length * TIMELINE.rowHeight;
   /** @param {number} timeMs */
-  const getX = (timeMs) => TIMELINE.left + (TIMELINE.right - TIMELINE.left) * Math.max(0,
-    timeMs - startMs) / (endMs - startMs);
+  const getPercent = (timeMs) => 100 * Math.max(0, timeMs - startMs) / (Math.max(boundMs, progressMs) - startMs);
+  /** @param {number} timeMs */
+  const formatElapsed = (timeMs) => `+${formatDuration(timeMs - startMs)}`;
   /** @param {number} timeMs @param {string} tone @param {string} label @param {number} labelY */
-  const drawMarker = (timeMs, tone, label, labelY) => createSvgElement('g', {class: tone},
-    createSvgElement('line', {class: 'line dashed', x1: getX(timeMs), x2: getX(timeMs), y1: TIMELINE.top - 8,
-      y2: bottom}),
-    createSvgElement('text', {class: 'toned', x: getX(timeMs), y: labelY,
-      'text-anchor': getX(timeMs) < TIMELINE.right / 2 ? 'start' : 'end'}, label));
+  function drawMarker(timeMs, tone, label, labelY) {
+    const x = `${getPercent(timeMs)}%`;
+    return createSvgElement('g', {class: tone},
+      createSvgElement('line', {class: 'line dashed', x1: x, x2: x, y1: TIMELINE.top - 8, y2: bottom}),
+      createSvgElement('text', {class: 'toned', x, y: labelY, 'text-anchor': getPercent(timeMs) < 50 ? 'start' : 'end'},
+        label));
+  }
 
   const rows = views.map((view) => {
     const {index, leg, stateName, timeoutMs} = view;
     const y = TIMELINE.top + index * TIMELINE.rowHeight;
     return createSvgElement('g', {class: getTone(stateName)},
-      createSvgElement('text', {x: 0, y: y + 15}, leg ? `Leg ${index} · ledger ${leg.ledger}` : `Leg ${index}`),
-      createSvgElement('rect', {class: 'area', x: TIMELINE.left, y, width: getX(timeoutMs) - TIMELINE.left, height: 22,
-        rx: 3}),
-      createSvgElement('text', {class: 'toned', x: TIMELINE.left + 10, y: y + 15}, describeEscrow(view)),
-      createSvgElement('text', {class: 'muted', x: getX(timeoutMs), y: y + 33, 'text-anchor': 'end'},
-        `+${formatDuration(timeoutMs - startMs)}`));
+      createSvgElement('text', {x: 10, y: y + 12}, leg ? `Leg ${index} · ledger ${leg.ledger}` : `Leg ${index}`,
+        createSvgElement('tspan', {class: 'muted'}, ` · timeout ${formatElapsed(timeoutMs)}`)),
+      createSvgElement('rect', {class: 'area', y: y + 18, width: `${getPercent(timeoutMs)}%`, height: 20, rx: 3}),
+      createSvgElement('text', {class: 'toned', x: 10, y: y + 32}, describeEscrow(view)));
   });
-  return createSvgElement('svg', {class: 'figure', viewBox: `0 0 606 ${bottom + 20}`, role: 'img',
-    'aria-label': 'The legs’ timeouts'},
+  return createSvgElement('svg',
+    {class: 'figure timeline', height: bottom + 20, role: 'img', 'aria-label': 'The legs’ timeouts'},
     ...rows,
-    drawMarker(boundMs, 'neutral', `release bound +${formatDuration(boundMs - startMs)}`, TIMELINE.top - 14),
-    drawMarker(cycle.finishedAtMs || Date.now(), 'info', isFinished
-      ? `finished +${formatDuration(cycle.finishedAtMs - startMs)}` : 'now', bottom + 14));
+    drawMarker(boundMs, 'neutral', `release bound ${formatElapsed(boundMs)}`, TIMELINE.top - 14),
+    !isDerived(cycle) &&
+      drawMarker(progressMs, 'info', cycle.finishedAtMs ? `finished ${formatElapsed(progressMs)}` : 'now', bottom + 14));
 }

@@ -1,6 +1,6 @@
 // The card of a paged list. The page token is part of the URL.
 
-import {createButton, createCard, createElement, createLink, createMutedText} from '../dom.js';
+import {createButton, createCard, createElement, createMutedText, getRoute} from '../dom.js';
 import {formatClock} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {createPartialNotice} from './tables.js';
@@ -28,13 +28,18 @@ export function createPagedCard(title, {page, parameters}, response, table) {
   if (nextToken !== '') {
     previousTokens.set(nextToken, token);
   }
-  /** @param {string} target @param {string} label */
-  const createPageLink = (target, label) => createLink(page, {...Object.fromEntries(parameters), page: target}, label);
+  /** The name keeps the keyboard focus on a link. @param {string} name @param {string} target @param {string} label */
+  const createPageLink = (name, target, label) =>
+    createElement('a', {name, href: getRoute(page, {...Object.fromEntries(parameters), page: target})}, label);
+  const createPageLinks = () => [
+    token !== '' && createPageLink('previous', previousTokens.get(token) ?? '',
+      previousTokens.has(token) ? 'Previous page' : 'First page'),
+    nextToken !== '' && createPageLink('next', nextToken, 'Next page'),
+  ];
   const navigation = createElement('span', {class: 'row'},
     createMutedText(`as of ${formatClock(Date.now())} UTC`),
     createButton('refresh', 'Refresh', requestRefresh),
-    token !== '' && createPageLink(previousTokens.get(token) ?? '', previousTokens.has(token) ? 'Previous page'
-      : 'First page'),
-    nextToken !== '' && createPageLink(nextToken, 'Next page'));
-  return createCard(title, navigation, createPartialNotice(response), table);
+    ...createPageLinks());
+  return createCard(title, navigation, createPartialNotice(response), table,
+    (token !== '' || nextToken !== '') && createElement('div', {class: 'row pager'}, ...createPageLinks()));
 }

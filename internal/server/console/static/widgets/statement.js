@@ -1,7 +1,8 @@
 // The download of one day's statement as CSV.
 
-import {callApi, getErrorMessage} from '../api.js';
-import {createElement, createMutedText} from '../dom.js';
+import {callApi} from '../api.js';
+import {createElement, createForm, createMutedText, getFormInput} from '../dom.js';
+import {getErrorMessage} from '../errors.js';
 import {formatAmount, formatEnum, formatTime} from '../format.js';
 import {session} from '../session.js';
 
@@ -40,30 +41,32 @@ async function readStatementCsv(participant, ledger, date) {
   ].map((row) => `${row.join(',')}\r\n`).join('');
 }
 
+/** @param {string} participant @param {HTMLFormElement} form */
+async function downloadStatement(participant, form) {
+  const [date, ledger] = [getFormInput(form, 'date'), getFormInput(form, 'ledger')];
+  const download = `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`;
+  try {
+    const text = await readStatementCsv(participant, Number(ledger.value), date.value);
+    const href = URL.createObjectURL(new Blob([text], {type: 'text/csv'}));
+    createElement('a', {href, download}).click();
+    URL.revokeObjectURL(href);
+  } catch (error) {
+    date.setCustomValidity(getErrorMessage(error));
+    date.reportValidity();
+    for (const eventName of ['input', 'focusout']) {
+      form.addEventListener(eventName, () => date.setCustomValidity(''), {once: true});
+    }
+  }
+}
+
 /** @param {string} participant @param {number[]} ledgers */
 export function createStatementForm(participant, ledgers) {
   const today = new Date().toISOString().slice(0, 10);
-  const date = createElement('input',
-    {type: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'});
-  const ledger = createElement('select', {'aria-label': 'Ledger'},
-    ...ledgers.map((value) => createElement('option', {value},
-      `ledger ${value} · ${session.network.ledgers[value - 1].currency}`)));
-  const form = createElement('form', {class: 'row'}, createMutedText('Day (UTC)'), date, ledger,
+  return createForm('statement', (form) => downloadStatement(participant, form),
+    createMutedText('Day (UTC)'),
+    createElement('input',
+      {type: 'date', name: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'}),
+    createElement('select', {name: 'ledger', 'aria-label': 'Ledger'}, ...ledgers.map((value) =>
+      createElement('option', {value}, `ledger ${value} · ${session.network.ledgers[value - 1].currency}`))),
     createElement('button', {name: 'statement'}, 'Download statement'));
-  form.addEventListener('input', () => date.setCustomValidity(''));
-  form.addEventListener('submit', async (event) => {
-    event.preventDefault();
-    const download = `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`;
-    try {
-      const href = URL.createObjectURL(new Blob([await readStatementCsv(participant, Number(ledger.value), date.value)],
-        {type: 'text/csv'}));
-      createElement('a', {href, download}).click();
-      URL.revokeObjectURL(href);
-    } catch (error) {
-      date.setCustomValidity(getErrorMessage(error));
-      date.reportValidity();
-      date.addEventListener('blur', () => date.setCustomValidity(''), {once: true});
-    }
-  });
-  return form;
 }

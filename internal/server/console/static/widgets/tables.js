@@ -1,6 +1,6 @@
 // The tables and links that several pages share.
 
-import {createBadge, createLink, createNotice, createTable} from '../dom.js';
+import {createBadge, createIdText, createLink, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatDuration, formatList, formatMoney, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
 import {isParticipant, session} from '../session.js';
@@ -27,12 +27,18 @@ export function createStateBadge(state) {
 
 /** Links only to a participant whose page the token can read. @param {string} id */
 export function createParticipantLink(id) {
-  return !isParticipant() || id === session.identity.subject ? createLink('participant', {id}, id) : id;
+  const text = createIdText(id);
+  return !isParticipant() || id === session.identity.subject ? createLink('participant', {id}, text) : text;
+}
+
+/** @param {string} id A submission ID. */
+export function createCycleLink(id) {
+  return createLink('cycle', {id}, createIdText(id));
 }
 
 /** @param {number} ledger @param {string} debtor @param {string} id */
 export function createObligationLink(ledger, debtor, id) {
-  return createLink('obligation', {ledger: String(ledger), debtor, id}, id);
+  return createLink('obligation', {ledger: String(ledger), debtor, id}, createIdText(id));
 }
 
 /** Returns undefined if no leg, and so no currency, is known. @param {Cycle} cycle */
@@ -67,18 +73,33 @@ export function getRemainder({amount, settled}) {
   return BigInt(amount) - BigInt(settled);
 }
 
+/**
+ * Returns what amendments have added, so that posted + increase - settled - cancelled is the remainder.
+ * @param {Obligation} obligation
+ */
+export function getIncrease({amount, cancelled, postedAmount}) {
+  return BigInt(amount) + BigInt(cancelled) - BigInt(postedAmount);
+}
+
+/** @param {Cycle} cycle */
+function describeCycleReason({awaitedLedgers, unconfirmedLedgers, reason}) {
+  if (unconfirmedLedgers.length > 0) {
+    return `may be in escrow on ${formatList('ledger', unconfirmedLedgers)}`;
+  }
+  return awaitedLedgers.length > 0 ? `awaits ${formatList('ledger', awaitedLedgers)}` : describeRefusalReason(reason);
+}
+
 /** @param {Responses['ListCycles']} response */
 export function createCycleTable(response) {
   return createTable([
-    {title: 'Submission', getCell: (cycle) => createLink('cycle', {id: cycle.submissionId}, cycle.submissionId)},
+    {title: 'Submission', getCell: (cycle) => createCycleLink(cycle.submissionId)},
     {title: 'Status', getCell: (cycle) => createStateBadge(cycle.status)},
-    {title: 'Reason', getCell: (cycle) => (cycle.awaitedLedgers.length > 0
-      ? `awaits ${formatList('ledger', cycle.awaitedLedgers)}` : describeRefusalReason(cycle.reason))},
+    {title: 'Reason', getCell: describeCycleReason},
     {title: 'Amount', isNumeric: true, getCell: formatCycleAmount},
     {title: 'Hops', isNumeric: true, getCell: (cycle) => cycle.hopCount},
     {title: 'Submitted', isNumeric: true, getCell: (cycle) => formatTime(cycle.submittedAtMs)},
-    {title: 'Duration', isNumeric: true, getCell: (cycle) =>
-      (cycle.finishedAtMs === 0 ? undefined : formatDuration(cycle.finishedAtMs - cycle.submittedAtMs))},
+    {title: 'Duration', isNumeric: true, getCell: ({submittedAtMs, finishedAtMs}) =>
+      (submittedAtMs && finishedAtMs ? formatDuration(finishedAtMs - submittedAtMs) : undefined)},
   ], response.cycles, getEmptyText(response));
 }
 
@@ -92,11 +113,13 @@ export function createObligationTable(response) {
     {title: 'State', getCell: ({state, heldByDebtor, heldByCreditor}) =>
       [createStateBadge(state), (heldByDebtor || heldByCreditor) && createBadge('warning', 'held')]},
     {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
+    {title: 'Raised by', isNumeric: true, getCell: (obligation) =>
+      formatAmount(obligation.ledger, getIncrease(obligation))},
     {title: 'Settled', isNumeric: true, getCell: ({ledger, settled}) => formatAmount(ledger, settled)},
     {title: 'Cancelled', isNumeric: true, getCell: ({ledger, cancelled}) => formatAmount(ledger, cancelled)},
     {title: 'Remainder', isNumeric: true, getCell: (obligation) =>
       formatAmount(obligation.ledger, getRemainder(obligation))},
-    {title: 'Posted', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs)},
+    {title: 'Posted (UTC)', isNumeric: true, getCell: ({postedAtMs}) => formatTime(postedAtMs).slice(0, 16)},
   ], response.obligations, getEmptyText(response));
 }
 
@@ -119,7 +142,7 @@ export function createAccountTable(response) {
 /** @param {Responses['ListOpenLegs']} response */
 export function createOpenLegTable(response) {
   return createTable([
-    {title: 'Submission', getCell: ({terms}) => createLink('cycle', {id: terms.submissionId}, terms.submissionId)},
+    {title: 'Submission', getCell: ({terms}) => createCycleLink(terms.submissionId)},
     {title: 'Leg', getCell: ({status}) => status.legIndex},
     {title: 'Ledger', getCell: ({leg}) => leg.ledger},
     {title: 'Payer', getCell: ({leg}) => createParticipantLink(leg.payer)},

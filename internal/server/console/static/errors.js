@@ -1,0 +1,65 @@
+// The failures of API calls, and their descriptions for the user.
+
+/**
+ * By ErrorCode, or else by RPC status. They replace the API's messages, which name fields and minor units.
+ * @type {Record<string, string>}
+ */
+const MESSAGES = {
+  ERROR_CODE_INSUFFICIENT_FUNDS: 'Your free funds on this ledger do not cover that amount.',
+  ERROR_CODE_AMOUNT_COMMITTED: 'That is more than is left to pay, apart from cycles in flight.',
+  ERROR_CODE_INVALID_AMOUNT: 'That amount is above the limit of this network.',
+  ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
+  ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
+  ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored, and moves no money until the operator resumes it.',
+  ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',
+  ERROR_CODE_UNKNOWN_LEDGER: 'This network has no such ledger.',
+  ERROR_CODE_UNAVAILABLE: 'A ledger or a coordinator shard does not answer.',
+  unavailable: 'The gateway does not answer.',
+  invalid_argument: 'The address or the input has an invalid value. Check it, or start from the menu.',
+  permission_denied: 'Your token does not give access to this.',
+  not_found: 'Not found. It does not exist, has expired from the history, or belongs to other members.',
+  resource_exhausted: 'The network is too busy for this request. Try again in a moment.',
+};
+
+export class ApiError extends Error {
+  /**
+   * @param {string} code The RPC status, such as "not_found".
+   * @param {string} message The gateway's own text.
+   * @param {{code?: string, retryable?: boolean}} detail The API's Error, if the response has one.
+   */
+  constructor(code, message, detail = {}) {
+    super(message);
+    this.code = code;
+    this.detail = detail;
+  }
+}
+
+/** @param {unknown} error @param {...string} codes */
+export function hasErrorCode(error, ...codes) {
+  return error instanceof ApiError && codes.includes(error.code);
+}
+
+/** Reports whether a failed request may still have taken effect. @param {unknown} error */
+export function isResultUnknown(error) {
+  return hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
+}
+
+/** Reports whether a request was turned away before a ledger gave its result. @param {unknown} error */
+export function isTemporaryRejection(error) {
+  return hasErrorCode(error, 'unauthenticated') || (error instanceof ApiError && error.detail.retryable === true);
+}
+
+/** Describes an error to the user. @param {unknown} error */
+export function getErrorMessage(error) {
+  if (!(error instanceof ApiError)) {
+    return `The console has failed: ${error}`;
+  }
+  if (error.code === 'unauthenticated') {
+    const cause = error.message.match(/expired|revoked/)?.[0];
+    return cause ? `This token is ${cause}. Ask the operator for a new one.`
+      : 'This is not a token of this network. Check that it was copied whole.';
+  }
+  const silentLedger = error.message.match(/^ledger=(\d+) did not answer/)?.[1];
+  return silentLedger ? `Ledger ${silentLedger} does not answer.`
+    : MESSAGES[error.detail.code ?? ''] ?? MESSAGES[error.code] ?? `The request has failed (${error.code}).`;
+}
