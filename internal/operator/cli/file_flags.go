@@ -111,7 +111,8 @@ func explainFileError(err error) error {
 
 func writeSkippedRows(writer io.Writer, rows []dayfile.SkippedRow) {
 	for _, skipped := range rows {
-		writeCells(writer, fmt.Sprintf("Skipped row %d", skipped.Row), fmt.Sprintf("%s: %.120q", skipped.Kind, skipped.Text))
+		writeCells(writer, fmt.Sprintf("Skipped row %d", skipped.Row),
+			fmt.Sprintf("%s: %.120q", skipped.Kind, skipped.Text))
 	}
 }
 

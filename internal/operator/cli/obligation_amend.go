@@ -32,7 +32,8 @@ func newObligationAmendCommand(connection *connectionFlags) *cobra.Command {
 			return printChangeResult(s, result)
 		})
 	addOptionalAmountFlag(command, &amountText, "the new total")
-	command.Flags().StringVar(&request.ValueDate, "value-date", "", "the new first day of netting, as `YYYY-MM-DD` in UTC")
+	command.Flags().StringVar(&request.ValueDate, "value-date", "",
+		"the new first day of netting, as `YYYY-MM-DD` in UTC")
 	command.MarkFlagsOneRequired("amount", "value-date")
 	requestID = addRequestIDFlag(command, "request-id")
 	return command

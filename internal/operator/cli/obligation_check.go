@@ -35,7 +35,8 @@ func (j *importJob) checkAll(obligations []dayfile.Obligation) error {
 		_ = bar.Add(len(rows)) // A failure to draw does not concern the import.
 	}
 	if j.summary.ErrorCount > 0 {
-		return fmt.Errorf("%s: rejected_row_count=%d; an import would post the other rows", j.path, j.summary.ErrorCount)
+		return fmt.Errorf("%s: rejected_row_count=%d; an import would post the other rows",
+			j.path, j.summary.ErrorCount)
 	}
 	return nil
 }

@@ -72,8 +72,10 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 	flags := addObligationFileFlags(command)
 	var dryRun bool
 	var debtor string
-	command.Flags().StringVar(&debtor, "debtor", "", "the `ID` of every row's debtor (default: the token's participant)")
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "print the totals and the rows that would be rejected, but post nothing")
+	command.Flags().StringVar(&debtor, "debtor", "",
+		"the `ID` of every row's debtor (default: the token's participant)")
+	command.Flags().BoolVar(&dryRun, "dry-run", false,
+		"print the totals and the rows that would be rejected, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
 		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
 		obligations, err := job.loadFile(flags, debtor)
@@ -171,7 +173,8 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 		})
 		if err != nil {
 			missingCount := j.summary.RowCount - j.summary.PostedCount - j.summary.AlreadyPostedCount - j.summary.ErrorCount
-			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import", cmp.Or(context.Cause(ctx), err), missingCount)
+			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import",
+				cmp.Or(context.Cause(ctx), err), missingCount)
 		}
 	}
 	if j.summary.ErrorCount > 0 {

@@ -45,8 +45,8 @@ func (t *table) inferCurrency() error {
 			continue
 		}
 		if firstIndex := t.cellIndexes[columnIndex]; firstIndex >= 0 {
-			return fmt.Errorf("%s: the columns %q and %q both hold currencies; rename that of the amounts to currency, "+
-				"or pass --column currency=HEADER", t.fileName, t.header[firstIndex], t.header[cellIndex])
+			return fmt.Errorf("%s: the columns %q and %q both hold currencies; rename that of the amounts "+
+				"to currency, or pass --column currency=HEADER", t.fileName, t.header[firstIndex], t.header[cellIndex])
 		}
 		t.cellIndexes[columnIndex], t.isCurrencyInferred = cellIndex, true
 	}
@@ -91,7 +91,8 @@ func (r *row) getLedger() uint32 {
 		if cellIndex < 0 {
 			cellIndex = r.table.numberIndex
 		}
-		message += fmt.Sprintf(", but the column %q says %s (--column currency= ignores it)", r.table.header[cellIndex], code)
+		message += fmt.Sprintf(", but the column %q says %s (--column currency= ignores it)",
+			r.table.header[cellIndex], code)
 	}
 	if r.source.options.IsOffline {
 		message += "; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT"

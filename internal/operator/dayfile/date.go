@@ -132,7 +132,8 @@ func parseNumericDate(fields [3]string, separator string) dateCell {
 			continue
 		}
 		if month >= 1 && month <= 12 && day >= 1 && day <= 31 {
-			cell.readings = append(cell.readings, dateReading{fmt.Sprintf("%04d-%02d-%02d", year, month, day), indexes.order})
+			text := fmt.Sprintf("%04d-%02d-%02d", year, month, day)
+			cell.readings = append(cell.readings, dateReading{text, indexes.order})
 		}
 	}
 	return cell
@@ -163,9 +164,11 @@ func (t *table) checkUnusedDates() error {
 		return nil
 	}
 	for _, cellIndex := range t.listUnusedIndexes() {
-		if column := t.getSurvey().columns[cellIndex]; column.futureDate != "" && 2*column.dateCount > column.valueCount {
+		column := t.getSurvey().columns[cellIndex]
+		if column.futureDate != "" && 2*column.dateCount > column.valueCount {
 			return fmt.Errorf("%s: the column %q has the future date %q; pass --column value_date=HEADER if it holds "+
-				"the due dates, or --column value_date= if the debts are due now", t.fileName, t.header[cellIndex], column.futureDate)
+				"the due dates, or --column value_date= if the debts are due now",
+				t.fileName, t.header[cellIndex], column.futureDate)
 		}
 	}
 	return nil

@@ -41,7 +41,8 @@ func (t *table) checkDefaultDebtor() error {
 		return nil
 	}
 	for _, cellIndex := range t.listUnusedIndexes() {
-		if column := t.getSurvey().columns[cellIndex]; column.debtorCount > 0 && column.debtorCount < column.valueCount {
+		column := t.getSurvey().columns[cellIndex]
+		if column.debtorCount > 0 && column.debtorCount < column.valueCount {
 			return fmt.Errorf("%s: the column %q holds %q and other values, so it may name the debtors; "+
 				"pass --column debtor=HEADER, or --column debtor= if every row is a debt of %[3]q",
 				t.fileName, t.header[cellIndex], t.options.Debtor)

@@ -17,11 +17,13 @@ func TestSplitAmountIsRefusedInARowOfFullLength(t *testing.T) {
 		",at_ms\ns2,a,m,1,1,250.00\n",
 		",at_ms\ns2,a,m,1,1,250\ns1,a,m,1,7\n",
 	} {
-		_, err := mixedFormat.NewReader(ReadOptions{HasAttributes: true}).LoadObligations(writeFile(t, commaHeader+rows))
+		reader := mixedFormat.NewReader(ReadOptions{HasAttributes: true})
+		_, err := reader.LoadObligations(writeFile(t, commaHeader+rows))
 		requireErrorContaining(t, err, "row 2, column amount")
 		requireErrorContaining(t, err, "the number may continue in the next cell")
 	}
-	_, err := mixedFormat.NewReader(ReadOptions{}).LoadAccounts(writeFile(t, "participant,ledger,balance,note\na,1,1,250\n"))
+	accountsFile := writeFile(t, "participant,ledger,balance,note\na,1,1,250\n")
+	_, err := mixedFormat.NewReader(ReadOptions{}).LoadAccounts(accountsFile)
 	requireErrorContaining(t, err, "the number may continue in the next cell")
 }
 
@@ -31,8 +33,8 @@ func TestCurrencyIsFoundUnderAnyHeaderName(t *testing.T) {
 		headerNames   map[string]string
 		expectedError string
 	}{
-		{content: commaHeader + ",Währung\n1,a,b,1,5,JPY\n", expectedError: `ledger 1 is in USD, but the column "Währung" says JPY`},
-		{content: commaHeader + ",\n1,a,b,1,5,chf\n2,a,b,1,5,n/a\n", expectedError: `row 2, column currency, value "chf"`},
+		{content: commaHeader + ",Währung\n1,a,b,1,5,JPY\n", expectedError: `the column "Währung" says JPY`},
+		{content: commaHeader + ",\n1,a,b,1,5,chf\n2,a,b,1,5,n/a\n", expectedError: `column currency, value "chf"`},
 		{content: commaHeader + ",Devise\n1,a,b,1,5,€\n", expectedError: "ledger 1 is in USD"},
 		{content: commaHeader + ",From,To\n1,a,b,1,5,USD,JPY\n", expectedError: `"From" and "To" both hold currencies`},
 		{
@@ -100,7 +102,7 @@ func TestPayablesExportKeepsErrorsThatAreNotSkipped(t *testing.T) {
 	for content, expected := range map[string]string{
 		header + ",Total SA,USD,5,\n":                    `column id, value "": a value is required`,
 		header + "i1,,USD,5,Total due\n":                 `column creditor, value "": a value is required`,
-		header + "i1,acme,KWD,5,\n":                      `value "KWD": expected a currency that --currency-ledger maps`,
+		header + "i1,acme,KWD,5,\n":                      `"KWD": expected a currency that --currency-ledger maps`,
 		header + "i1,acme,USD,5,me\ni2,acme,USD,5,you\n": `the column "note" holds "me" and other values`,
 		commaHeader + "\ni1,you,acme,1,5\n":              `value "you": the import can post only the debts of "me"`,
 	} {

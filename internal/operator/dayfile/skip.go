@@ -54,8 +54,8 @@ func (r *row) isTotalsRow() bool {
 		return false
 	}
 	number, currency := r.getCell(r.table.schema.numberColumn), r.getCell("currency")
-	hasOnlyNumber := strings.ContainsAny(number, "0123456789") &&
-		!slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" && cell != number && cell != currency })
+	isOtherValue := func(cell string) bool { return cell != "" && cell != number && cell != currency }
+	hasOnlyNumber := strings.ContainsAny(number, "0123456789") && !slices.ContainsFunc(r.cells, isOtherValue)
 	hasBothParties := r.getCell("creditor") != "" && (r.getCell("debtor") != "" || !r.hasColumn("debtor"))
 	return hasOnlyNumber || slices.ContainsFunc(r.cells, strictTotalsLabel.MatchString) ||
 		(!hasBothParties && slices.ContainsFunc(r.cells, totalsLabel.MatchString))
@@ -72,7 +72,8 @@ func (r *row) rejectNonDebt() {
 		r.rejectColumn("amount", fmt.Errorf("%w; expected a positive amount", ErrCreditNote))
 	}
 	// Some exports give a credit note a positive amount and a document type.
-	if slices.Contains(r.source.options.SkippedCauses, ErrCreditNote) && slices.ContainsFunc(r.cells, creditNoteLabel.MatchString) {
+	if slices.Contains(r.source.options.SkippedCauses, ErrCreditNote) &&
+		slices.ContainsFunc(r.cells, creditNoteLabel.MatchString) {
 		r.rejectColumn("", ErrCreditNote)
 	}
 }

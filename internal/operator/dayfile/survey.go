@@ -73,7 +73,8 @@ func (s *columnSurvey) addValue(t *table, value string) {
 	}
 	// Digits alone may be any number. The limit keeps the date parser off a column of text.
 	const maxNonDateCount = 100
-	if s.valueCount-s.dateCount > maxNonDateCount || strings.Trim(value, "0123456789") == "" || serialDate.MatchString(value) {
+	if s.valueCount-s.dateCount > maxNonDateCount || strings.Trim(value, "0123456789") == "" ||
+		serialDate.MatchString(value) {
 		return
 	}
 	if readings := parseDate(value, t.options.Now).readings; len(readings) > 0 {

@@ -88,7 +88,8 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 		)
 	}
 	input := &table{
-		fileName: path, schema: layout, format: r.format, options: &r.options, today: r.options.Now.Format(time.DateOnly),
+		fileName: path, schema: layout, format: r.format, options: &r.options,
+		today:            r.options.Now.Format(time.DateOnly),
 		maxDecimalPlaces: slices.Max(append([]int{0}, r.format.DecimalPlaces...)),
 	}
 	input.getSurvey = sync.OnceValue(input.surveyRows)

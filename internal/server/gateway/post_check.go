@@ -56,7 +56,8 @@ func (l *ledgerGroup) checkPosts(ctx context.Context, query *pb.PostsQuery, resu
 		return err
 	}
 	if len(answer.PostResults) != len(results) {
-		return pb.NewError(codeInternal, "%s returned %d results, expected %d", l.name, len(answer.PostResults), len(results))
+		return pb.NewError(codeInternal, "%s returned %d results, expected %d",
+			l.name, len(answer.PostResults), len(results))
 	}
 	for index, source := range answer.PostResults {
 		result := results[index]

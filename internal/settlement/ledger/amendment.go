@@ -33,11 +33,13 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	switch {
 	case l.getAccount(target.debtor).suspended && (command.Operator == "" || amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
-	case (amount < target.amount || l.isPostponement(target, command.ValueDate)) && l.isDisputed(target, command.Operator):
+	case (amount < target.amount || l.isPostponement(target, command.ValueDate)) &&
+		l.isDisputed(target, command.Operator):
 		return rejectDisputed(command.Debtor, command.Id)
 	case amount < target.pending+target.settled:
 		return newRejection(pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED,
-			"amount=%d is below pending=%d plus settled=%d of id=%q", amount, target.pending, target.settled, command.Id)
+			"amount=%d is below pending=%d plus settled=%d of id=%q",
+			amount, target.pending, target.settled, command.Id)
 	}
 	nettableChange := l.changeObligation(index, func() {
 		target.amount, target.cancelled = amount, max(target.cancelled+target.amount-amount, 0)

@@ -32,7 +32,9 @@ type Ledger struct {
 	config Config
 	timeMS int64
 	cursor uint64
-	paused bool
+	// version names the rules of the latest entry.
+	version uint8
+	paused  bool
 	// resumeAtMS is the end of a leased pause, or 0.
 	resumeAtMS int64
 	// paymentsSuspended is true from a restore until an operator resumes the ledger.
@@ -58,8 +60,6 @@ type Ledger struct {
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
-	// version names the rules of the current entry.
-	version uint8
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte

@@ -84,7 +84,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 
 func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 	header := &pb.LedgerSnapshotHeader{
-		// The format, which also covers history, follows the rules of the last entry. Older members can read it until then.
+		// The format covers history too. Members of the oldest version can read it until a newer entry applies.
 		FormatVersion: uint32(max(l.version, machine.OldestVersion)),
 		Status:        l.GetStatus(),
 		QueueSequence: l.queueSequence,
