@@ -101,7 +101,8 @@ func (r restoreReport) writeText(writer io.Writer) {
 	if r.Loss == nil {
 		fmt.Fprintln(writer, "The size of that loss is unknown. If any ledger survives, measure it with --previous.")
 	} else {
-		fmt.Fprintf(writer, "Since then, the previous cluster has claimed %d legs (listed in %s) and made %d other changes (%s).\n",
+		fmt.Fprintf(writer,
+			"Since then, the previous cluster has claimed %d legs (listed in %s) and made %d other changes (%s).\n",
 			r.Loss.ClaimedLegCount, r.LegsFile, r.Loss.OtherChangeCount, r.LossDirectory)
 		writeUnknownLoss(writer, *r.Loss)
 	}

@@ -47,9 +47,10 @@ func deriveObligationCommands(change *pb.ObligationEvent, requestID string) []*p
 			RequestId: requestID, Debtor: changed.Debtor, Id: changed.Id, Amount: changed.Amount, Operator: operator,
 		}}}}
 	case pb.ObligationAction_OBLIGATION_ACTION_CANCELLED:
-		return []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: &pb.CancelObligationCommand{
+		cancellation := &pb.CancelObligationCommand{
 			RequestId: requestID, Debtor: changed.Debtor, Id: changed.Id, Operator: operator,
-		}}}}
+		}
+		return []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: cancellation}}}
 	case pb.ObligationAction_OBLIGATION_ACTION_HELD, pb.ObligationAction_OBLIGATION_ACTION_RELEASED:
 		// The event has both holds, but not the party that acted.
 		return []*pb.LedgerCommand{
