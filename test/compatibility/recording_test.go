@@ -100,7 +100,8 @@ func (r *recording) readScriptAnswers(t *testing.T, operator *client.Client) ans
 			addAnswers(answers, "payments", collectItems(t, operator.IteratePayments(ctx, payments))...)
 		}
 		for _, id := range []string{"netted", "never-posted"} {
-			addAnswers(answers, "cycles", requireValue(operator.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: prefix + id}))(t))
+			request := &pb.GetCycleRequest{SubmissionId: prefix + id}
+			addAnswers(answers, "cycles", requireValue(operator.GetCycle(ctx, request))(t))
 		}
 		addAnswers(answers, "tokens",
 			collectItems(t, operator.IterateTokens(ctx, &pb.ListTokensRequest{Subject: prefix + "debtor"}))...)
@@ -134,7 +135,8 @@ func readEvents(
 }
 
 func readCursors(t *testing.T, operator *client.Client) (cursors []uint64) {
-	for _, ledger := range requireValue(operator.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{}))(t).Ledgers {
+	status := requireValue(operator.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{}))(t)
+	for _, ledger := range status.Ledgers {
 		cursors = append(cursors, ledger.Status.GetCursor())
 	}
 	return cursors

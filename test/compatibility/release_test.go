@@ -35,7 +35,8 @@ func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 
 			// The second start reads entries of both versions.
 			running.Kill()
-			recorded.requireSameAnswers(t, clustertest.StartInDirectory(t, directory, releaseSettings...).NewOperatorClient())
+			restarted := clustertest.StartInDirectory(t, directory, releaseSettings...)
+			recorded.requireSameAnswers(t, restarted.NewOperatorClient())
 		})
 	}
 }
@@ -53,7 +54,8 @@ func checkBackup(t *testing.T, path string) {
 	requireValue(backup.Restore(t.Context(), directory, cluster.Deployment{}))(t)
 	operator := clustertest.StartInDirectory(t, directory, releaseSettings...).NewOperatorClient()
 	for ledger := range uint32(loadLedgerCount) {
-		requireValue(operator.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}))(t)
+		request := &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}
+		requireValue(operator.PauseLedger(t.Context(), request))(t)
 	}
 	recorded.repeatWrites(t, operator)
 	recorded.requireSameAnswers(t, operator)
@@ -97,7 +99,8 @@ func (r *recording) requireResumedStreams(t *testing.T, operator *client.Client)
 			return batch.TimeMs > r.CrashTimeMS+maxClockSkewMS
 		})
 		if laterIndex < 0 || batches[0].PreviousCursor > r.Cursors[index] {
-			t.Fatalf("ledger=%d has batches=%v, expected a continuation of cursor=%d", index+1, batches, r.Cursors[index])
+			t.Fatalf("ledger=%d has batches=%v, expected a continuation of cursor=%d",
+				index+1, batches, r.Cursors[index])
 		}
 		if laterIndex > 0 {
 			escrowAtCrash += batches[laterIndex-1].EscrowTotal

@@ -77,7 +77,8 @@ func writeBackupArchive(t *testing.T, local *cluster.Local, operator *client.Cli
 
 func (r *recording) recordScripts(t *testing.T, operator *client.Client) {
 	statement := &pb.GetStatementRequest{Ledger: 1, Participant: r.Prefixes[0] + "debtor"}
-	r.StatementUntilMS, r.Answers = requireValue(operator.GetStatement(t.Context(), statement))(t).UntilMs, map[string][][]byte{}
+	r.StatementUntilMS = requireValue(operator.GetStatement(t.Context(), statement))(t).UntilMs
+	r.Answers = map[string][][]byte{}
 	r.addAnswers(t, r.readScriptAnswers(t, operator))
 }
 

@@ -33,7 +33,8 @@ func buildScriptWrites(prefix string) []*pb.Write {
 		"open", "amended", "cancelled", "part-paid", "paid", "debtor-hold", "creditor-hold", "released", "netted",
 	} {
 		add(&pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{
-			Ledger: 1, Debtor: debtor, Id: id, Creditor: creditor, Amount: 150, Reference: "für " + id, CounterpartyId: "c-" + id,
+			Ledger: 1, Debtor: debtor, Id: id, Creditor: creditor, Amount: 150,
+			Reference: "für " + id, CounterpartyId: "c-" + id,
 		}}})
 	}
 	add(&pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{
@@ -72,7 +73,8 @@ func buildScriptWrites(prefix string) []*pb.Write {
 func sendScriptWrites(t *testing.T, operator *client.Client, prefix string, isRepeated bool) {
 	t.Helper()
 	writes := buildScriptWrites(prefix)
-	for index, result := range requireValue(operator.WriteBatch(t.Context(), &pb.WriteBatchRequest{Writes: writes}))(t).Results {
+	response := requireValue(operator.WriteBatch(t.Context(), &pb.WriteBatchRequest{Writes: writes}))(t)
+	for index, result := range response.Results {
 		isRejected := index == len(writes)-1
 		if (result.Error != nil) != isRejected || result.Duplicate != isRepeated {
 			t.Fatalf("write={%v} has result={%v}, expected rejected=%t and duplicate=%t",
@@ -83,7 +85,9 @@ func sendScriptWrites(t *testing.T, operator *client.Client, prefix string, isRe
 
 // buildFirstCap is a control that sendScript replaces, so that repeating it must change nothing.
 func buildFirstCap(prefix string) *pb.ConfigureParticipantRequest {
-	return &pb.ConfigureParticipantRequest{RequestId: "cap-1", Participant: prefix + "capped", EscrowCap: new(int64(900))}
+	return &pb.ConfigureParticipantRequest{
+		RequestId: "cap-1", Participant: prefix + "capped", EscrowCap: new(int64(900)),
+	}
 }
 
 func buildScriptCycle(prefix, id string) *pb.CycleSubmission {

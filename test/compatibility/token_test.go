@@ -28,7 +28,8 @@ func writeFixedTokenKeys(t *testing.T, directory string) {
 		"token.key": {Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(key))(t)},
 		"token.pub": {Type: "PUBLIC KEY", Bytes: requireValue(x509.MarshalPKIXPublicKey(key.Public()))(t)},
 	} {
-		requireValue(0, os.WriteFile(filepath.Join(directory, "credentials", name), pem.EncodeToMemory(block), 0o600))(t)
+		path := filepath.Join(directory, "credentials", name)
+		requireValue(0, os.WriteFile(path, pem.EncodeToMemory(block), 0o600))(t)
 	}
 	for _, path := range requireValue(filepath.Glob(filepath.Join(directory, "nodes/*/credentials")))(t) {
 		requireValue(0, os.RemoveAll(path))(t)

@@ -45,7 +45,9 @@ func newPageCacheFS(getSyncError func(path string, isWriteback bool) error) *pag
 	return &pageCacheFS{MemFS: vfs.NewCrashableMem(), getSyncError: getSyncError, files: map[string]*cachedFileState{}}
 }
 
-func (p *pageCacheFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+func (p *pageCacheFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption,
+) (vfs.File, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, err := p.Stat(path); err != nil {

@@ -21,8 +21,8 @@ type callSite [8]uintptr
 func TestMediaErrorIsCorruptionInEveryOperation(t *testing.T) {
 	exported := exportSnapshotAt(t, installedIndex)
 	for code, expected := range map[syscall.Errno]error{
-syscall.EUCLEAN: storage.ErrFileSystemDamaged, syscall.EIO: storage.ErrCorrupt,
-} {
+		syscall.EUCLEAN: storage.ErrFileSystemDamaged, syscall.EIO: storage.ErrCorrupt,
+	} {
 		t.Run(code.Error(), func(t *testing.T) {
 			t.Parallel()
 			// Each call site fails once, which keeps the number of runs small.

@@ -31,8 +31,12 @@ func buildPagedQueries(token []byte) []*pb.LedgerQuery {
 	queries := []*pb.LedgerQuery{
 		{Kind: &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Limit: 1, PageToken: token}}},
 		{Kind: &pb.LedgerQuery_OpenSwaps{OpenSwaps: &pb.OpenSwapsQuery{Limit: 1, PageToken: token}}},
-		{Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: "alice", Id: "x", Limit: 1, PageToken: token}}},
-		{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{Participant: "alice", Limit: 1, PageToken: token}}},
+		{Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{
+			Debtor: "alice", Id: "x", Limit: 1, PageToken: token,
+		}}},
+		{Kind: &pb.LedgerQuery_Statement{Statement: &pb.StatementQuery{
+			Participant: "alice", Limit: 1, PageToken: token,
+		}}},
 		{Kind: &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{
 			Participant: "alice", ByCounterparty: true, Limit: 1, PageToken: token,
 		}}},

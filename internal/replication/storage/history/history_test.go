@@ -81,7 +81,8 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 }
 
 func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
-	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 2000, Synchronous: true})
+	options := Options{MemtableBytes: 1 << 20, SegmentBytes: 2000, Synchronous: true}
+	history := createHistory(t, vfs.NewMem(), "/files", options)
 	const lastCursor, recordBytes = 600, minTailBytes / 100
 	for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
 		history.BeginEntry(cursor, 10*int64(cursor), 0)

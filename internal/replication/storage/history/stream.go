@@ -104,14 +104,15 @@ func (h *History) getRecordBlockBytes() int { return h.options.TailBytes / block
 // Only the applying goroutine changes a stream, so it reads one without the lock.
 func (h *History) maintainStream(streamID machine.Stream) {
 	writer, target := &h.writers[streamID], &h.streams[streamID]
-	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxPendingBlocks*h.getRecordBlockBytes() {
+	blockBytes := h.getRecordBlockBytes()
+	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxPendingBlocks*blockBytes {
 		return
 	}
 	h.finishRecordBlock(writer, target)
 	if len(target.segments) > 0 && target.segments[0].newestTimeMS < h.entry.horizonMS {
 		h.deleteOldestSegment(writer, target)
 	}
-	if len(writer.items) >= h.getRecordBlockBytes() {
+	if len(writer.items) >= blockBytes {
 		h.startRecordBlock(writer)
 	}
 	if h.options.Synchronous {

@@ -1,0 +1,37 @@
+package core
+
+import (
+	"reflect"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/base/require"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestSnapshotHoldsEveryFieldOfPosition(t *testing.T) {
+	member := startGroup(t, Config{}).members[0]
+	expected := member.applier.GetPosition()
+	expected.TimeMS, expected.OriginMS, expected.Digest = 2, 1, 3
+	expected.Exclusion = Exclusion{blocked: newMemberSet([]uint64{2, 3}), excluded: newMemberSet([]uint64{3})}
+	expected.Settings = &pb.GroupSettings{IdRetentionMs: 4}
+	// Checkpoint is only compared with peers, and the next interval replaces it.
+	expected.Checkpoint = Checkpoint{}
+	for field, value := range reflect.ValueOf(expected).Fields() {
+		if value.IsZero() && field.Name != "Checkpoint" {
+			t.Errorf("field=%s is zero, expected a value in this test", field.Name)
+		}
+	}
+	member.applier.position = expected
+	require.NoError(t, member.applier.BeginSnapshot()())
+	restored, err := NewApplier(member.applier.config, member.store)
+	require.NoError(t, err)
+	actual := restored.GetPosition()
+	if proto.Equal(actual.Settings, expected.Settings) {
+		actual.Settings = expected.Settings
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("position=%+v, expected %+v", actual, expected)
+	}
+}
