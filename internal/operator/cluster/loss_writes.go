@@ -147,7 +147,6 @@ func (c *writeCollector) collectLeg(event *pb.LegEvent) {
 }
 
 func (c *writeCollector) addWrite(write *LostWrite) {
-	c.queue = append(c.queue, write)
 	changed := c.lastChange.GetObligation()
 	key := obligationKey{changed.GetDebtor(), changed.GetId()}
 	if payment := write.Command.GetPayObligation(); payment != nil && payment.Amount == 0 {
@@ -155,13 +154,15 @@ func (c *writeCollector) addWrite(write *LostWrite) {
 			payment.Amount = c.lastChange.Paid
 		}
 	}
-	// A repeated cancellation has no event, and no effect.
-	cancellation := write.Command.GetCancelObligation()
-	if cancellation != nil && key == (obligationKey{cancellation.Debtor, cancellation.Id}) {
+	if cancellation := write.Command.GetCancelObligation(); cancellation != nil {
+		// A second cancellation had no event and no effect. It would have one if the first becomes an amendment.
+		if key != (obligationKey{cancellation.Debtor, cancellation.Id}) {
+			return
+		}
 		write.awaitsLegs, c.cancellations[key] = true, write
 		c.updateCancellation(key, changed.Pending, changed.Settled)
 	}
-	c.lastChange = nil
+	c.queue, c.lastChange = append(c.queue, write), nil
 }
 
 func (c *writeCollector) mayHaveLostClaim(key obligationKey, settled int64) bool {

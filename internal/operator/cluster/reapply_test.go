@@ -80,6 +80,8 @@ func TestReappliedWritesLeaveLostCyclesToBeSettled(t *testing.T) {
 		requireNoError(t, dropResult(api.CancelObligation(ctx, request)))
 	}
 	cancelDebt(cancelled.debtor, "debt")
+	requireNoError(t, dropResult(api.CancelObligation(ctx,
+		&pb.CancelObligationRequest{Ledger: 1, Debtor: cancelled.debtor, Id: "debt", RequestId: "second"})))
 	requireNoError(t, paid.payDebt("pay", 0))
 	// The creditor pays from the cycle's receipt, and writes off the rest.
 	requireNoError(t, dropResult(api.PostObligation(ctx,
