@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"time"
@@ -10,6 +11,9 @@ import (
 	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// memberLookupTimeout covers a leader election.
+const memberLookupTimeout = 3 * time.Second
 
 func newParticipantCommand() *cobra.Command {
 	group := newGroupCommand("participant", "Manage membership, mandates and escrow caps")
@@ -28,6 +32,7 @@ func newParticipantCommand() *cobra.Command {
 		),
 		newMemberListCommand(connection),
 		newMemberImportCommand(connection),
+		newMemberRemoveCommand(connection),
 		newParticipantCapCommand(connection),
 		newParticipantAgentCommand(connection),
 	)
@@ -39,7 +44,7 @@ func newParticipantCommand() *cobra.Command {
 func newConfigureCommand(connection *connectionFlags, name, summary string, request *pb.ConfigureParticipantRequest, complete func(*session) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " PARTICIPANT", Short: summary, Args: cobra.ExactArgs(1)}
 	var ledgers []int32
-	command.Flags().Int32SliceVar(&ledgers, "ledger", nil, "the ledgers' `numbers`, comma-separated (default all)")
+	command.Flags().Int32SliceVar(&ledgers, "ledger", nil, "the ledgers' `numbers`, comma-separated (default all, and those added later)")
 	requestID := addRequestIDFlag(command, "request-id")
 	command.RunE = connection.withSession(func(s *session) error {
 		request.Participant, request.RequestId = s.arguments[0], requestID.getValue()
@@ -53,7 +58,7 @@ func newConfigureCommand(connection *connectionFlags, name, summary string, requ
 		}
 		// A change opens the accounts too, so with a mistyped name it would seem to succeed.
 		if request.Suspended != nil || request.SelfLocking != nil || request.EscrowCap != nil {
-			if err := requireParticipant(s, request.Participant); err != nil {
+			if err := requireMember(s, request.Participant); err != nil {
 				return err
 			}
 		}
@@ -64,6 +69,26 @@ func newConfigureCommand(connection *connectionFlags, name, summary string, requ
 		return printConfiguredAccounts(s, response)
 	})
 	return command
+}
+
+// requireMember fails if an operator names a participant that is not a member. While the
+// registry is unreachable, an account shows membership, so that a suspension need not wait.
+func requireMember(s *session, participant string) error {
+	identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
+	if err != nil || identity.Role != pb.TokenRole_TOKEN_ROLE_OPERATOR {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, memberLookupTimeout)
+	defer cancel()
+	response, err := s.api.ListMembers(ctx, &pb.ListMembersRequest{Participant: participant})
+	if err != nil {
+		return requireParticipant(s, participant)
+	}
+	if len(response.Members) == 0 {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"participant=%q is not a member and has no account; \"cervane participant add\" adds it", participant)
+	}
+	return nil
 }
 
 // requireParticipant fails unless participant has an account on a reachable ledger.

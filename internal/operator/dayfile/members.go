@@ -1,16 +1,96 @@
 package dayfile
 
-var memberSchema = schema{columns: []string{"participant"}, requiredColumns: []string{"participant"}}
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
 
 // Member is one row of a file of members.
 type Member struct {
 	Row         int
 	Participant string
+	// Ledger is the ledger of the controls, or 0 for all.
+	Ledger uint32
+	// EscrowCap and HasMandate are nil for an empty cell.
+	EscrowCap  *int64
+	HasMandate *bool
 }
 
-// LoadMembers reads and checks the file of members at path.
+var (
+	// countedTotalsLabel matches "Total: 25" and "Total (25 members)".
+	countedTotalsLabel = regexp.MustCompile(`(?i)^` + totalsWords + `(:| ?\(\d| \d+( \pL+)?$| (members|participants|rows)\b)`)
+	mandateValues      = map[string]bool{
+		"yes": true, "y": true, "true": true, "1": true, "grant": true, "granted": true,
+		"no": false, "n": false, "false": false, "0": false, "withdraw": false, "withdrawn": false,
+	}
+)
+
+// LoadMembers reads and checks the file of members at path. It leaves look-alikes
+// to the registry, which knows the spelling that is a member's.
 func (r *Reader) LoadMembers(path string) ([]Member, error) {
-	return collectRows(scanRows(r, path, memberSchema, func(r *row) Member {
-		return Member{Row: r.number, Participant: r.getParticipant("participant")}
+	layout := schema{
+		columns: []string{"participant", "cap", "mandate", "ledger", "currency"}, requiredColumns: []string{"participant"},
+		headerNames: r.options.HeaderNames, numberColumn: "cap",
+	}
+	type controlKey struct {
+		accountKey
+		column string
+	}
+	firstRows := map[controlKey]int{}
+	return collectRows(scanRows(r, path, layout, func(r *row) Member {
+		member := r.getMember()
+		for _, column := range []string{"cap", "mandate"} {
+			if r.err != nil || r.getCell(column) == "" {
+				continue
+			}
+			key := controlKey{accountKey{member.Participant, member.Ledger}, column}
+			if firstRows[key] = cmp.Or(firstRows[key], r.number); firstRows[key] != r.number {
+				r.rejectColumn(column, fmt.Errorf("row %d already sets it for this participant", firstRows[key]))
+			}
+		}
+		return member
 	}))
+}
+
+func (r *row) getMember() Member {
+	name := strings.Clone(r.getName("participant", swap.ValidateParticipant))
+	if strictTotalsLabel.MatchString(name) || countedTotalsLabel.MatchString(name) {
+		r.rejectColumn("participant",
+			fmt.Errorf(`%w ("participant add" adds a firm of this name); delete it from the file`, ErrTotalsRow))
+	}
+	member := Member{Row: r.number, Participant: name}
+	if r.getCell("ledger") != "" || r.source.options.Ledger != 0 {
+		member.Ledger = r.selectLedger("")
+	}
+	if r.getCell("cap") != "" {
+		member.EscrowCap = new(r.getCap(member.Ledger))
+	}
+	if text := r.getCell("mandate"); text != "" {
+		hasMandate, isKnown := mandateValues[strings.ToLower(text)]
+		if !isKnown {
+			r.rejectColumn("mandate", errors.New("expected yes or no"))
+		}
+		member.HasMandate = &hasMandate
+	}
+	return member
+}
+
+// getCap returns the cap in minor units of ledger, or of every ledger for 0.
+func (r *row) getCap(ledger uint32) int64 {
+	currencies := r.source.format.Currencies
+	if ledger == 0 && slices.ContainsFunc(currencies, func(code string) bool { return code != currencies[0] }) {
+		r.rejectColumn("cap", errors.New("the ledgers differ in currency; give the row a ledger, or pass --ledger"))
+	}
+	ledger = max(ledger, 1)
+	code := cmp.Or(r.getCell("currency"), r.table.headerCurrency)
+	if swap.ValidateCurrency(code, ledger, currencies[ledger-1]) != nil {
+		r.rejectColumn("cap", fmt.Errorf("is in %s, but ledger %d is in %s", code, ledger, currencies[ledger-1]))
+	}
+	return r.getMoney(ledger, 0, swap.MaxAmount)
 }

@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -73,12 +74,14 @@ func (r *Reader) ListNames() []string { return slices.Sorted(maps.Keys(r.names))
 // addName returns the shared copy of a new name. It refuses a look-alike of an earlier one, which would split a firm.
 func (r *Reader) addName(name string) (string, error) {
 	name = strings.Clone(name)
-	key := swap.GetLookalikeKey(name)
-	first, found := r.firstNames[key]
-	if !found {
-		r.firstNames[key] = name
-	} else if isMember := r.options.IsMember; isMember == nil || !isMember(first) || !isMember(name) {
-		return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
+	keys, isMember := swap.GetLookalikeKeys(name), r.options.IsMember
+	for _, key := range keys {
+		if first, found := r.firstNames[key]; found && (isMember == nil || !isMember(first) || !isMember(name)) {
+			return name, fmt.Errorf("%+q is a look-alike of %+q in an earlier row; use one spelling", name, first)
+		}
+	}
+	for _, key := range keys {
+		r.firstNames[key] = cmp.Or(r.firstNames[key], name)
 	}
 	r.names[name] = name
 	return name, nil

@@ -19,7 +19,9 @@ const (
 )
 
 // columnAliases lists other header names of the columns that restrict a row, which must not go unnoticed.
-var columnAliases = map[string][]string{"currency": {"ccy", "currency_code"}, "value_date": {"due_date"}}
+var columnAliases = map[string][]string{
+	"currency": {"ccy", "currency_code"}, "value_date": {"due_date"}, "cap": {"escrow_cap"},
+}
 
 // schema lists a file's columns.
 type schema struct {

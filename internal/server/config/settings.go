@@ -59,7 +59,10 @@ type Settings struct {
 
 	// Gateway. 0 disables a limit.
 	ParticipantRateLimit int `key:"participant_rate_limit" default:"20000" min:"0" local:"true"`
-	ParticipantIDLimit   int `key:"participant_id_limit" default:"200000" min:"0" local:"true"`
+	// OperatorPostsAddMembers saves adding the members of a test or a trial first. It is off because
+	// a mistyped name then becomes a member. See journal/member-registry.md.
+	OperatorPostsAddMembers bool `key:"operator_posts_add_members" default:"false" local:"true"`
+	ParticipantIDLimit      int  `key:"participant_id_limit" default:"200000" min:"0" local:"true"`
 
 	// Process.
 	LogLevel string `key:"log_level" default:"info" oneof:"debug,info,warn,error" local:"true"`

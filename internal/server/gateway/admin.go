@@ -24,10 +24,11 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 	if err := g.members.registerMember(ctx, "participant", request.Participant); err != nil {
 		return nil, err
 	}
-	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: &pb.ConfigureAccountCommand{
+	change := &pb.ConfigureAccountCommand{
 		RequestId: request.RequestId, Participant: request.Participant,
 		SelfLocking: request.SelfLocking, Suspended: request.Suspended, EscrowCap: request.EscrowCap,
-	}}}
+	}
+	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
 	response := &pb.ConfigureParticipantResponse{}
 	for _, result := range mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult { return ledger.executeCommand(ctx, command) }) {
 		if result.Error != nil {

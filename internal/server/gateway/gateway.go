@@ -90,7 +90,7 @@ func New(config Config) (*Gateway, error) {
 		shard := &shardGroup{group: newGroup("shard", index, client)}
 		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))
 	}
-	g.members = newMemberDirectory(config.Cluster.ID, g.shards, g.ledgers)
+	g.members = newMemberDirectory(config, g.shards, g.ledgers)
 	return g, nil
 }
 

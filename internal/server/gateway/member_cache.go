@@ -7,8 +7,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// memberCache holds names that are known to be members. Membership never ends,
-// so an entry never becomes stale; a miss says nothing.
+// memberCache holds names that were members at removalSequence. A miss says nothing.
 //
 // It stores 64-bit hashes with a secret seed, which takes a third of the memory
 // accesses of comparing names. With the maximum of members, another name is a
@@ -16,16 +15,38 @@ import (
 type memberCache struct {
 	mutex  sync.RWMutex
 	hashes compact.Map[struct{}]
+	// removalSequence is pb.RegistryResult.removal_sequence.
+	removalSequence uint64
 }
 
 // hashName is never 0, as compact.Map requires.
 func hashName(name string) uint64 { return max(compact.HashString(name), 1) }
 
-func (c *memberCache) addNames(names ...string) {
+// addNames ignores names that were read before a removal that the cache reflects.
+func (c *memberCache) addNames(removalSequence uint64, names ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if removalSequence < c.removalSequence {
+		return
+	}
 	for _, name := range names {
 		c.hashes.Insert(hashName(name))
+	}
+}
+
+// replaceNames takes over the entries of source, which must not be used again.
+func (c *memberCache) replaceNames(removalSequence uint64, source *memberCache) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hashes, c.removalSequence = source.hashes, removalSequence
+}
+
+// removeName makes a removal take effect before the next replaceNames.
+func (c *memberCache) removeName(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hashes.Find(hashName(name)) != nil {
+		c.hashes.Remove(hashName(name))
 	}
 }
 

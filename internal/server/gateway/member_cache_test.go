@@ -11,7 +11,7 @@ func BenchmarkMemberCacheLookup(b *testing.B) {
 	const memberCount = 400_000
 	var cache memberCache
 	for index := range memberCount {
-		cache.addNames(fmt.Sprint("firm-", index))
+		cache.addNames(0, fmt.Sprint("firm-", index))
 	}
 	// Requests carry their own copies of the names.
 	names := make([]string, 1<<20)

@@ -38,6 +38,9 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 
 // ListMembers implements ClearingService.
 func (g *Gateway) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	if request.Participant != "" {
+		return g.findMember(ctx, request.Participant)
+	}
 	firstIndex, parseError := strconv.ParseUint(cmp.Or(request.PageToken, "0"), 10, 32)
 	if parseError != nil {
 		return nil, pb.NewError(codeInvalidArgument, "page_token=%.64q is not from ListMembers", request.PageToken)
@@ -50,12 +53,32 @@ func (g *Gateway) ListMembers(ctx context.Context, request *pb.ListMembersReques
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListMembersResponse{MemberCount: result.MemberCount}
-	for _, name := range result.Members[:min(len(result.Members), pb.GetPageSize(request.Limit))] {
-		response.Members = append(response.Members, &pb.Member{Participant: name})
+	response, nextIndex := &pb.ListMembersResponse{MemberCount: result.MemberCount - result.RemovedCount}, firstIndex
+	for _, name := range result.Members {
+		if name != "" {
+			if len(response.Members) == pb.GetPageSize(request.Limit) {
+				break
+			}
+			response.Members = append(response.Members, &pb.Member{Participant: name})
+		}
+		nextIndex++
 	}
-	if nextIndex := firstIndex + uint64(len(response.Members)); nextIndex < uint64(result.MemberCount) {
+	if nextIndex < uint64(result.MemberCount) {
 		response.NextPageToken = strconv.FormatUint(nextIndex, 10)
 	}
 	return response, nil
+}
+
+func (g *Gateway) findMember(ctx context.Context, name string) (*pb.ListMembersResponse, error) {
+	if err := swap.ValidateParticipant("participant", name); err != nil {
+		return nil, err
+	}
+	matches, err := g.members.matchNames(ctx, []string{name}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if matches[name].member != name {
+		return &pb.ListMembersResponse{}, nil
+	}
+	return &pb.ListMembersResponse{Members: []*pb.Member{{Participant: name}}, MemberCount: 1}, nil
 }

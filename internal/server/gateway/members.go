@@ -17,11 +17,15 @@ import (
 // registryTimeout bounds the wait of a write whose names are not cached. It covers a leader election.
 const registryTimeout = 2 * time.Second
 
-// memberReference is a name in a request that opens an account for it.
+// memberReference is a name in a request.
 type memberReference struct {
 	field, name string
-	// mayRegister is true if an operator chose the name, in the request or by signing the caller's token.
+	// mayRegister is true if an operator admitted the name, in the request or by signing the caller's token.
 	mayRegister bool
+	// isOperatorPost is true for a party of an operator's post. See memberDirectory.postsAddMembers.
+	isOperatorPost bool
+	// needsAccount is true if the ledger refuses the name unless it has an account, as only a removed member may.
+	needsAccount bool
 }
 
 // memberDirectory is the gateway's client of the registry. Only a name that is
@@ -31,20 +35,25 @@ type memberDirectory struct {
 	ledgers   []*ledgerGroup
 	clusterID string
 	cache     memberCache
+	// postsAddMembers is the setting operator_posts_add_members.
+	postsAddMembers bool
 
 	// isImported is true once the registry is known to hold every ledger's names.
 	isImported atomic.Bool
 	// isStarted is true after the first attempt to read the registry.
 	isStarted atomic.Bool
+	// hasAccountNames is true if the cache has names that come from the ledgers.
+	hasAccountNames atomic.Bool
 	// sharedCalls lets concurrent requests share one import or one read of the ledgers.
 	sharedCalls singleflight.Group
 	// accountPageTokens holds, by ledger - 1, the first page that cacheAccountNames has not read in full.
 	accountPageTokens [][]byte
 }
 
-func newMemberDirectory(clusterID string, shards []*shardGroup, ledgers []*ledgerGroup) *memberDirectory {
+func newMemberDirectory(config Config, shards []*shardGroup, ledgers []*ledgerGroup) *memberDirectory {
 	return &memberDirectory{
-		host: &shards[registry.HostShard-1].group, ledgers: ledgers, clusterID: clusterID,
+		host: &shards[registry.HostShard-1].group, ledgers: ledgers, clusterID: config.Cluster.ID,
+		postsAddMembers:   config.GetSettings().OperatorPostsAddMembers,
 		accountPageTokens: make([][]byte, len(ledgers)),
 	}
 }
@@ -67,43 +76,60 @@ func (d *memberDirectory) registerMember(ctx context.Context, field, name string
 func (d *memberDirectory) resolveMembers(
 	ctx context.Context, references []memberReference,
 ) func(memberReference) *pb.Error {
-	var newNames, lookupNames []*pb.MemberName
-	matches := map[string]string{}
+	// isNew is true for a name to register, and false for one to look up.
+	isNew := map[string]bool{}
+	var names []string
 	for _, reference := range references {
-		if _, isListed := matches[reference.name]; isListed || d.cache.hasNames(reference.name) {
+		if d.cache.hasNames(reference.name) {
 			continue
 		}
-		matches[reference.name] = ""
-		if reference.mayRegister && swap.ValidateNewID(reference.field, reference.name) == nil {
-			newNames = append(newNames, newMemberName(reference.name))
-		} else {
-			lookupNames = append(lookupNames, newMemberName(reference.name))
+		if _, isListed := isNew[reference.name]; !isListed {
+			names = append(names, reference.name)
 		}
+		isNew[reference.name] = isNew[reference.name] ||
+			d.mayRegister(reference) && swap.ValidateNewID(reference.field, reference.name) == nil
 	}
+	var matches map[string]memberMatch
 	var registryError *pb.Error
-	if len(matches) > 0 {
-		if registryError = d.matchNames(ctx, newNames, lookupNames, matches); registryError != nil {
+	if len(names) > 0 {
+		if matches, registryError = d.matchNames(ctx, names, isNew); registryError != nil {
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
 		}
 	}
 	return func(reference memberReference) *pb.Error {
-		switch {
+		_, wasUncached := isNew[reference.name]
+		switch match := matches[reference.name]; {
+		case !wasUncached || match.member == reference.name || reference.needsAccount && !match.isRemoved:
+			return nil
+		case registryError == nil:
+			return d.explainNonMember(reference, match.member)
 		case d.cache.hasNames(reference.name):
 			return nil
-		case registryError != nil:
-			return pb.NewError(registryError.Code, "look up %s=%+q in the member registry: %s",
-				reference.field, reference.name, registryError.Message)
 		}
-		return explainNonMember(reference, matches[reference.name])
+		return pb.NewError(registryError.Code, "look up %s=%+q in the member registry: %s",
+			reference.field, reference.name, registryError.Message)
 	}
 }
 
+func (d *memberDirectory) mayRegister(reference memberReference) bool {
+	return reference.mayRegister || reference.isOperatorPost && d.postsAddMembers
+}
+
+// memberMatch is the registry's answer for a name.
+type memberMatch struct {
+	// member is the name itself if it is a member, else the member that it looks like, else "".
+	member    string
+	isRemoved bool
+}
+
 func newMemberName(name string) *pb.MemberName {
-	if key := swap.GetLookalikeKey(name); key != name {
-		return &pb.MemberName{Name: name, LookalikeKey: key}
+	keys := swap.GetLookalikeKeys(name)
+	member := &pb.MemberName{Name: name, ConfusableKeys: keys[1:]}
+	if keys[0] != name {
+		member.LookalikeKey = keys[0]
 	}
-	return &pb.MemberName{Name: name}
+	return member
 }
 
 // requireImport fails unless the registry holds the names of every ledger's accounts.
@@ -116,12 +142,20 @@ func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
 	return nil
 }
 
-// matchNames registers newNames and looks up lookupNames. It stores the registry's answers in matches and in the cache.
+// matchNames registers those of names that are new, and looks up the others. It adds the members to the cache.
 func (d *memberDirectory) matchNames(
-	ctx context.Context, newNames, lookupNames []*pb.MemberName, matches map[string]string,
-) *pb.Error {
+	ctx context.Context, names []string, isNew map[string]bool,
+) (map[string]memberMatch, *pb.Error) {
 	if err := d.requireImport(ctx); err != nil {
-		return err
+		return nil, err
+	}
+	var newNames, lookupNames []*pb.MemberName
+	for _, name := range names {
+		if isNew[name] {
+			newNames = append(newNames, newMemberName(name))
+		} else {
+			lookupNames = append(lookupNames, newMemberName(name))
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
@@ -136,26 +170,35 @@ func (d *memberDirectory) matchNames(
 		found, err = d.executeQuery(ctx, &pb.RegistryQuery{Kind: kind})
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	names, answers := slices.Concat(newNames, lookupNames), slices.Concat(registered.GetMatches(), found.GetMatches())
+	answers := slices.Concat(registered.GetMatches(), found.GetMatches())
 	if len(answers) != len(names) {
-		return pb.NewError(codeInternal, "%s returned %d matches, expected %d", d.host.name, len(answers), len(names))
+		return nil, pb.NewError(codeInternal, "%s returned %d matches, expected %d", d.host.name, len(answers), len(names))
 	}
-	for index, name := range names {
-		matches[name.Name] = answers[index]
+	matches := make(map[string]memberMatch, len(names))
+	for index, name := range slices.Concat(newNames, lookupNames) {
+		matches[name.Name] = memberMatch{member: answers[index]}
 	}
-	d.cache.addNames(answers...)
-	return nil
+	for _, name := range found.GetRemovedNames() {
+		matches[name] = memberMatch{member: matches[name].member, isRemoved: true}
+	}
+	d.cache.addNames(registered.GetRemovalSequence(), registered.GetMatches()...)
+	d.cache.addNames(found.GetRemovalSequence(), found.GetMatches()...)
+	return matches, nil
 }
 
 // explainNonMember returns the error of reference, given the member that it looks like, or "".
-func explainNonMember(reference memberReference, lookalike string) *pb.Error {
+func (d *memberDirectory) explainNonMember(reference memberReference, lookalike string) *pb.Error {
 	switch {
 	case lookalike != "":
 		return pb.NewError(codeInvalidArgument, "%s=%+q is a look-alike of the member %+q; use the member's exact name",
 			reference.field, reference.name, lookalike)
-	case !reference.mayRegister:
+	case reference.isOperatorPost && !d.postsAddMembers:
+		return pb.NewError(codeNotFound,
+			`%s=%+q is not a member of the network; "participant add", "participant import" or AddMember adds one`,
+			reference.field, reference.name)
+	case !d.mayRegister(reference):
 		return pb.NewError(codeNotFound, "%s=%+q is not a member of the network", reference.field, reference.name)
 	}
 	if err := swap.ValidateNewID(reference.field, reference.name); err != nil {

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/api/wire"
@@ -10,24 +13,22 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// memberPollInterval only saves look-ups: a name that is not cached is read on demand.
-const memberPollInterval = 500 * time.Millisecond
+const (
+	// memberPollInterval is the delay until a gateway learns of a removal. A new name is read on demand.
+	memberPollInterval = 500 * time.Millisecond
+	// lookalikeRulesVersion rises with each change of swap.GetLookalikeKeys, so that stored members get the new keys.
+	lookalikeRulesVersion = 2
+)
 
 // pollMembers copies the registry into the cache until ctx ends.
 func (d *memberDirectory) pollMembers(ctx context.Context) {
-	var nextIndex uint32
+	var position memberPosition
 	for isFirstPoll := true; ; isFirstPoll = false {
 		if !d.isImported.Load() {
 			d.importAccountNames(ctx)
 		}
 		d.isStarted.Store(true)
-		query := &pb.RegistryQuery{Kind: &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: nextIndex}}
-		if result, err := d.executeQuery(ctx, query); err == nil {
-			d.cache.addNames(result.Members...)
-			if nextIndex += uint32(len(result.Members)); nextIndex < result.MemberCount {
-				continue
-			}
-		} else if isFirstPoll {
+		if err := d.refreshCache(ctx, &position); err != nil && isFirstPoll {
 			d.cacheAccountNames(ctx)
 		}
 		if !wait.SleepUnlessDone(ctx, memberPollInterval) {
@@ -36,11 +37,64 @@ func (d *memberDirectory) pollMembers(ctx context.Context) {
 	}
 }
 
+// memberPosition is the part of the registry that the cache holds.
+type memberPosition struct {
+	nextIndex       uint32
+	removalSequence uint64
+}
+
+// refreshCache adds the members from position on. After a removal, it reads all members again.
+func (d *memberDirectory) refreshCache(ctx context.Context, position *memberPosition) *pb.Error {
+	var removalSequence uint64
+	err := d.readMembers(ctx, &position.nextIndex, func(page *pb.RegistryResult) *pb.Error {
+		removalSequence = page.RemovalSequence
+		d.cache.addNames(removalSequence, page.Members...)
+		return nil
+	})
+	// The ledgers keep the accounts of removed members.
+	isStale := removalSequence != position.removalSequence || removalSequence > 0 && d.hasAccountNames.Load()
+	if err != nil || !isStale {
+		return err
+	}
+	d.hasAccountNames.Store(false)
+	var current memberCache
+	err = d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
+		current.addNames(0, page.Members...)
+		return nil
+	})
+	if err != nil {
+		position.removalSequence = 0
+		return err
+	}
+	d.cache.replaceNames(removalSequence, &current)
+	position.removalSequence = removalSequence
+	return nil
+}
+
+// readMembers visits at least one page of members, from nextIndex on, which it advances.
+func (d *memberDirectory) readMembers(
+	ctx context.Context, nextIndex *uint32, visit func(page *pb.RegistryResult) *pb.Error,
+) *pb.Error {
+	for {
+		kind := &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: *nextIndex}
+		page, err := d.executeQuery(ctx, &pb.RegistryQuery{Kind: kind})
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil {
+			return err
+		}
+		if *nextIndex += uint32(len(page.Members)); *nextIndex >= page.MemberCount {
+			return nil
+		}
+	}
+}
+
 // importAccountNames registers the name of every account, once for each cluster
 // ID. Ledgers hold unregistered names after a migration from format 1, and after
 // a restore, whose groups were backed up at different moments and which changes
 // the ID. No name is registered before the import ends, because it could be a
-// look-alike of one of those. Several gateways may import concurrently.
+// look-alike of one of those. The import also updates the members' look-alike keys. Several gateways may import concurrently.
 func (d *memberDirectory) importAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "import", d.executeImport)
 }
@@ -48,16 +102,19 @@ func (d *memberDirectory) importAccountNames(ctx context.Context) {
 func (d *memberDirectory) executeImport(ctx context.Context) {
 	emptyLookup := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{}}
 	result, err := d.executeQuery(ctx, &pb.RegistryQuery{Kind: emptyLookup})
-	if err == nil && result.ImportedClusterId != d.clusterID {
+	importID := fmt.Sprintf("%s/%d", d.clusterID, lookalikeRulesVersion)
+	if err == nil && result.ImportedClusterId != importID {
 		var imported memberCache
-		err = getFirstError(mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		err = d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
+			return d.importNames(ctx, &imported, page.Members)
+		})
+		err = cmp.Or(err, getFirstError(mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
 			return readAccountNames(ctx, ledger, new([]byte), func(names []string) *pb.Error {
 				return d.importNames(ctx, &imported, names)
 			})
-		})...)
+		})...))
 		if err == nil {
-			kind := &pb.RegistryCommand_FinishImport{FinishImport: d.clusterID}
-			_, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
+			_, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishImport{FinishImport: importID}})
 		}
 	}
 	if err == nil {
@@ -76,7 +133,7 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 	if len(members.Names) == 0 {
 		return nil
 	}
-	imported.addNames(names...)
+	imported.addNames(0, names...)
 	_, err := d.executeCommand(
 		ctx,
 		&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}},
@@ -84,43 +141,48 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 	return err
 }
 
-// cacheAccountNames adds the names of the reachable ledgers' accounts to the cache.
+// cacheAccountNames adds the names of the reachable ledgers' accounts to the cache, unless the
+// cache reflects a removal, whose member may have an account.
 func (d *memberDirectory) cacheAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "cache", func(ctx context.Context) {
 		mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
-			return readAccountNames(
-				ctx,
-				ledger,
-				&d.accountPageTokens[ledger.number-1],
-				func(names []string) *pb.Error {
-					d.cache.addNames(names...)
-					return nil
-				},
-			)
+			return readAccountNames(ctx, ledger, &d.accountPageTokens[ledger.number-1], func(names []string) *pb.Error {
+				d.cache.addNames(0, names...)
+				d.hasAccountNames.Store(true)
+				return nil
+			})
 		})
 	})
 }
 
-// readAccountNames visits the names of a ledger's accounts, from the page of
+// readAccounts visits the members' accounts on a ledger, from the page of
 // pageToken on. It leaves pageToken at the last page, to which new accounts are appended.
-func readAccountNames(
-	ctx context.Context, ledger *ledgerGroup, pageToken *[]byte, visit func(names []string) *pb.Error,
+func readAccounts(
+	ctx context.Context, ledger *ledgerGroup, pageToken *[]byte, visit func([]*pb.Account) *pb.Error,
 ) *pb.Error {
+	isIssuer := func(account *pb.Account) bool { return account.Participant == swap.Issuer }
 	for {
-		query := &pb.AccountsQuery{Limit: wire.MaxBatchItems, PageToken: *pageToken}
-		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Accounts{Accounts: query}})
+		query := newAccountsQuery(&pb.AccountsQuery{Limit: wire.MaxBatchItems, PageToken: *pageToken})
+		result, err := ledger.executeQuery(ctx, query)
 		if err != nil {
 			return err
 		}
-		names := make([]string, 0, len(result.Accounts))
-		for _, account := range result.Accounts {
-			if account.Participant != swap.Issuer {
-				names = append(names, account.Participant)
-			}
-		}
-		if err := visit(names); err != nil || len(result.NextPageToken) == 0 {
+		if err := visit(slices.DeleteFunc(result.Accounts, isIssuer)); err != nil || len(result.NextPageToken) == 0 {
 			return err
 		}
 		*pageToken = result.NextPageToken
 	}
+}
+
+// readAccountNames is readAccounts for the names alone.
+func readAccountNames(
+	ctx context.Context, ledger *ledgerGroup, pageToken *[]byte, visit func(names []string) *pb.Error,
+) *pb.Error {
+	return readAccounts(ctx, ledger, pageToken, func(accounts []*pb.Account) *pb.Error {
+		names := make([]string, len(accounts))
+		for index, account := range accounts {
+			names[index] = account.Participant
+		}
+		return visit(names)
+	})
 }

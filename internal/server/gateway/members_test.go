@@ -139,3 +139,75 @@ func TestKnownMembersWriteWithoutRegistry(t *testing.T) {
 	expectError(t, getError(f.operator.Deposit(ctx, newDeposit(1, "Bob", "typo", 5).GetDeposit())),
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, `"bob"`)
 }
+
+func listMemberNames(t *testing.T, api *client.Client) (names []string) {
+	t.Helper()
+	for member, err := range api.IterateMembers(newTestContext(t), &pb.ListMembersRequest{Limit: 1}) {
+		requireNoError(t, err)
+		names = append(names, member.Participant)
+	}
+	return names
+}
+
+func TestOperatorPostAddsNoMember(t *testing.T) {
+	f := startFixture(t, append(singleProcessGroups, "operator_posts_add_members=false")...)
+	ctx := newTestContext(t)
+	f.addMembers(t, "visa", "hsbc")
+	for _, post := range []*pb.PostObligationRequest{
+		newPost(1, "visa", "1", "hbsc", 5).GetPost(), newPost(1, "vsia", "2", "hsbc", 5).GetPost(),
+		newPost(1, "new", "3", "newer", 5).GetPost(),
+	} {
+		checked, err := f.operator.CheckObligations(ctx, &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{post}})
+		requireNoError(t, err)
+		expectError(t, checked.Results[0].Error, pb.ErrorCode_ERROR_CODE_NOT_FOUND, "is not a member")
+		expectError(t, getError(f.operator.PostObligation(ctx, post)), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "participant add")
+	}
+	for _, name := range []string{"\u03bdisa", "\u04bbsbc"} {
+		expectError(t, getError(f.operator.AddMember(ctx, &pb.AddMemberRequest{Participant: name})),
+			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "look-alike")
+	}
+	// A deposit admits a name for the whole batch.
+	f.applyWrites(t, newPost(1, "visa", "4", "dbs", 5), newDeposit(2, "dbs", "wire", 5))
+	if actual := fmt.Sprint(listMemberNames(t, f.operator)); actual != "[visa hsbc dbs]" {
+		t.Errorf("members=%s, expected [visa hsbc dbs]", actual)
+	}
+}
+
+func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
+	f := startFixture(t, append(singleProcessGroups, "gateway_count=2", "operator_posts_add_members=false")...)
+	ctx, first, second := newTestContext(t), f.newGatewayClient(t, 0), f.newGatewayClient(t, 1)
+	removeMember := func(name string) error {
+		return getError(first.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name}))
+	}
+	f.addMembers(t, "ACME", "alice")
+	token, err := first.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "ACME"})
+	requireNoError(t, err)
+	f.applyWrites(t, newDeposit(1, "alice", "wire", 5))
+	requireNoError(t, getError(second.PostObligation(ctx, newPost(1, "alice", "1", "ACME", 5).GetPost())))
+	expectError(t, removeMember("ACME"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "open_obligation_count=1")
+	cancellation := &pb.CancelObligationRequest{Ledger: 1, Debtor: "alice", Id: "1", RequestId: "cancel"}
+	requireNoError(t, getError(first.CancelObligation(ctx, cancellation)))
+	expectError(t, removeMember("alice"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "balance=5")
+	expectError(t, removeMember("nobody"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+	requireNoError(t, removeMember("ACME"))
+	requireNoError(t, removeMember("ACME"))
+	expectError(t, getError(first.WithToken(token.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})),
+		pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED)
+
+	probe := &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{newPost(1, "alice", "2", "ACME", 5).GetPost()}}
+	transfer := &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "ACME", Amount: 1, RequestId: "transfer"}
+	for _, api := range []*client.Client{first, second} {
+		clustertest.WaitUntil(t, func() error {
+			if checked, err := api.CheckObligations(ctx, probe); err != nil || checked.Results[0].Error == nil {
+				return fmt.Errorf("CheckObligations = {%v}, %w; expected a rejection", checked, err)
+			}
+			return nil
+		})
+		expectError(t, getError(api.Transfer(ctx, transfer)), pb.ErrorCode_ERROR_CODE_NOT_FOUND, `payee="ACME" is not a member`)
+	}
+	expectError(t, getError(second.PostObligation(ctx, probe.Obligations[0])), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+	f.addMembers(t, "Acme")
+	if actual := fmt.Sprint(listMemberNames(t, second)); actual != "[alice Acme]" {
+		t.Errorf("members=%s, expected [alice Acme]", actual)
+	}
+}

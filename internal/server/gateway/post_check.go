@@ -78,8 +78,10 @@ func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredW
 	checkMember := d.resolveMembers(ctx, lookups)
 	return func(reference memberReference) *pb.Error {
 		err := checkMember(memberReference{field: reference.field, name: reference.name})
-		if reference.mayRegister && err.GetCode() == codeNotFound {
+		if err.GetCode() == codeNotFound && d.mayRegister(reference) {
 			return swap.ValidateNewID(reference.field, reference.name)
+		} else if err.GetCode() == codeNotFound {
+			return d.explainNonMember(reference, "")
 		}
 		return err
 	}

@@ -19,13 +19,17 @@ type deferredWrite struct {
 	references [2]memberReference
 }
 
-// getMemberReferences returns the names for which write can open an account. Unused elements are zero.
+// getMemberReferences returns the names that write can give an account or funds. Unused elements are zero.
 func getMemberReferences(client *caller, write *routedCommand) (references [2]memberReference) {
-	if post := &write.post; write.command == nil {
-		references[0] = memberReference{field: "debtor", name: post.Debtor, mayRegister: true}
-		references[1] = memberReference{field: "creditor", name: post.Creditor, mayRegister: client.isOperator()}
-	} else if transfer := write.command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
+	transfer := write.command.GetTransfer()
+	switch post, isOperator := &write.post, client.isOperator(); {
+	case write.command == nil:
+		references[0] = memberReference{field: "debtor", name: post.Debtor, mayRegister: !isOperator, isOperatorPost: isOperator}
+		references[1] = memberReference{field: "creditor", name: post.Creditor, isOperatorPost: isOperator}
+	case transfer.GetPayer() == swap.Issuer:
 		references[0] = memberReference{field: "participant", name: transfer.Payee, mayRegister: true}
+	case transfer != nil && transfer.Payee != swap.Issuer:
+		references[0] = memberReference{field: "payee", name: transfer.Payee, needsAccount: true}
 	}
 	return references
 }

@@ -2,15 +2,13 @@
 // owns: the names of the members, and the tokens in use. It performs no I/O.
 // Host replicates it in the group of coordinator shard 1.
 //
-// Invariants: a member is never removed or renamed, so a cached name stays
-// valid; and only import_members adds a look-alike of a member.
+// Invariants: a cached name stays valid until the removal sequence rises; and
+// only import_members adds a look-alike of a member.
 package registry
 
 import (
-	"cmp"
 	"fmt"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -19,17 +17,16 @@ const (
 	// MaxMembers equals a ledger's limit of accounts, which therefore cannot be reached first.
 	MaxMembers = 5_000_000
 	// pageSize bounds a page of members to 1.3 MB.
-	pageSize              = 10_000
-	snapshotFormatVersion = 2
+	pageSize = 10_000
+	// Format 2 has neither removed members nor confusable keys.
+	oldestSnapshotFormatVersion, snapshotFormatVersion = 2, 3
 )
 
 // state is the registry's replicated state.
 type state struct {
-	names, lookalikeKeys compact.StringSet
-	// keyNumbers is indexed by member number, and firstMembers by key number.
-	keyNumbers, firstMembers []int32
-	importedClusterID        string
-	tokens                   tokenTable
+	members           memberTable
+	importedClusterID string
+	tokens            tokenTable
 }
 
 func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.RegistryResult {
@@ -41,17 +38,14 @@ func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.Registry
 	switch kind := command.Kind.(type) {
 	case *pb.RegistryCommand_RegisterMembers:
 		for _, member := range kind.RegisterMembers.GetNames() {
-			match := s.findMember(member)
-			if match == "" && s.names.GetCount() < MaxMembers {
-				s.addMember(member)
-				match = member.Name
-			}
-			matches = append(matches, match)
+			matches = append(matches, s.members.registerMember(member))
 		}
 	case *pb.RegistryCommand_ImportMembers:
 		for _, member := range kind.ImportMembers.GetNames() {
-			s.addMember(member)
+			s.members.importMember(member)
 		}
+	case *pb.RegistryCommand_RemoveMember:
+		matches = []string{s.members.removeMember(kind.RemoveMember)}
 	case *pb.RegistryCommand_RecordTokens:
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
 	case *pb.RegistryCommand_FinishImport:
@@ -73,13 +67,16 @@ func (s *state) executeQuery(request machine.Request) *pb.RegistryResult {
 	switch kind := query.Kind.(type) {
 	case *pb.RegistryQuery_MembersFromIndex:
 		for index := kind.MembersFromIndex; index < result.MemberCount && len(result.Members) < pageSize; index++ {
-			result.Members = append(result.Members, s.names.GetString(int32(index)))
+			result.Members = append(result.Members, s.members.getName(int32(index)))
 		}
 	case *pb.RegistryQuery_Tokens:
 		result.Tokens = s.tokens.findTokens(kind.Tokens)
 	case *pb.RegistryQuery_FindMembers:
 		for _, member := range kind.FindMembers.GetNames() {
-			result.Matches = append(result.Matches, s.findMember(member))
+			result.Matches = append(result.Matches, s.members.findMember(member))
+			if s.members.removed[s.members.names.FindString(member.Name)] {
+				result.RemovedNames = append(result.RemovedNames, member.Name)
+			}
 		}
 	default:
 		result.Error = newInvalidArgumentError("RegistryQuery has no known kind")
@@ -106,46 +103,22 @@ func newInvalidArgumentError(format string, arguments ...any) *pb.Error {
 }
 
 func (s *state) newResult() *pb.RegistryResult {
-	return &pb.RegistryResult{MemberCount: uint32(s.names.GetCount()), ImportedClusterId: s.importedClusterID}
+	return &pb.RegistryResult{
+		MemberCount: uint32(s.members.names.GetCount()), RemovedCount: uint32(len(s.members.removed)),
+		RemovalSequence: s.members.removalSequence, ImportedClusterId: s.importedClusterID,
+	}
 }
 
-// findMember returns the name itself if it is a member, else the first member with its key, else "".
-func (s *state) findMember(member *pb.MemberName) string {
-	if s.names.FindString(member.Name) != compact.None {
-		return member.Name
-	}
-	if keyNumber := s.lookalikeKeys.FindString(cmp.Or(member.LookalikeKey, member.Name)); keyNumber != compact.None {
-		return s.names.GetString(s.firstMembers[keyNumber])
-	}
-	return ""
-}
-
-func (s *state) addMember(member *pb.MemberName) {
-	memberNumber, isAdded := s.names.AddString(member.Name)
-	if !isAdded {
-		return
-	}
-	keyNumber, isAdded := s.lookalikeKeys.AddString(cmp.Or(member.LookalikeKey, member.Name))
-	if isAdded {
-		s.firstMembers = append(s.firstMembers, memberNumber)
-	}
-	s.keyNumbers = append(s.keyNumbers, keyNumber)
-}
-
-// captureSnapshot copies no name, because the lists are append-only. Its
-// result may run concurrently with later commands.
+// captureSnapshot returns a function that may run concurrently with later commands.
 func (s *state) captureSnapshot() (encode func() []byte) {
 	const membersField = 3
-	names, keys, keyNumbers := s.names.StringList, s.lookalikeKeys.StringList, s.keyNumbers
+	members := s.members.captureMembers()
 	header := &pb.RegistrySnapshot{FormatVersion: snapshotFormatVersion, ImportedClusterId: s.importedClusterID}
+	header.RemovalSequence = s.members.removalSequence
 	header.Tokens, header.TokensPurgedAtMs = s.tokens.listRecords(), s.tokens.purgedAtMS
 	return func() []byte {
-		encoded, member := pb.Encode(header), &pb.MemberName{}
-		for memberNumber, keyNumber := range keyNumbers {
-			member.Name, member.LookalikeKey = names.GetString(int32(memberNumber)), keys.GetString(keyNumber)
-			if member.LookalikeKey == member.Name {
-				member.LookalikeKey = ""
-			}
+		encoded := pb.Encode(header)
+		for member := range members {
 			encoded, _ = pb.AppendField(encoded, membersField, member)
 		}
 		return encoded
@@ -157,15 +130,16 @@ func decodeSnapshot(encoded []byte) (*state, error) {
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode registry snapshot: %w", err)
 	}
-	if snapshot.FormatVersion != snapshotFormatVersion {
-		return nil, fmt.Errorf("registry snapshot has format_version=%d, expected %d",
-			snapshot.FormatVersion, snapshotFormatVersion)
+	if snapshot.FormatVersion < oldestSnapshotFormatVersion || snapshot.FormatVersion > snapshotFormatVersion {
+		return nil, fmt.Errorf("registry snapshot has format_version=%d, expected %d to %d",
+			snapshot.FormatVersion, oldestSnapshotFormatVersion, snapshotFormatVersion)
 	}
 	restored := &state{importedClusterID: snapshot.ImportedClusterId}
 	restored.tokens.recordTokens(snapshot.Tokens, 0)
 	restored.tokens.purgedAtMS = snapshot.TokensPurgedAtMs
+	restored.members.removalSequence = snapshot.RemovalSequence
 	for _, member := range snapshot.Members {
-		restored.addMember(member)
+		restored.members.importMember(member)
 	}
 	return restored, nil
 }

@@ -11,7 +11,7 @@ import (
 // unstoredFields need not survive a snapshot.
 var unstoredFields = []string{
 	// An index that Restore rebuilds.
-	"state.firstMembers",
+	"memberTable.firstMembers",
 }
 
 func TestSnapshotHoldsEveryField(t *testing.T) {
@@ -19,6 +19,8 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 	tokens := &pb.TokenRecords{Tokens: []*pb.TokenRecord{{TokenId: "token", Subject: "acme", ExpiresAtMs: 1}}}
 	applyRequests(host, newRegistration("acme", "other"),
 		newRequest(&pb.RegistryCommand{Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: tokens}}))
+	importMembers(host, &pb.MemberNames{Names: []*pb.MemberName{{Name: "acme", ConfusableKeys: []string{"key"}}}})
+	removeMember(host, "other")
 	newHost := func() snapshottest.Machine { return registry.NewHost(&echoMachine{}) }
 	snapshottest.RequireStoredFields(t, host, newHost, unstoredFields...)
 }

@@ -1,10 +1,12 @@
 package swap
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/mtibben/confusables"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
@@ -14,43 +16,62 @@ import (
 // brailleBlank is drawn as a space, but belongs to none of Unicode's space or ignorable classes.
 const brailleBlank = '\u2800'
 
-// homoglyphs maps case-folded Cyrillic and Greek letters, dashes and
-// apostrophes to the ASCII character that their upper or lower case is drawn as.
-var homoglyphs = map[rune]rune{
-	'а': 'a', 'в': 'b', 'с': 'c', 'е': 'e', 'н': 'h', 'і': 'i', 'ј': 'j', 'к': 'k', 'м': 'm', 'о': 'o', 'р': 'p',
-	'ѕ': 's', 'т': 't', 'х': 'x', 'у': 'y',
-	'α': 'a', 'β': 'b', 'ε': 'e', 'η': 'h', 'ι': 'i', 'κ': 'k', 'μ': 'm', 'ν': 'n', 'ο': 'o', 'ρ': 'p', 'τ': 't',
-	'χ': 'x', 'υ': 'y', 'ζ': 'z',
-	'\u2010': '-', '\u2012': '-', '\u2013': '-', '\u2014': '-', '\u2212': '-',
-	'\u2018': '\'', '\u2019': '\'', '\u02bc': '\'', brailleBlank: ' ',
+// GetLookalikeKeys returns the distinct keys of name. Two names share a key if they differ only in letter case,
+// Unicode normalization, the kind or number of spaces, padding, invisible characters, or characters that Unicode's
+// confusables data (UTS #39) equates. ASCII letters and digits stay distinct from each other. The result depends on
+// the Unicode version, so a state machine must not call it.
+//
+// One key cannot do, because a letter's two cases may resemble different letters: ν resembles v, and Ν resembles N.
+func GetLookalikeKeys(name string) []string {
+	if isPrintableASCII(name) {
+		return []string{collapseSpaces(strings.ToLower(name))}
+	}
+	name = norm.NFKD.String(strings.Map(normalizeCharacter, name))
+	folded := foldCase(name)
+	keys := []string{collapseSpaces(folded)}
+	for _, spelling := range []string{name, folded, strings.ToUpper(folded)} {
+		key := collapseSpaces(foldCase(replaceConfusables(spelling)))
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
-// GetLookalikeKey returns a key that is equal for names that differ only in
-// letter case, Unicode normalization, the kind or number of spaces, padding,
-// invisible characters or homoglyphs. The result depends on the Unicode version,
-// so a state machine must not call it.
-func GetLookalikeKey(name string) string {
-	if isPrintableASCII(name) {
-		name = strings.ToLower(name)
-	} else {
-		folded := cases.Fold().String(norm.NFKD.String(name))
-		name = norm.NFKD.String(strings.Map(replaceHomoglyph, norm.NFKD.String(folded)))
-	}
+func foldCase(name string) string { return norm.NFKD.String(cases.Fold().String(name)) }
+
+func collapseSpaces(name string) string {
 	if !strings.ContainsFunc(name, unicode.IsSpace) {
 		return name
 	}
 	return strings.Join(strings.Fields(name), " ")
 }
 
-// replaceHomoglyph returns -1 for an invisible character, which strings.Map drops.
-func replaceHomoglyph(character rune) rune {
-	if replacement, found := homoglyphs[character]; found {
-		return replacement
-	}
-	if isInvisible(character) {
+// normalizeCharacter returns -1 for an invisible character, which strings.Map drops.
+func normalizeCharacter(character rune) rune {
+	switch {
+	case isInvisible(character):
 		return -1
+	case character == brailleBlank:
+		return ' '
+	case unicode.Is(unicode.Dash, character):
+		return '-'
 	}
 	return character
+}
+
+// replaceConfusables replaces each character outside ASCII with its prototype.
+func replaceConfusables(name string) string {
+	var replaced strings.Builder
+	for _, character := range name {
+		prototype := string(character)
+		if character >= utf8.RuneSelf {
+			// The data spells m as rn.
+			prototype = strings.ReplaceAll(confusables.Skeleton(prototype), "rn", "m")
+		}
+		replaced.WriteString(prototype)
+	}
+	return replaced.String()
 }
 
 func isInvisible(character rune) bool {

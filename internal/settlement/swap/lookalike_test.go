@@ -1,12 +1,13 @@
 package swap_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-func TestGetLookalikeKeyGroupsSpellings(t *testing.T) {
+func TestGetLookalikeKeysGroupsSpellings(t *testing.T) {
 	groups := [][]string{
 		{
 			"acme", "Acme", "ACME", "acme ", " acme", "acme\u00a0", "ac\u200bme", "\ufeffacme", "ac\u00adme", "acme\ufe0f",
@@ -16,18 +17,26 @@ func TestGetLookalikeKeyGroupsSpellings(t *testing.T) {
 		{"m\u00fcller", "mu\u0308ller", "M\u00dcLLER", "mu\u200d\u0308ller"},
 		{"stra\u00dfe", "STRASSE"},
 		{"o'neil-2", "O\u2019Neil\u20132", "o'neil\u20112"},
-		{"muller"}, {"acme2"}, {"acme-ltd"}, {"\u682a\u5f0f"},
+		{"visa", "\u03bdisa", "v\u0456\u0455a", "V\u0406SA", "\u1d20isa"},
+		{"hsbc", "\u04bbsbc", "\u041dSBC", "\u0570sbc", "\u13bbSBC"},
+		{"dbs", "\u0501bs", "D\u0392S"},
+		{"nomura", "\u039dOMURA", "n\u0585mura", "no\U00011700ura"},
+		{"\u0432\u0442\u0431", "\u0412\u0422\u0411"},
+		{"muller"}, {"acme2"}, {"acme-ltd"}, {"\u682a\u5f0f"}, {"nisa"}, {"firm-10"}, {"firm-lo"}, {"modern"}, {"modem"},
 	}
-	groupIndexes := map[string]int{}
+	isLookalike := func(left, right string) bool {
+		rightKeys := swap.GetLookalikeKeys(right)
+		return slices.ContainsFunc(swap.GetLookalikeKeys(left), func(key string) bool { return slices.Contains(rightKeys, key) })
+	}
 	for index, names := range groups {
-		expectedKey := swap.GetLookalikeKey(names[0])
-		if otherIndex, found := groupIndexes[expectedKey]; found {
-			t.Errorf("%+q and %+q share key=%+q, expected distinct keys", names[0], groups[otherIndex][0], expectedKey)
-		}
-		groupIndexes[expectedKey] = index
 		for _, name := range names {
-			if actualKey := swap.GetLookalikeKey(name); actualKey != expectedKey {
-				t.Errorf("GetLookalikeKey(%+q) = %+q, expected %+q", name, actualKey, expectedKey)
+			if !isLookalike(names[0], name) {
+				t.Errorf("%+q has keys=%+q, expected one of those of %+q", name, swap.GetLookalikeKeys(name), names[0])
+			}
+		}
+		for _, others := range groups[:index] {
+			if isLookalike(names[0], others[0]) {
+				t.Errorf("%+q and %+q share a key, expected distinct keys", names[0], others[0])
 			}
 		}
 	}

@@ -4083,17 +4083,99 @@ func (x *AddMembersResponse) GetRejections() []*MemberRejection {
 	return nil
 }
 
-type ListMembersRequest struct {
+type RemoveMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveMemberRequest) Reset() {
+	*x = RemoveMemberRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMemberRequest) ProtoMessage() {}
+
+func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
+func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *RemoveMemberRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+type RemoveMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveMemberResponse) Reset() {
+	*x = RemoveMemberResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMemberResponse) ProtoMessage() {}
+
+func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
+func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+}
+
+type ListMembersRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Limit     uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If set, lists and counts only the member with exactly this name.
+	Participant   string `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4187,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4200,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -4135,6 +4217,13 @@ func (x *ListMembersRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListMembersRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Participant   string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -4144,7 +4233,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4245,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4258,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Member) GetParticipant() string {
@@ -4190,7 +4279,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4291,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4304,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4244,7 +4333,8 @@ type ConfigureParticipantRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Participant string                 `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	// Empty selects every ledger. If one is unreachable the call fails, and repeating it completes the change.
+	// Empty selects every ledger, and those that are added later. If one is unreachable the call fails, and repeating it
+	// completes the change.
 	Ledgers []uint32 `protobuf:"varint,3,rep,packed,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// True withdraws the mandate: the participant then locks its own legs.
 	SelfLocking *bool `protobuf:"varint,4,opt,name=self_locking,json=selfLocking,proto3,oneof" json:"self_locking,omitempty"`
@@ -4259,7 +4349,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4361,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4374,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -4347,7 +4437,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4449,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4462,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -4405,7 +4495,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4507,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4520,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -4478,7 +4568,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4580,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4593,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PauseLedgerResponse) GetDuplicate() bool {
@@ -4529,7 +4619,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4631,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4644,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -4595,7 +4685,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4607,7 +4697,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4620,7 +4710,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -4645,7 +4735,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4747,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4760,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 type ListTokensRequest struct {
@@ -4684,7 +4774,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4786,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4799,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -4744,7 +4834,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +4846,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +4859,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -4796,7 +4886,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4898,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4911,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -4851,7 +4941,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4953,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +4966,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -4913,7 +5003,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +5015,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4938,7 +5028,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -4977,7 +5067,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5079,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5092,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -5048,7 +5138,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5150,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5163,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -5387,11 +5477,15 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x12AddMembersResponse\x12;\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x1b.cervane.v1.MemberRejectionR\n" +
-	"rejections\"I\n" +
+	"rejections\"7\n" +
+	"\x13RemoveMemberRequest\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x16\n" +
+	"\x14RemoveMemberResponse\"k\n" +
 	"\x12ListMembersRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"*\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\tR\vparticipant\"*\n" +
 	"\x06Member\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"\x8e\x01\n" +
 	"\x13ListMembersResponse\x12,\n" +
@@ -5474,7 +5568,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb5\x1e\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x8d\x1f\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -5520,7 +5614,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x10GetClusterStatus\x12#.cervane.v1.GetClusterStatusRequest\x1a\x19.cervane.v1.ClusterStatus\"\x03\x90\x02\x01\x12M\n" +
 	"\tAddMember\x12\x1c.cervane.v1.AddMemberRequest\x1a\x1d.cervane.v1.AddMemberResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\n" +
-	"AddMembers\x12\x1d.cervane.v1.AddMembersRequest\x1a\x1e.cervane.v1.AddMembersResponse\"\x03\x90\x02\x02\x12S\n" +
+	"AddMembers\x12\x1d.cervane.v1.AddMembersRequest\x1a\x1e.cervane.v1.AddMembersResponse\"\x03\x90\x02\x02\x12V\n" +
+	"\fRemoveMember\x12\x1f.cervane.v1.RemoveMemberRequest\x1a .cervane.v1.RemoveMemberResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vListMembers\x12\x1e.cervane.v1.ListMembersRequest\x1a\x1f.cervane.v1.ListMembersResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x14ConfigureParticipant\x12'.cervane.v1.ConfigureParticipantRequest\x1a(.cervane.v1.ConfigureParticipantResponse\"\x03\x90\x02\x02\x12S\n" +
 	"\vPauseLedger\x12\x1e.cervane.v1.PauseLedgerRequest\x1a\x1f.cervane.v1.PauseLedgerResponse\"\x03\x90\x02\x02\x12K\n" +
@@ -5549,7 +5644,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -5610,42 +5705,44 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*AddMembersRequest)(nil),              // 56: cervane.v1.AddMembersRequest
 	(*MemberRejection)(nil),                // 57: cervane.v1.MemberRejection
 	(*AddMembersResponse)(nil),             // 58: cervane.v1.AddMembersResponse
-	(*ListMembersRequest)(nil),             // 59: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 60: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 61: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 62: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 63: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 64: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 65: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 66: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 67: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 68: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 69: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 70: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 71: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 72: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 73: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 74: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 75: cervane.v1.InjectFaultResponse
-	nil,                                    // 76: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 77: cervane.v1.Error
-	(*Obligation)(nil),                     // 78: cervane.v1.Obligation
-	(*Account)(nil),                        // 79: cervane.v1.Account
-	(ObligationState)(0),                   // 80: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 81: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 82: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 83: cervane.v1.CycleStatus
-	(*ObligationPayment)(nil),              // 84: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 85: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 86: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 87: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 88: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 89: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 90: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 91: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 92: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 93: cervane.v1.FinderStatus
-	(*LedgerEventBatch)(nil),               // 94: cervane.v1.LedgerEventBatch
+	(*RemoveMemberRequest)(nil),            // 59: cervane.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 60: cervane.v1.RemoveMemberResponse
+	(*ListMembersRequest)(nil),             // 61: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 62: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 63: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 64: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 65: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 66: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 67: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 68: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 69: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 70: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 71: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 72: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 73: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 74: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 75: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 76: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 77: cervane.v1.InjectFaultResponse
+	nil,                                    // 78: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 79: cervane.v1.Error
+	(*Obligation)(nil),                     // 80: cervane.v1.Obligation
+	(*Account)(nil),                        // 81: cervane.v1.Account
+	(ObligationState)(0),                   // 82: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 83: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 84: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 85: cervane.v1.CycleStatus
+	(*ObligationPayment)(nil),              // 86: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 87: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 88: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 89: cervane.v1.Statement
+	(*SwapTerms)(nil),                      // 90: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 91: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 92: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 93: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 94: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 95: cervane.v1.FinderStatus
+	(*LedgerEventBatch)(nil),               // 96: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -5657,53 +5754,53 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	77,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	78,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	79,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	80,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	79,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	80,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	81,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	82,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	81,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	77,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	82,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	83,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	79,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	84,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	83,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	85,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	82,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	80,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	78,  // 23: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	84,  // 24: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	85,  // 25: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	78,  // 26: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	86,  // 27: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	79,  // 28: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	87,  // 29: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	88,  // 30: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	89,  // 31: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	90,  // 32: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	84,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	82,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	80,  // 23: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	86,  // 24: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	87,  // 25: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	80,  // 26: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	88,  // 27: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	81,  // 28: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	89,  // 29: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	90,  // 30: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	91,  // 31: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	92,  // 32: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
 	34,  // 33: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	90,  // 34: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	76,  // 35: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	82,  // 36: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	92,  // 34: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	78,  // 35: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	84,  // 36: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,   // 37: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
 	46,  // 38: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
 	46,  // 39: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
 	49,  // 40: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	91,  // 41: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	93,  // 41: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
 	49,  // 42: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	92,  // 43: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	93,  // 44: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	94,  // 43: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	95,  // 44: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
 	50,  // 45: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
 	51,  // 46: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
 	52,  // 47: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	77,  // 48: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	79,  // 48: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
 	57,  // 49: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	60,  // 50: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	79,  // 51: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	62,  // 50: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	81,  // 51: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
 	1,   // 52: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
 	44,  // 53: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
 	44,  // 54: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	70,  // 55: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	72,  // 55: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
 	2,   // 56: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
 	3,   // 57: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
 	3,   // 58: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
@@ -5716,7 +5813,7 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 65: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
 	12,  // 66: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
 	12,  // 67: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	81,  // 68: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	83,  // 68: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
 	14,  // 69: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
 	14,  // 70: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
 	17,  // 71: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
@@ -5743,63 +5840,65 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	48,  // 92: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
 	54,  // 93: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
 	56,  // 94: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	59,  // 95: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	62,  // 96: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	64,  // 97: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	66,  // 98: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	68,  // 99: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	69,  // 100: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	72,  // 101: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	74,  // 102: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 103: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 104: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 105: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 106: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 107: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 108: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 109: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 110: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 111: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 112: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 113: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 114: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	82,  // 115: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 116: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 117: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	82,  // 118: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 119: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	82,  // 120: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	78,  // 121: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 122: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	78,  // 123: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 124: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 125: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	27,  // 126: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	79,  // 127: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 128: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	79,  // 129: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 130: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	35,  // 131: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	38,  // 132: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	38,  // 133: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	94,  // 134: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	94,  // 135: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	42,  // 136: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	44,  // 137: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	47,  // 138: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	53,  // 139: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	55,  // 140: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	58,  // 141: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	61,  // 142: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	63,  // 143: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	65,  // 144: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	67,  // 145: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	67,  // 146: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	71,  // 147: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	73,  // 148: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	75,  // 149: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	103, // [103:150] is the sub-list for method output_type
-	56,  // [56:103] is the sub-list for method input_type
+	59,  // 95: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	61,  // 96: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	64,  // 97: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	66,  // 98: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	68,  // 99: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	70,  // 100: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	71,  // 101: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	74,  // 102: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	76,  // 103: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 104: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 105: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 106: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 107: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 108: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 109: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 110: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 111: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 112: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 113: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 114: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 115: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	84,  // 116: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 117: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 118: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	84,  // 119: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 120: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	84,  // 121: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	80,  // 122: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 123: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	80,  // 124: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 125: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 126: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	27,  // 127: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	81,  // 128: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 129: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	81,  // 130: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 131: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	35,  // 132: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	38,  // 133: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	38,  // 134: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	96,  // 135: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	96,  // 136: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	42,  // 137: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	44,  // 138: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	47,  // 139: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	53,  // 140: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	55,  // 141: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	58,  // 142: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	60,  // 143: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	63,  // 144: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	65,  // 145: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	67,  // 146: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	69,  // 147: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	69,  // 148: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	73,  // 149: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	75,  // 150: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	77,  // 151: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	104, // [104:152] is the sub-list for method output_type
+	56,  // [56:104] is the sub-list for method input_type
 	56,  // [56:56] is the sub-list for extension type_name
 	56,  // [56:56] is the sub-list for extension extendee
 	0,   // [0:56] is the sub-list for field type_name
@@ -5825,16 +5924,16 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[60].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[64].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

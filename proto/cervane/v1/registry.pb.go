@@ -586,6 +586,8 @@ type RegistryResult struct {
 	RemovedCount uint32 `protobuf:"varint,6,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	// Rises with each removal, which invalidates the gateways' caches.
 	RemovalSequence uint64 `protobuf:"varint,7,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
+	// Those names of find_members that were removed.
+	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string         `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -663,6 +665,13 @@ func (x *RegistryResult) GetRemovalSequence() uint64 {
 		return x.RemovalSequence
 	}
 	return 0
+}
+
+func (x *RegistryResult) GetRemovedNames() []string {
+	if x != nil {
+		return x.RemovedNames
+	}
+	return nil
 }
 
 func (x *RegistryResult) GetImportedClusterId() string {
@@ -806,14 +815,15 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokensB\x06\n" +
-	"\x04kind\"\xc1\x02\n" +
+	"\x04kind\"\xe6\x02\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12!\n" +
 	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12#\n" +
 	"\rremoved_count\x18\x06 \x01(\rR\fremovedCount\x12)\n" +
-	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12.\n" +
+	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12#\n" +
+	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xa6\x02\n" +
 	"\x10RegistrySnapshot\x12%\n" +

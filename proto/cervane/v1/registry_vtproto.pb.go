@@ -569,6 +569,15 @@ func (m *RegistryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if len(m.RemovedNames) > 0 {
+		for iNdEx := len(m.RemovedNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedNames[iNdEx])
+			copy(dAtA[i:], m.RemovedNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedNames[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.RemovalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalSequence))
 		i--
@@ -969,6 +978,12 @@ func (m *RegistryResult) SizeVT() (n int) {
 	}
 	if m.RemovalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalSequence))
+	}
+	if len(m.RemovedNames) > 0 {
+		for _, s := range m.RemovedNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
@@ -2331,6 +2346,38 @@ func (m *RegistryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedNames = append(m.RemovedNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)

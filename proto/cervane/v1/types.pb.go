@@ -1024,9 +1024,13 @@ type Account struct {
 	// The upper limit of reserved + escrowed; 0 means no limit.
 	EscrowCap int64 `protobuf:"varint,8,opt,name=escrow_cap,json=escrowCap,proto3" json:"escrow_cap,omitempty"`
 	// Absent until the participant first fails to lock a leg of a found cycle on this ledger.
-	LockRecord    *LockRecord `protobuf:"bytes,12,opt,name=lock_record,json=lockRecord,proto3" json:"lock_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockRecord *LockRecord `protobuf:"bytes,12,opt,name=lock_record,json=lockRecord,proto3" json:"lock_record,omitempty"`
+	// True if the restriction was set for all ledgers, so that an added ledger inherits it. Events omit these.
+	SelfLockingOnAllLedgers bool `protobuf:"varint,50,opt,name=self_locking_on_all_ledgers,json=selfLockingOnAllLedgers,proto3" json:"self_locking_on_all_ledgers,omitempty"`
+	SuspendedOnAllLedgers   bool `protobuf:"varint,51,opt,name=suspended_on_all_ledgers,json=suspendedOnAllLedgers,proto3" json:"suspended_on_all_ledgers,omitempty"`
+	EscrowCapOnAllLedgers   bool `protobuf:"varint,52,opt,name=escrow_cap_on_all_ledgers,json=escrowCapOnAllLedgers,proto3" json:"escrow_cap_on_all_ledgers,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1120,6 +1124,27 @@ func (x *Account) GetLockRecord() *LockRecord {
 		return x.LockRecord
 	}
 	return nil
+}
+
+func (x *Account) GetSelfLockingOnAllLedgers() bool {
+	if x != nil {
+		return x.SelfLockingOnAllLedgers
+	}
+	return false
+}
+
+func (x *Account) GetSuspendedOnAllLedgers() bool {
+	if x != nil {
+		return x.SuspendedOnAllLedgers
+	}
+	return false
+}
+
+func (x *Account) GetEscrowCapOnAllLedgers() bool {
+	if x != nil {
+		return x.EscrowCapOnAllLedgers
+	}
+	return false
 }
 
 // LockRecord decides how long the finder leaves out a participant that let lock_timeout pass.
@@ -1883,7 +1908,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x03due\x18\x01 \x01(\tR\x03due\x12\x17\n" +
 	"\anot_due\x18\x02 \x01(\tR\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\tR\x04held\x12\x18\n" +
-	"\apending\x18\x04 \x01(\tR\apending\"\xae\x02\n" +
+	"\apending\x18\x04 \x01(\tR\apending\"\xdf\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -1895,7 +1920,10 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"escrow_cap\x18\b \x01(\x03R\tescrowCap\x127\n" +
 	"\vlock_record\x18\f \x01(\v2\x16.cervane.v1.LockRecordR\n" +
-	"lockRecord\"q\n" +
+	"lockRecord\x12<\n" +
+	"\x1bself_locking_on_all_ledgers\x182 \x01(\bR\x17selfLockingOnAllLedgers\x127\n" +
+	"\x18suspended_on_all_ledgers\x183 \x01(\bR\x15suspendedOnAllLedgers\x128\n" +
+	"\x19escrow_cap_on_all_ledgers\x184 \x01(\bR\x15escrowCapOnAllLedgers\"q\n" +
 	"\n" +
 	"LockRecord\x12\x1d\n" +
 	"\n" +

@@ -27,7 +27,9 @@ import (
 const WaitTimeout = 90 * time.Second
 
 // SmallProfile has 14 processes: 3 ledgers and a shard of 3 replicas each, a finder and a gateway.
-var SmallProfile = []string{"ledger_count=3", "finder_count=1", "min_commit_delay=2ms", "max_commit_delay=10ms"}
+var SmallProfile = []string{
+	"ledger_count=3", "finder_count=1", "min_commit_delay=2ms", "max_commit_delay=10ms", "operator_posts_add_members=true",
+}
 
 func init() {
 	if len(os.Args) < 2 || os.Args[1] != "node" || !slices.Contains(os.Args, "--supervised") {

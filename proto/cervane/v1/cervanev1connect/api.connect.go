@@ -151,6 +151,9 @@ const (
 	// ClearingServiceAddMembersProcedure is the fully-qualified name of the ClearingService's
 	// AddMembers RPC.
 	ClearingServiceAddMembersProcedure = "/cervane.v1.ClearingService/AddMembers"
+	// ClearingServiceRemoveMemberProcedure is the fully-qualified name of the ClearingService's
+	// RemoveMember RPC.
+	ClearingServiceRemoveMemberProcedure = "/cervane.v1.ClearingService/RemoveMember"
 	// ClearingServiceListMembersProcedure is the fully-qualified name of the ClearingService's
 	// ListMembers RPC.
 	ClearingServiceListMembersProcedure = "/cervane.v1.ClearingService/ListMembers"
@@ -259,6 +262,8 @@ type ClearingServiceClient interface {
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Adds up to 10,000 members. Operators only.
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
+	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
+	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
 	// Lists the members in the order in which they joined. Operators only.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
@@ -553,6 +558,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		removeMember: connect.NewClient[v1.RemoveMemberRequest, v1.RemoveMemberResponse](
+			httpClient,
+			baseURL+ClearingServiceRemoveMemberProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("RemoveMember")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		listMembers: connect.NewClient[v1.ListMembersRequest, v1.ListMembersResponse](
 			httpClient,
 			baseURL+ClearingServiceListMembersProcedure,
@@ -651,6 +663,7 @@ type clearingServiceClient struct {
 	getClusterStatus        *connect.Client[v1.GetClusterStatusRequest, v1.ClusterStatus]
 	addMember               *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
 	addMembers              *connect.Client[v1.AddMembersRequest, v1.AddMembersResponse]
+	removeMember            *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
 	listMembers             *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
 	configureParticipant    *connect.Client[v1.ConfigureParticipantRequest, v1.ConfigureParticipantResponse]
 	pauseLedger             *connect.Client[v1.PauseLedgerRequest, v1.PauseLedgerResponse]
@@ -980,6 +993,15 @@ func (c *clearingServiceClient) AddMembers(ctx context.Context, req *v1.AddMembe
 	return nil, err
 }
 
+// RemoveMember calls cervane.v1.ClearingService.RemoveMember.
+func (c *clearingServiceClient) RemoveMember(ctx context.Context, req *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
+	response, err := c.removeMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListMembers calls cervane.v1.ClearingService.ListMembers.
 func (c *clearingServiceClient) ListMembers(ctx context.Context, req *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
 	response, err := c.listMembers.CallUnary(ctx, connect.NewRequest(req))
@@ -1134,6 +1156,8 @@ type ClearingServiceHandler interface {
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	// Adds up to 10,000 members. Operators only.
 	AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error)
+	// Removes a member that has no funds and no open debt, and revokes its tokens. Operators only.
+	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
 	// Lists the members in the order in which they joined. Operators only.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// Opens a participant's accounts and changes their settings. A participant may change only its own mandate.
@@ -1424,6 +1448,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceRemoveMemberHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceRemoveMemberProcedure,
+		svc.RemoveMember,
+		connect.WithSchema(clearingServiceMethods.ByName("RemoveMember")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceListMembersHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceListMembersProcedure,
 		svc.ListMembers,
@@ -1558,6 +1589,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceAddMemberHandler.ServeHTTP(w, r)
 		case ClearingServiceAddMembersProcedure:
 			clearingServiceAddMembersHandler.ServeHTTP(w, r)
+		case ClearingServiceRemoveMemberProcedure:
+			clearingServiceRemoveMemberHandler.ServeHTTP(w, r)
 		case ClearingServiceListMembersProcedure:
 			clearingServiceListMembersHandler.ServeHTTP(w, r)
 		case ClearingServiceConfigureParticipantProcedure:
@@ -1737,6 +1770,10 @@ func (UnimplementedClearingServiceHandler) AddMember(context.Context, *v1.AddMem
 
 func (UnimplementedClearingServiceHandler) AddMembers(context.Context, *v1.AddMembersRequest) (*v1.AddMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.AddMembers is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.RemoveMember is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
