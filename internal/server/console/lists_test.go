@@ -56,7 +56,8 @@ func (c *consoleTest) checkSuspendedPayee(t *testing.T) {
 	postRing(t, c.api, "suspended", true, []string{"wholesaler-of-the-north", "wholesaler-of-the-south"}, 1, 2)
 	requireSuccess(t)(c.api.SubmitCycle(t.Context(),
 		newSubmission("suspended", "suspended", "wholesaler-of-the-north", "wholesaler-of-the-south")))
-	for participant, isSuspended := range map[string]bool{"wholesaler-of-the-south": false, "wholesaler-of-the-north": true} {
+	suspensions := map[string]bool{"wholesaler-of-the-south": false, "wholesaler-of-the-north": true}
+	for participant, isSuspended := range suspensions {
 		requireSuccess(t)(c.api.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{
 			RequestId: "exchange", Participant: participant, Ledgers: []uint32{1}, Suspended: &isSuspended,
 		}))

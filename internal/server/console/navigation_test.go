@@ -104,14 +104,13 @@ func (c *consoleTest) checkPhoneLayout(t *testing.T) {
 	}
 }
 
-// checkTappedTable hovers a row with the mouse, as a tap leaves it, and reports the pointer as a touch.
 func (c *consoleTest) checkTappedTable(t *testing.T) {
 	c.postDebts(t, "old", 1, 3, "baker", "farm")
 	c.openRoute(t, "/participant?id=baker")
 	c.waitForText(t, `Open obligations: 1\s`, `Download statement`, `Latest cycles`, `Position`)
-	c.hoverObligationRow(t)
-	evaluateScript[bool](t, c.browser,
-		`document.body.dispatchEvent(new PointerEvent('pointerover', {pointerType: 'touch', bubbles: true}))`)
+	c.runSteps(t, chromedp.EmulateViewport(390, 800, chromedp.EmulateTouch),
+		chromedp.Tap(chromedp.CSS(`td[data-title="Remainder"]`)))
+	c.waitForScript(t, `document.querySelector('tbody:hover a[href*="old-0"]')`)
 	c.postDebts(t, "new", 1, 3, "baker", "farm")
 	c.waitForText(t, `Open obligations: 2\s`)
 }

@@ -23,7 +23,8 @@ func TestConsoleDuringOutages(t *testing.T) {
 		t.Run("gateway hangs", test.checkDataAge)
 }
 
-// startSelfLockingCycle returns a pending cycle of two payers without a mandate, once first has locked its leg on ledger 2.
+// startSelfLockingCycle returns a pending cycle of two payers without a mandate, once first has locked its leg,
+// which is on ledger 2.
 func (c *consoleTest) startSelfLockingCycle(t *testing.T, first, second string, secondLedger uint32) *pb.Cycle {
 	for _, participant := range []string{first, second} {
 		requireSuccess(t)(c.api.ConfigureParticipant(t.Context(),

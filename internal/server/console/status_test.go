@@ -50,23 +50,18 @@ func (b *browser) requireNoOverflow(t *testing.T) {
 	}
 }
 
-func (c *consoleTest) hoverObligationRow(t *testing.T) {
-	t.Helper()
-	point := evaluateScript[[2]float64](t, c.browser, `{
-		const link = document.querySelector('a[href^="#/obligation?"]');
-		link.scrollIntoView({block: 'center'});
-		const {x, y} = link.getBoundingClientRect();
-		[x + 2, y + 2] }`)
-	c.runSteps(t, chromedp.MouseEvent("mouseMoved", point[0], point[1]))
-}
-
 func (c *consoleTest) checkHoveredTable(t *testing.T) {
 	c.runSteps(t, chromedp.EmulateViewport(390, 800))
 	c.openRoute(t, "/participant?id=mill")
 	c.waitForText(t, `Open obligations: 1\s`, `Download statement`, `Legs in flight`)
 	c.requireNoOverflow(t)
 	c.saveScreenshot(t, "phone")
-	c.hoverObligationRow(t)
+	point := evaluateScript[[2]float64](t, c.browser, `{
+		const link = document.querySelector('a[href^="#/obligation?"]');
+		link.scrollIntoView({block: 'center'});
+		const {x, y} = link.getBoundingClientRect();
+		[x + 2, y + 2] }`)
+	c.runSteps(t, chromedp.MouseEvent("mouseMoved", point[0], point[1]))
 	c.postDebts(t, "new", 1, 1, "mill", "farm")
 	c.runSteps(t, chromedp.WaitVisible(chromedp.CSS(".paused")))
 	c.waitForText(t, `Open obligations: 1\s`)

@@ -129,11 +129,14 @@ func (c *consoleTest) checkAmendedDebt(t *testing.T) {
 	c.submitPayment(t, "1,000.00")
 	c.waitForText(t, `Paid 1,000\.00`, `Posted amount\s+100\.00 \w+\s+Raised by\s+2,400\.00 \w+\s+`+
 		`Settled\s+1,000\.00 \w+\s+Cancelled\s+500\.00 \w+\s+Remainder\s+1,000\.00`)
-	for _, text := range []string{"1,00", "0,500", "10,00.00", "5 XYZ", "99999999999999999999"} {
+	for _, text := range []string{"1,00", "0,500", "10,00.00", "5 XYZ"} {
 		evaluateScript[string](t, c.browser, `document.querySelector('[name=amount]').value = ''`)
 		c.submitPayment(t, text)
-		c.waitForText(t, `“`+text+`” is not a positive amount|more than is left to pay\.`)
+		c.waitForText(t, `“`+text+`” is not a positive amount`)
 	}
+	evaluateScript[string](t, c.browser, `document.querySelector('[name=amount]').value = ''`)
+	c.submitPayment(t, "99999999999999999999")
+	c.waitForText(t, `more than is left to pay\.`)
 	c.requireDebt(t, "debt-4", 100_000, false)
 	c.openRoute(t, "/obligations")
 	c.waitForText(t, `OPEN\s+100\.00 \w+\s+2,400\.00\s+1,000\.00\s+500\.00\s+1,000\.00`)

@@ -13,7 +13,8 @@ import (
 
 func listUnconfirmedCycles(cluster *sim.Cluster, participant string) (descriptions []string) {
 	query := &pb.InFlightCyclesQuery{Unconfirmed: true, Participant: participant}
-	for _, cycle := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}}).Cycles {
+	result := cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_InFlight{InFlight: query}})
+	for _, cycle := range result.Cycles {
 		descriptions = append(descriptions, fmt.Sprint(cycle.SubmissionId, cycle.UnconfirmedLedgers))
 	}
 	return descriptions

@@ -162,7 +162,8 @@ func (l *Ledger) releaseLeg(state *swapState, target *leg, reason pb.RefusalReas
 func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReason) {
 	target.reason = uint8(reason)
 	// A leg that inherits the reason from its submission's marker may have a party without an account.
-	if reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED && target.payer != compact.None && l.version >= 3 {
+	hasAccounts := target.payer != compact.None
+	if reason == pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED && hasAccounts && l.version >= 3 {
 		target.markSuspendedParties(l.accounts.records.Get(target.payer).suspended,
 			l.accounts.records.Get(target.payee).suspended)
 	}

@@ -52,7 +52,19 @@
 /** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
 
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */
-/** @typedef {{legIndex: number, state: string, awaitsPayer: boolean, lockedAtMs: number, releasedAtMs: number, awaitedLedgers: number[], payerSuspended: boolean, payeeSuspended: boolean}} LegStatus */
+
+/**
+ * @typedef {object} LegStatus
+ * @property {number} legIndex
+ * @property {string} state
+ * @property {boolean} awaitsPayer
+ * @property {number} lockedAtMs
+ * @property {number} releasedAtMs
+ * @property {number[]} awaitedLedgers
+ * @property {boolean} payerSuspended
+ * @property {boolean} payeeSuspended
+ */
+
 /** @typedef {{terms: {submissionId: string, amount: string}, leg: Leg, status: LegStatus, timeoutMs: number}} OpenLeg */
 
 /**
@@ -91,7 +103,16 @@
 /** @typedef {{name: string, reachable: boolean, leader: boolean, fenced: boolean, term: number, appliedIndex: number}} Replica */
 /** @typedef {{description: LedgerDescription, replicas: Replica[], status?: LedgerStatus, watcherLagMs: number}} LedgerInfo */
 /** @typedef {{status: string, reason: string, count: number}} OutcomeCount */
-/** @typedef {{inFlightCount: number, inDoubtCount: number, unconfirmedCount: number, staggerMs: number, outcomes: OutcomeCount[]}} ShardStatus */
+
+/**
+ * @typedef {object} ShardStatus
+ * @property {number} inFlightCount
+ * @property {number} inDoubtCount
+ * @property {number} unconfirmedCount
+ * @property {number} staggerMs
+ * @property {OutcomeCount[]} outcomes
+ */
+
 /** @typedef {{shard: number, replicas: Replica[], status?: ShardStatus}} ShardInfo */
 /** @typedef {{active: boolean, idle: boolean, openObligationCount: number, pendingSearchCount: number, inFlightCycleCount: number}} FinderStatus */
 /** @typedef {{name: string, status?: FinderStatus}} FinderInfo */

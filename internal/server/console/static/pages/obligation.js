@@ -4,7 +4,9 @@ import {callApi, readListPage} from '../api.js';
 import {createBadge, createCard, createFieldList, createHeading, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
 import {ActionPanel} from '../widgets/actions.js';
-import {createCycleLink, createParticipantLink, createStateBadge, getIncrease, getRemainder} from '../widgets/tables.js';
+import {
+  createCycleLink, createParticipantLink, createStateBadge, getIncrease, getRemainder,
+} from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
 

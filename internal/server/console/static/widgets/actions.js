@@ -1,6 +1,8 @@
 // The controls that hold, release and pay an obligation. They accept one write at a time.
 
-import {createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren} from '../dom.js';
+import {
+  createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren,
+} from '../dom.js';
 import {getErrorMessage} from '../errors.js';
 import {formatClock, formatMoney, parseAmount} from '../format.js';
 import {requestRefresh} from '../refresh.js';

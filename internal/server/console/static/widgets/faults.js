@@ -12,7 +12,8 @@ const DURATIONS_MS = [5000, 15_000, 60_000, 300_000];
 
 const ERROR_DISPLAY_MS = 10_000;
 
-/** @typedef {{description: string, state: 'requested' | 'active' | 'unknown' | 'refused', endMs: number, note?: string}} Fault */
+/** @typedef {'requested' | 'active' | 'unknown' | 'refused'} FaultState */
+/** @typedef {{description: string, state: FaultState, endMs: number, note?: string}} Fault */
 
 /** The latest fault that this tab has requested for each target. @type {Map<string, Fault>} */
 const faults = new Map();

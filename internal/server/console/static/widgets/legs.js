@@ -149,6 +149,6 @@ export function drawTimeline(cycle, views) {
     {class: 'figure timeline', height: bottom + 20, role: 'img', 'aria-label': 'The legs’ timeouts'},
     ...rows,
     drawMarker(boundMs, 'neutral', `release bound ${formatElapsed(boundMs)}`, TIMELINE.top - 14),
-    !isDerived(cycle) &&
-      drawMarker(progressMs, 'info', cycle.finishedAtMs ? `finished ${formatElapsed(progressMs)}` : 'now', bottom + 14));
+    !isDerived(cycle) && drawMarker(progressMs, 'info',
+      cycle.finishedAtMs ? `finished ${formatElapsed(progressMs)}` : 'now', bottom + 14));
 }
