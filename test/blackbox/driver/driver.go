@@ -46,6 +46,7 @@ type Driver struct {
 	actors, streams backgroundGroup
 	ledgerCursors   []atomic.Uint64 // By ledger - 1.
 	shardCursors    []atomic.Uint64 // By shard - 1.
+	foundCycles     *foundCycles
 	settledCount    atomic.Int64
 	finalStatus     *pb.ClusterStatus
 	recentIDs       atomic.Pointer[recentIDs]

@@ -16,6 +16,8 @@ const streamLifetime = 4 * time.Second
 func (d *Driver) startStreams() {
 	d.ledgerCursors = make([]atomic.Uint64, len(d.network.Ledgers))
 	d.shardCursors = make([]atomic.Uint64, d.network.ShardCount)
+	d.foundCycles = newFoundCycles()
+	d.streams.Go(func() { d.pollFoundCycles(d.streams.ctx) })
 	for _, ledger := range d.network.Ledgers {
 		d.streams.Go(func() { d.followLedger(ledger.Ledger) })
 	}
@@ -48,6 +50,7 @@ func (d *Driver) followLedger(ledger uint32) {
 	d.resumeStream(d.streams.ctx, "StreamLedgerEvents", func(ctx context.Context) error {
 		return d.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: cursor.Load()}, func(batch *pb.LedgerEventBatch) error {
 			d.recorder.Append(record.Entry{Label: record.LedgerStream, Response: batch})
+			d.foundCycles.observeLegs(batch)
 			cursor.Store(batch.Cursor)
 			return nil
 		})
@@ -60,6 +63,7 @@ func (d *Driver) followCycles(shard uint32) {
 		return d.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard, AfterCursor: cursor.Load()}, func(response *pb.StreamCyclesResponse) error {
 			d.recorder.Append(record.Entry{Label: record.CycleStream, Method: "StreamCycles", Response: response})
 			for _, cycle := range response.Cycles {
+				d.foundCycles.observeOutcome(cycle.SubmissionId)
 				if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 					d.settledCount.Add(1)
 				}

@@ -33,6 +33,9 @@ const (
 	Recovery          Label = "recovery"           // A step that must succeed once the faults have ended.
 )
 
+// FinderPrefix starts the submission ID of each cycle of the finder.
+const FinderPrefix = "finder/"
+
 // ManualMarker is in the name of each participant that has no mandate and whose LockLeg calls are all recorded.
 const ManualMarker = "manual-"
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/test/blackbox/record"
@@ -13,12 +14,6 @@ import (
 // gatewayAllowanceMS is how much later than the outcome bound, which starts at admission, a gateway may reply.
 const gatewayAllowanceMS = 15_000
 
-// shardProgress is the position in one shard's stream, with the silences that exceeded the release bound.
-type shardProgress struct {
-	outageDetector
-	cursor uint64
-}
-
 // submission joins the ledgers' facts about one submission ID with what clients were told.
 type submission struct {
 	attempts []*attempt
@@ -26,6 +21,8 @@ type submission struct {
 	outcome                 pb.CycleStatus
 	reason                  pb.RefusalReason
 	isRequested, isStreamed bool
+	// polledAt is the end of the first GetCycle that gave the outcome, or 0.
+	polledAt time.Duration
 }
 
 func (v *verifier) getSubmission(id string) *submission {
@@ -98,6 +95,9 @@ func (v *verifier) checkReportedCycle(entry *record.Entry, cycle *pb.Cycle) {
 	if submission.outcome == pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
 		submission.outcome, submission.reason = cycle.Status, cycle.Reason
 	}
+	if entry.Method == "GetCycle" && submission.polledAt == 0 {
+		submission.polledAt = entry.End
+	}
 	v.expectCondition(OutcomeStability, cycle.Status == submission.outcome, "submission=%s was %s (%s), but %s reports %s (%s) at %s",
 		cycle.SubmissionId, submission.outcome, submission.reason, entry.Method, cycle.Status, cycle.Reason, entry.End)
 	claimed := submission.findClaimedAttempt()
@@ -150,7 +150,7 @@ func (v *verifier) checkCycleStream(entry *record.Entry) {
 		v.shards[response.Shard] = &shardProgress{}
 	}
 	shard := v.shards[response.Shard]
-	shard.addMessage(entry.End, response.TimeMs, releaseBoundMS)
+	shard.addMessage(entry.End, response.TimeMs)
 	for _, cycle := range response.Cycles {
 		submission := v.getSubmission(cycle.SubmissionId)
 		v.expectCondition(Streams, !submission.isStreamed && response.Cursor > shard.cursor,
@@ -162,25 +162,6 @@ func (v *verifier) checkCycleStream(entry *record.Entry) {
 		}
 	}
 	shard.cursor = max(shard.cursor, response.Cursor)
-}
-
-func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
-	isChain, payers := len(cycle.Legs) >= 2 && len(cycle.Legs) <= 8, map[string]bool{}
-	for index, leg := range cycle.Legs {
-		isChain = isChain && !payers[leg.Payer] && leg.Payee == cycle.Legs[(index+1)%len(cycle.Legs)].Payer
-		payers[leg.Payer] = true
-	}
-	v.expectCondition(FinderCycles, isChain, "cycle {%v} is not a closed chain of 2 to 8 distinct payers", cycle)
-	// A shard that is down logs the outcome when it returns, although GetCycle derives it earlier.
-	deadlineMS := cycle.SubmittedAtMs + v.getOutcomeBoundMS(len(cycle.Legs), cycle.StaggerMs) - gatewayAllowanceMS
-	isExcusedByShard := cycle.FinishedAtMs > deadlineMS && isExplainedByOutage(shard.groupOutages, deadlineMS, cycle.FinishedAtMs)
-	if isExcusedByShard {
-		v.Coverage["cycles: finder outcome streamed late, while its shard was silent"]++
-	}
-	isInTime := cycle.FinishedAtMs <= deadlineMS || isExcusedByShard || slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool {
-		return isExplainedByOutage(v.getLedger(leg.Ledger).groupOutages, deadlineMS, cycle.FinishedAtMs)
-	})
-	v.expectCondition(OutcomeBound, isInTime, "submission=%s finished %d ms after the bound", cycle.SubmissionId, cycle.FinishedAtMs-deadlineMS)
 }
 
 func (v *verifier) checkSubmissions() {

@@ -14,7 +14,7 @@ import (
 const (
 	issuer         = "$issuer"
 	supply         = int64(1) << 62
-	finderPrefix   = "finder/"
+	finderPrefix   = record.FinderPrefix
 	releaseBoundMS = 30_000
 )
 
@@ -33,14 +33,18 @@ type verifier struct {
 	reads             []*record.Entry
 }
 
-// VerifyRecord reads source twice: first to rebuild the ledgers' history, then to compare the replies with it.
-func VerifyRecord(source record.Source) (*Report, error) {
-	v := &verifier{
+func newVerifier() *verifier {
+	return &verifier{
 		Report: newReport(), ledgers: map[uint32]*ledgerModel{}, attempts: map[string]*attempt{},
 		submissions: map[string]*submission{}, answers: map[requestKey]*writeAnswer{},
 		statements: map[accountKey]*statementProgress{}, subscriberCursors: map[accountKey]uint64{},
 		shards: map[uint32]*shardProgress{},
 	}
+}
+
+// VerifyRecord reads source twice: first to rebuild the ledgers' history, then to compare the replies with it.
+func VerifyRecord(source record.Source) (*Report, error) {
+	v := newVerifier()
 	isHistory := func(label record.Label) bool {
 		return label == record.Run || label == record.LedgerStream || label == record.Write
 	}

@@ -1,0 +1,63 @@
+package verify
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// minShardSilenceMS exceeds the interval between the heartbeats of a healthy stream.
+const minShardSilenceMS = 2000
+
+// shardProgress is the position in one shard's stream, with its silences.
+type shardProgress struct {
+	// outages has the silences that reached the release bound, and silences all from minShardSilenceMS on.
+	outages, silences outageDetector
+	// clockOffsetMS is the greatest observed lead of the shard's clock over the client's.
+	clockOffsetMS int64
+	cursor        uint64
+}
+
+func (s *shardProgress) addMessage(receipt time.Duration, groupMS int64) {
+	s.outages.addMessage(receipt, groupMS, releaseBoundMS)
+	s.silences.addMessage(receipt, groupMS, minShardSilenceMS)
+	s.clockOffsetMS = max(s.clockOffsetMS, groupMS-receipt.Milliseconds())
+}
+
+// sumSilencesMS returns how long the stream was silent between two times on the shard's clock.
+func (s *shardProgress) sumSilencesMS(startMS, endMS int64) (totalMS int64) {
+	for _, silence := range s.silences.groupOutages {
+		totalMS += max(min(silence.endMS, endMS)-max(silence.startMS, startMS), 0)
+	}
+	return totalMS
+}
+
+func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
+	isChain, payers := len(cycle.Legs) >= 2 && len(cycle.Legs) <= 8, map[string]bool{}
+	for index, leg := range cycle.Legs {
+		isChain = isChain && !payers[leg.Payer] && leg.Payee == cycle.Legs[(index+1)%len(cycle.Legs)].Payer
+		payers[leg.Payer] = true
+	}
+	v.expectCondition(FinderCycles, isChain, "cycle {%v} is not a closed chain of 2 to 8 distinct payers", cycle)
+
+	deadlineMS := cycle.SubmittedAtMs + v.getOutcomeBoundMS(len(cycle.Legs), cycle.StaggerMs) - gatewayAllowanceMS
+	delayMS, polledAt := cycle.FinishedAtMs-deadlineMS, v.getSubmission(cycle.SubmissionId).polledAt
+	isInTime := true
+	switch {
+	case delayMS <= 0:
+	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late.
+	case polledAt != 0 && polledAt.Milliseconds()+shard.clockOffsetMS <= deadlineMS &&
+		delayMS <= shard.sumSilencesMS(cycle.SubmittedAtMs, cycle.FinishedAtMs):
+		v.Coverage["cycles: finder outcome streamed late, but given by GetCycle in time"]++
+	case isExplainedByOutage(shard.outages.groupOutages, deadlineMS, cycle.FinishedAtMs):
+		v.Coverage["cycles: finder outcome streamed late, while its shard was silent"]++
+	default:
+		isInTime = slices.ContainsFunc(cycle.Legs, func(leg *pb.Leg) bool {
+			return isExplainedByOutage(v.getLedger(leg.Ledger).groupOutages, deadlineMS, cycle.FinishedAtMs)
+		})
+	}
+	v.expectCondition(OutcomeBound, isInTime,
+		"submission=%s finished %d ms after the bound, which is %s into the run; GetCycle gave it at %s (0s is never)",
+		cycle.SubmissionId, delayMS, time.Duration(deadlineMS-shard.clockOffsetMS)*time.Millisecond, polledAt)
+}
