@@ -29,7 +29,12 @@ func (t Total) GetCapped(limit int64) int64 {
 
 // Format returns the sum with exactly decimalPlaces decimals.
 func (t Total) Format(decimalPlaces int) string {
-	return string(appendScaled(nil, t.ToBigInt().Append(nil, 10), decimalPlaces))
+	return FormatInteger(t.ToBigInt().String(), decimalPlaces)
+}
+
+// FormatInteger is Format for minor units of any size, given as a decimal integer that is not empty.
+func FormatInteger(minorUnits string, decimalPlaces int) string {
+	return string(appendScaled(nil, []byte(minorUnits), decimalPlaces))
 }
 
 // ToBigInt returns the sum in minor units.

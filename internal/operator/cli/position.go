@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/internal/base/money"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -15,13 +16,18 @@ var positionTable = messageTable[*pb.Position]{
 	},
 	getCells: func(s *session, p *pb.Position) []any {
 		cells := []any{p.Ledger, s.getCurrency(p.Ledger), cmp.Or(p.Counterparty, "(all)")}
-		for _, totals := range []*pb.DebtTotals{p.Payable, p.Receivable} {
-			cells = append(cells, s.formatAmount(p.Ledger, totals.GetDue()), s.formatAmount(p.Ledger, totals.GetNotDue()))
+		if exact := p.Exact; exact != nil {
+			for _, sum := range []string{
+				exact.Payable.Due, exact.Payable.NotDue, exact.Receivable.Due, exact.Receivable.NotDue, exact.Net,
+			} {
+				cells = append(cells, money.FormatInteger(sum, int(s.describeLedger(p.Ledger).DecimalPlaces)))
+			}
+			return cells
 		}
-		if p.IsCapped {
-			return append(cells, "too large")
+		for _, sum := range []int64{p.Payable.Due, p.Payable.NotDue, p.Receivable.Due, p.Receivable.NotDue, p.Net} {
+			cells = append(cells, s.formatAmount(p.Ledger, sum))
 		}
-		return append(cells, s.formatAmount(p.Ledger, p.Net))
+		return cells
 	},
 }
 

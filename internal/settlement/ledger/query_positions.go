@@ -56,6 +56,8 @@ func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position
 	payable, receivable := sums[sideDebtor].GetCapped(math.MaxInt64), sums[sideCreditor].GetCapped(math.MaxInt64)
 	if message.IsCapped = max(payable, receivable) == math.MaxInt64; !message.IsCapped {
 		message.Net = receivable - payable
+	} else {
+		message.Exact = p.buildExactMessage()
 	}
 	return message
 }

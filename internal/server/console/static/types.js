@@ -43,8 +43,10 @@
 /** @typedef {{ledger: number, debtor: string, id: string}} ObligationKey */
 /** @typedef {{duplicate: boolean, obligation?: Obligation}} WriteResult */
 /** @typedef {{timeMs: number, amount: string, unsettled: string, submissionId: string}} Payment */
-/** @typedef {{due: string, notDue: string, obligationCount: number}} DebtTotals */
-/** @typedef {{ledger: number, payable: DebtTotals, receivable: DebtTotals, net: string, isCapped: boolean}} Position */
+/** @typedef {{due: string, notDue: string}} DebtSums */
+/** @typedef {DebtSums & {obligationCount: number}} DebtTotals */
+/** @typedef {{payable: DebtSums, receivable: DebtSums, net: string}} ExactPosition */
+/** @typedef {{ledger: number, payable: DebtTotals, receivable: DebtTotals, net: string, exact?: ExactPosition}} Position */
 /** @typedef {{timeMs: number} & Record<'kind' | 'counterparty' | 'obligationId' | 'cycleId' | 'amount' | 'balanceChange' | 'balance', string>} StatementEntry */
 /** @typedef {{openingBalance: string, entries: StatementEntry[], closingBalance: string}} Statement */
 

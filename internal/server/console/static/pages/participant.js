@@ -6,25 +6,32 @@ import {formatAmount, formatCount, formatMoney} from '../format.js';
 import {createStatementForm} from '../widgets/statement.js';
 import {createAccountTable, createCycleTable, createObligationTable, createOpenLegTable, createPartialNotice, getEmptyText, isIncomplete} from '../widgets/tables.js';
 
-/** @import {Child, Page} from '../types.js' */
+/** @import {Child, DebtSums, Page, Position} from '../types.js' */
 
 /** @typedef {{participant: string, allowPartial: boolean}} Filter */
 
 const PREVIEW_SIZE = 10;
 const OBLIGATION_PREVIEW_SIZE = 25;
 
+/** A position's own sums stop at 2^63 - 1. @param {Position} position */
+function getSums(position) {
+  return position.exact ?? position;
+}
+
+/** @param {DebtSums} sums */
+function sumDebts({due, notDue}) {
+  return BigInt(due) + BigInt(notDue);
+}
+
 /** @param {Filter} filter */
 async function renderPosition(filter) {
   const response = await readListPage('ListPositions', filter);
   return [createCard('Position', null, createPartialNotice(response), createTable([
     {title: 'Ledger', getCell: ({ledger}) => ledger},
-    {title: 'Net', isNumeric: true, getCell: ({ledger, net, isCapped}) =>
-      (isCapped ? 'too large' : formatMoney(ledger, net))},
-    {title: 'Owes', isNumeric: true, getCell: ({ledger, payable}) =>
-      formatAmount(ledger, BigInt(payable.due) + BigInt(payable.notDue))},
-    {title: 'Due now', isNumeric: true, getCell: ({ledger, payable}) => formatAmount(ledger, payable.due)},
-    {title: 'Is owed', isNumeric: true, getCell: ({ledger, receivable}) =>
-      formatAmount(ledger, BigInt(receivable.due) + BigInt(receivable.notDue))},
+    {title: 'Net', isNumeric: true, getCell: (row) => formatMoney(row.ledger, getSums(row).net)},
+    {title: 'Owes', isNumeric: true, getCell: (row) => formatAmount(row.ledger, sumDebts(getSums(row).payable))},
+    {title: 'Due now', isNumeric: true, getCell: (row) => formatAmount(row.ledger, getSums(row).payable.due)},
+    {title: 'Is owed', isNumeric: true, getCell: (row) => formatAmount(row.ledger, sumDebts(getSums(row).receivable))},
     {title: 'Open debts', isNumeric: true, getCell: ({ledger, payable, receivable}) => createLink('obligations',
       {participant: filter.participant, ledger: String(ledger), state: 'open'},
         formatCount(payable.obligationCount + receivable.obligationCount))},
