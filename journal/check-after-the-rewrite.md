@@ -28,8 +28,13 @@ writes those synchronously. Refusing at once whenever a probe fails also passes 
 | Seeds 911449 and 913146: a refusal expires early | S6 dated a found cycle by the commit of its refusal, 15 s after its submission in the first. |
 | `release-bound` fails for reservations on a ledger that was down for 50 s | The check demanded the OVERDUE flag, which only escrows have. |
 
-## Open
+## Late outcomes on a shard's stream
 
 When a shard is killed or cut off several times in a row, a few found cycles reach its stream after their bound: 1 to 19
-of about a million, by 0.1 to 10 s. The black-box check excuses only a single silence of 30 s, and fails. It does not
-call `GetCycle` meanwhile, so it is not known whether the ledgers gave those outcomes in time.
+of about a million, by 0.1 to 10 s. The black-box check excused only a single silence of 30 s, and failed. A later check
+found that `GetCycle` had in time all 13 outcomes that it saw streamed late, so the check was wrong, not the system.
+
+It now polls `GetCycle` from each found cycle's final timeout. Accepting any timely poll would no longer have caught a healthy
+shard that is late, so the stream's silences since the submission must also add up to the delay. The excuse for one long
+silence stays: a cycle that a shard admitted just before its outage has no leg, so no client knows its ID. In one run with
+the shard down for 50 s, 84 outcomes were streamed late, and the polls had 75 of them in time.

@@ -48,6 +48,23 @@ any shard, so found cycles scale fully.
 
 - The loss report of a restore read the backup's ledgers only, and would have omitted everything on an added one.
 - `FollowParticipant` from the tip would have started an added ledger at its tip too, whenever the stream happened to reopen.
+- `cycle watch` followed the shards of its start, and silently missed an added one. The SDK now polls the
+  count, and reads a new shard from cursor 0, so the poll's delay loses nothing.
+- The output of `replay`, the commands' tables and the console took each currency's precision from the ledgers at their start.
+
+## A gateway before its restart
+
+Gateways restart one at a time, so one accepts writes for an added ledger while another has never heard of it. That one
+panicked in `GetCycle`, when the shard named the ledger. A bounds check alone would have left three wrong answers: lists
+without the ledger, a conclusive NOT_FOUND for a refusal that only it holds, and `UNKNOWN_LEDGER`, which no client retries.
+
+| Option | Verdict |
+|---|---|
+| Treat the ledger as unreachable | Every list over all ledgers fails while the coordinators restart, or until an interrupted addition is completed. |
+| **Open the ledger for reads at first use; writes are `UNAVAILABLE`** | Chosen. Posting keeps its fixed arrays, without a lock. |
+
+The stored count is polled once a second, which is longer than the restarts of a small cluster. While its cluster file lists
+more ledgers than that count, a gateway therefore asks ledger 1 before each read over all ledgers.
 
 ## Measurements
 

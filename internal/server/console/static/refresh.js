@@ -1,8 +1,9 @@
 // Renders a page's sections periodically, and reports their failures and their age in one notice.
 
 import {createElement, createNotice, patchChildren} from './dom.js';
-import {getErrorMessage, hasErrorCode} from './errors.js';
+import {ApiError, getErrorMessage, hasErrorCode} from './errors.js';
 import {formatDuration} from './format.js';
+import {loadSession} from './session.js';
 
 /** @import {Page, SectionRenderer} from './types.js' */
 
@@ -99,6 +100,10 @@ async function renderSection(section, isSnapshot) {
   } catch (error) {
     if (hasErrorCode(error, 'unauthenticated')) {
       location.reload();
+    }
+    if (!(error instanceof ApiError)) {
+      // The data may name a ledger that was added after the sign-in. The next refresh shows it, or repeats this.
+      loadSession().catch(() => undefined);
     }
     section.errorMessage = getErrorMessage(error);
   }
