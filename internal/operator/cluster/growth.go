@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // Addition describes one more ledger, shard, finder or gateway.
@@ -200,7 +202,32 @@ func (a *Access) completeGrowth(ctx context.Context, stored config.Settings, add
 	if err := restartRole(config.RoleCoordinator); err != nil {
 		return err
 	}
-	return restartRole(config.RoleGateway)
+	if err := restartRole(config.RoleGateway); err != nil {
+		return err
+	}
+	return a.waitForControls(ctx, uint32(grown.LedgerCount), addition.NodeTimeout)
+}
+
+// waitForControls returns once a gateway has copied the members' controls to ledger, which then accepts writes.
+func (a *Access) waitForControls(ctx context.Context, ledger uint32, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	group := a.NewGroupClient(config.RoleLedger, ledger)
+	defer group.Close()
+	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+	for {
+		result := &pb.LedgerQueryResult{}
+		reply, err := group.QueryLinearizable(ctx, query)
+		if err == nil {
+			err = result.UnmarshalVT(reply)
+		}
+		if err == nil && result.Status != nil && !result.Status.AwaitsControls {
+			return nil
+		}
+		if !wait.SleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("ledger=%d has not inherited the members' controls: %w", ledger, cmp.Or(err, ctx.Err()))
+		}
+	}
 }
 
 // waitForAddedNodes returns when every node has loaded the operator's cluster file, and the nodes of ids are ready.

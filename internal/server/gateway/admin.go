@@ -28,6 +28,9 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 		RequestId: request.RequestId, Participant: request.Participant,
 		SelfLocking: request.SelfLocking, Suspended: request.Suspended, EscrowCap: request.EscrowCap,
 	}
+	if len(request.Ledgers) == 0 {
+		change.LedgerCount = uint32(len(ledgers))
+	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
 	response := &pb.ConfigureParticipantResponse{}
 	for _, result := range mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult { return ledger.executeCommand(ctx, command) }) {

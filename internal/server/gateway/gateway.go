@@ -99,6 +99,7 @@ func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.pollRevocations(ctx) })
 	tasks.Go(func() { g.members.pollMembers(ctx) })
+	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })
 	for _, tracker := range g.trackers {
 		tasks.Go(func() { tracker.followOutcomes(ctx) })

@@ -32,6 +32,7 @@ func startLedger(environment *Environment) error {
 	// The state has room for every ledger that can be added. Gateways and shards refuse one that does not exist.
 	ledgerConfig := ledger.Config{
 		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
+		IsAdded: int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
 	}
 	role := &ledgerRole{
 		environment: environment,

@@ -14,6 +14,9 @@ func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
 	if number := l.accounts.findNumber(name); number != compact.None {
 		return number, nil
 	}
+	if rejection := l.checkControlsInherited(); rejection != nil {
+		return compact.None, rejection
+	}
 	if l.accounts.getCount() >= maxAccounts {
 		return compact.None, newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d accounts and cannot open %q", l.config.ID, maxAccounts, name)
@@ -107,20 +110,15 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 			return &pb.LedgerResult{Error: err}
 		}
 	}
+	if rejection := l.checkLedgerCount(command.LedgerCount); rejection != nil {
+		return rejection
+	}
 	number, rejection := l.openAccount(command.Participant)
 	if rejection != nil {
 		return rejection
 	}
 	target := l.getAccount(number)
-	if command.SelfLocking != nil {
-		target.selfLocking = *command.SelfLocking
-	}
-	if command.Suspended != nil {
-		target.suspended = *command.Suspended
-	}
-	if command.EscrowCap != nil {
-		target.escrowCap = *command.EscrowCap
-	}
+	target.changeControls(command)
 	target.isUnresponsive = false
 	isResumed := command.Suspended != nil && !*command.Suspended
 	if isResumed {

@@ -22,6 +22,8 @@ type account struct {
 	hasLockRecord, isUnresponsive bool
 	// hasQueue is true while Ledger.queues has an entry for the account.
 	hasQueue bool
+	// allLedgerControls has the restrictions that were set for all ledgers.
+	allLedgerControls controlSet
 }
 
 // accountNames holds the names of all accounts. Its bytes never change, so a copy may be read concurrently.
@@ -41,6 +43,10 @@ func (n accountNames) fillAccount(source *account, ledger uint32, message *pb.Ac
 		SelfLocking: source.selfLocking,
 		Suspended:   source.suspended,
 		EscrowCap:   source.escrowCap,
+
+		SelfLockingOnAllLedgers: source.allLedgerControls&controlSelfLocking != 0,
+		SuspendedOnAllLedgers:   source.allLedgerControls&controlSuspended != 0,
+		EscrowCapOnAllLedgers:   source.allLedgerControls&controlEscrowCap != 0,
 	}
 	if source.hasLockRecord {
 		message.LockRecord = &pb.LockRecord{

@@ -25,6 +25,8 @@ type Config struct {
 	LedgerCount int
 	// ClusterID tells a snapshot of this cluster from a backup of another.
 	ClusterID string
+	// IsAdded is true for a ledger that joined a running cluster.
+	IsAdded bool
 }
 
 // Ledger is a machine.StateMachine. It is not safe for concurrent use.
@@ -57,6 +59,7 @@ type Ledger struct {
 	revokedTokens []*pb.RevokedToken
 	journal       *journal.Writer
 	retention     retention
+	inheritance   inheritance
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -204,8 +207,11 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.applyOnce(kind.Transfer.Payer, kind.Transfer.RequestId, command,
 			func() *pb.LedgerResult { return l.transferFunds(kind.Transfer) })
 	case *pb.LedgerCommand_ConfigureAccount:
-		return l.applyOnce(kind.ConfigureAccount.Participant, kind.ConfigureAccount.RequestId, command,
-			func() *pb.LedgerResult { return l.configureAccount(kind.ConfigureAccount) })
+		return l.configureAccountOnce(command)
+	case *pb.LedgerCommand_AnnounceLedger:
+		return l.announceLedger(kind.AnnounceLedger)
+	case *pb.LedgerCommand_InheritControls:
+		return l.inheritControls(kind.InheritControls)
 	case *pb.LedgerCommand_SetPaused:
 		return l.applyOnce(swap.Issuer, kind.SetPaused.RequestId, command,
 			func() *pb.LedgerResult { return l.changePause(kind.SetPaused) })

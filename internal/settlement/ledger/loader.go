@@ -36,8 +36,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
-		l.resumeAtMS = header.ResumeAtMs
+		l.resumeAtMS, l.inheritance.announcedLedgerCount = header.ResumeAtMs, header.AnnouncedLedgerCount
 	}
+	l.inheritance.hasBegun, l.inheritance.hasFinished = header.HasBegunInheritance, header.HasFinishedInheritance
 	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}
 	l.obligations.lastSequence = status.PostedObligationCount
 	l.totals.dischargedObligationCount = status.DischargedObligationCount
@@ -67,7 +68,7 @@ func (d *Loader) LoadAccount(source *pb.Account) error {
 	number := l.accounts.addAccount(source.Participant)
 	l.changeFunds(number, fundsChange{balance: source.Balance, reserved: source.Reserved, escrowed: source.Escrowed})
 	target, record := l.getAccount(number), source.LockRecord
-	target.selfLocking, target.suspended, target.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
+	target.loadControls(source)
 	target.hasLockRecord, target.isUnresponsive = record != nil, record.GetUnresponsive()
 	target.missCount, target.missedAtMS = uint8(record.GetMissCount()), record.GetMissedAtMs()
 	return nil

@@ -105,6 +105,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		Cursor:                    l.cursor,
 		Paused:                    l.paused,
 		PaymentsSuspended:         l.paymentsSuspended,
+		AwaitsControls:            l.isAwaitingControls(),
 		BalanceTotal:              l.totals.balance,
 		EscrowTotal:               l.totals.escrow,
 		ReservedTotal:             l.totals.reserved,

@@ -93,6 +93,10 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 
 		RetainedFirstTimeoutsMs: l.retention.firstTimeoutsMS,
 		MaxLeadMs:               l.retention.maxLeadMS,
+
+		AnnouncedLedgerCount:   l.inheritance.announcedLedgerCount,
+		HasBegunInheritance:    l.inheritance.hasBegun,
+		HasFinishedInheritance: l.inheritance.hasFinished,
 	}
 	// A map has no fixed encoding order, so watermarks are stored with the peers.
 	header.Status.WatermarksMs = nil

@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// controlSet is a bit set of an account's controls.
+type controlSet uint8
+
+const (
+	controlSelfLocking controlSet = 1 << iota
+	controlSuspended
+	controlEscrowCap
+)
+
+func (s *controlSet) setControl(control controlSet, isIncluded bool) {
+	if *s &^= control; isIncluded {
+		*s |= control
+	}
+}
+
+// inheritance is the state by which an added ledger gets the controls that were set for all ledgers.
+// See journal/inherited-controls.md.
+type inheritance struct {
+	// announcedLedgerCount is the highest number of a ledger that may have read this ledger's controls.
+	announcedLedgerCount  uint32
+	hasBegun, hasFinished bool
+}
+
+// isAwaitingControls is false for a ledger that opened accounts under the rules of version 2.
+func (l *Ledger) isAwaitingControls() bool {
+	return l.config.IsAdded && !l.inheritance.hasFinished && (l.inheritance.hasBegun || l.accounts.getCount() == 1)
+}
+
+// checkControlsInherited returns a rejection while the ledger may not open an account. Every write needs one.
+func (l *Ledger) checkControlsInherited() *pb.LedgerResult {
+	if l.version < 3 || !l.isAwaitingControls() {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"ledger=%d has yet to inherit the members' controls, for which every earlier ledger must answer", l.config.ID)
+}
+
+func (l *Ledger) announceLedger(number uint32) *pb.LedgerResult {
+	l.inheritance.announcedLedgerCount = max(l.inheritance.announcedLedgerCount, number)
+	return accepted
+}
+
+// checkLedgerCount refuses a change for all ledgers that an added ledger would neither receive nor inherit.
+func (l *Ledger) checkLedgerCount(ledgerCount uint32) *pb.LedgerResult {
+	if ledgerCount == 0 || ledgerCount >= l.inheritance.announcedLedgerCount {
+		return nil
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the change is for ledger_count=%d, but the cluster has grown to %d; repeat it",
+		ledgerCount, l.inheritance.announcedLedgerCount)
+}
+
+// inheritControls ignores a command that follows the last one, which could undo a later change.
+func (l *Ledger) inheritControls(command *pb.InheritControlsCommand) *pb.LedgerResult {
+	if !l.isAwaitingControls() {
+		return &pb.LedgerResult{Duplicate: true}
+	}
+	l.inheritance.hasBegun = true
+	for _, source := range command.Accounts {
+		if l.accounts.findNumber(source.Participant) != compact.None {
+			continue
+		}
+		number := l.accounts.addAccount(source.Participant)
+		l.emitAccountOpened(number)
+		l.getAccount(number).loadControls(source)
+		l.emitAccount(number)
+	}
+	l.inheritance.hasFinished = command.IsLast
+	return accepted
+}
+
+// changeControls sets the controls that are present in command.
+func (a *account) changeControls(command *pb.ConfigureAccountCommand) {
+	isForAllLedgers := command.LedgerCount != 0
+	if command.SelfLocking != nil {
+		a.selfLocking = *command.SelfLocking
+		a.allLedgerControls.setControl(controlSelfLocking, isForAllLedgers && a.selfLocking)
+	}
+	if command.Suspended != nil {
+		a.suspended = *command.Suspended
+		a.allLedgerControls.setControl(controlSuspended, isForAllLedgers && a.suspended)
+	}
+	if command.EscrowCap != nil {
+		a.escrowCap = *command.EscrowCap
+		a.allLedgerControls.setControl(controlEscrowCap, isForAllLedgers && a.escrowCap != 0)
+	}
+}
+
+func (a *account) loadControls(source *pb.Account) {
+	a.selfLocking, a.suspended, a.escrowCap = source.SelfLocking, source.Suspended, source.EscrowCap
+	a.allLedgerControls.setControl(controlSelfLocking, source.SelfLockingOnAllLedgers)
+	a.allLedgerControls.setControl(controlSuspended, source.SuspendedOnAllLedgers)
+	a.allLedgerControls.setControl(controlEscrowCap, source.EscrowCapOnAllLedgers)
+}
+
+// configureAccountOnce leaves ledger_count out of the request's digest, because a repetition may have another one.
+func (l *Ledger) configureAccountOnce(command *pb.LedgerCommand) *pb.LedgerResult {
+	change := command.GetConfigureAccount()
+	ledgerCount := change.LedgerCount
+	change.LedgerCount = 0
+	return l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
+		change.LedgerCount = ledgerCount
+		return l.configureAccount(change)
+	})
+}
