@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/registry"
@@ -15,7 +14,8 @@ import (
 
 // registryLoss is the difference between the previous cluster's members and the backup's.
 type registryLoss struct {
-	AddedMembers []string `json:"added_members"`
+	AddedMembers   []string `json:"added_members"`
+	RemovedMembers []string `json:"removed_members"`
 }
 
 func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, directory string, report *lossReport) error {
@@ -23,14 +23,17 @@ func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, direct
 	if err != nil {
 		return err
 	}
+	// A restored cluster takes the name of any account for a member, also that of one that was added and removed.
+	slices.Sort(report.openedNames)
+	known := slices.Concat(kept, subtractNames(slices.Compact(report.openedNames), kept))
 	previous, err := a.listMembers(ctx)
 	if err != nil {
-		report.UnreadRegistry = err.Error()
-		slices.Sort(report.openedNames)
-		previous = slices.Concat(kept, slices.Compact(report.openedNames))
+		report.UnreadRegistry, previous = err.Error(), known
 	}
-	report.Registry.AddedMembers = subtractNames(previous, kept)
-	report.OtherChangeCount += len(report.Registry.AddedMembers)
+	report.Registry = registryLoss{
+		AddedMembers: subtractNames(previous, kept), RemovedMembers: subtractNames(known, previous),
+	}
+	report.OtherChangeCount += len(report.Registry.AddedMembers) + len(report.Registry.RemovedMembers)
 	return ctx.Err()
 }
 
@@ -101,52 +104,5 @@ func readMembers(executeQuery func(query []byte) ([]byte, error)) (names []strin
 			// A removed member keeps its index, with an empty name.
 			return subtractNames(names, []string{""}), nil
 		}
-	}
-}
-
-// reapplyRegistry uses a gateway, which computes the keys of look-alike names. path is that of loss.json.
-func (a *Access) reapplyRegistry(
-	ctx context.Context, loss registryLoss, path string, isDryRun bool, result *ReapplyResult,
-) error {
-	present, err := a.listMembers(ctx)
-	if err != nil {
-		return err
-	}
-	clientConfig, err := a.NewClientConfig()
-	if err != nil {
-		return err
-	}
-	api, err := client.New(clientConfig)
-	if err != nil {
-		return err
-	}
-	defer api.Close()
-	missing, rejections := subtractNames(loss.AddedMembers, present), map[string]*pb.Error{}
-	for names := range slices.Chunk(missing, reapplyBatchSize) {
-		if isDryRun {
-			break
-		}
-		response, err := api.AddMembers(ctx, &pb.AddMembersRequest{Participants: names})
-		if err != nil {
-			return err
-		}
-		for _, rejection := range response.Rejections {
-			rejections[names[rejection.Index]] = rejection.Error
-		}
-	}
-	result.addRegistryResults(RejectedWrite{File: path, Kind: "add_member"}, len(loss.AddedMembers), missing,
-		rejections)
-	return nil
-}
-
-// addRegistryResults counts lostCount changes, of which those for changedNames were still to be made.
-func (r *ReapplyResult) addRegistryResults(
-	write RejectedWrite, lostCount int, changedNames []string, rejections map[string]*pb.Error,
-) {
-	for range lostCount - len(changedNames) {
-		r.addResult(write, true, nil)
-	}
-	for _, name := range changedNames {
-		r.addResult(write, false, rejections[name])
 	}
 }

@@ -100,7 +100,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		group := a.NewGroupClient(config.RoleLedger, id)
 		defer group.Close()
 		ledgers = append(ledgers, &ledgerReapplication{
-			config: ledger.Config{ID: id, LedgerCount: a.Config.Settings.LedgerCount, ClusterID: a.Config.ID},
+			config: ledger.Config{ID: id, LedgerCount: config.MaxLedgerCount, ClusterID: a.Config.ID},
 			group:  group, directory: directory, writeCount: report.WriteCounts[id],
 		})
 	}
@@ -109,9 +109,11 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		(*ledgerReapplication).simulateWrites); err != nil {
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
-	err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), isDryRun, result)
-	if err == nil && !isDryRun {
+	if !isDryRun {
 		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).submitWrites)
+	}
+	if err == nil {
+		err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), isDryRun, result)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; repeat the command to continue", err)

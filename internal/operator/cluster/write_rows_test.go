@@ -163,6 +163,20 @@ var writeRows = []writeRow{
 		},
 		expected: "1000 0 | debt 0/500 | member",
 	},
+	{
+		name:  "remove member",
+		kinds: []string{"RemoveMember", "RegistryCommand.remove_member"},
+		prepare: func(s *writeSubject) error {
+			return dropResult(s.api.Deposit(s.ctx, newFundsRequest(s.thirdParty, s.thirdParty, 5)))
+		},
+		write: func(s *writeSubject) error {
+			if s.describeState() == s.initialState {
+				requireNoError(s.t, dropResult(s.api.Withdraw(s.ctx, newFundsRequest(s.thirdParty, writeID, 5))))
+			}
+			return dropResult(s.api.RemoveMember(s.ctx, &pb.RemoveMemberRequest{Participant: s.thirdParty}))
+		},
+		expected: "1000 0 | debt 0/500",
+	},
 }
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
@@ -182,7 +196,6 @@ var exemptKinds = map[string][]string{
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
 	},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
-	"no method sends it":      {"RegistryCommand.remove_member"},
 }
 
 // newControlRow returns the row that sets one field of ConfigureParticipantRequest on all ledgers.
