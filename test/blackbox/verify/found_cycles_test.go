@@ -59,7 +59,7 @@ func TestOutcomeBoundOfAFoundCycle(t *testing.T) {
 					v.checkEntry(&record.Entry{Label: record.CycleStream, Method: "StreamCycles", End: end, Response: response})
 				}
 			}
-			if actual := v.Verdicts[OutcomeBound].ViolationCount; int(actual) != testCase.expectedViolationCount {
+			if actual := v.Verdicts[OutcomeBound].ViolationCount; actual != testCase.expectedViolationCount {
 				t.Errorf("violation_count=%d, expected %d", actual, testCase.expectedViolationCount)
 			}
 		})
