@@ -17,13 +17,36 @@ question alone: a creditor may have its accounts on other ledgers only, and two 
 | In the coordinator's machine | Ties the names to a data path that changes for speed. |
 | A second machine in shard 1's group | Chosen. `registry.Host` routes by a first byte that no protobuf message has. |
 
-The cost: while shard 1 is down, a new name gets `UNAVAILABLE`. Membership never ends, so gateways cache it without
-invalidation. A gateway that starts during the outage reads the names from the ledgers' accounts instead. On a stream, only
+The cost: while shard 1 is down, a new name gets `UNAVAILABLE`. Gateways cache membership, and read it
+again after a removal. A gateway that starts during the outage reads the names from the ledgers' accounts instead. On a stream, only
 the writes with uncached names wait; a batch waits as a whole, because it promises order.
 
 The gateway computes the look-alike key and the log stores it. Computing it in the machine would let replicas that are
 built with different Unicode tables diverge. Accents are significant (`Muller` is not `Müller`); case, normalization,
-spaces, invisible characters and the commonest Cyrillic, Greek and punctuation homoglyphs are not.
+spaces, invisible characters and Unicode's confusables are not.
+
+## Confusables
+
+A hand-written table of 40 characters passed `νisa`, `һsbc` and `ԁbs`. It mapped ν to n, after its capital, although ν is drawn
+like v. No single key can be both case-insensitive and true to each case's shape, so a name outside ASCII has up to four: its
+case-folded form, and the skeletons of the name as typed, in lower case and in upper case. Names that share any key look alike.
+ASCII names keep their one key. The full skeleton would equate `1` with `l`, `0` with `O` and `m` with `rn`, and so refuse
+generated names such as `p1` beside `pl`. The import described below adds the new keys to stored members.
+
+## Accidents and removal
+
+An operator's post admitted both parties before the ledger had judged it, so a typo, or a rejected post, left a member for good.
+Nothing tells a typo from a new firm, so a post now admits nobody. `operator_posts_add_members` restores the old rule for trials
+and tests. A deposit still admits its payee: it is how most firms join, and a wrong one can be withdrawn and the name removed.
+
+| Removal | Verdict |
+|---|---|
+| Close the account in every ledger's log | Exact, but a check on the posting path, a tombstone on ledgers where the name has no account, and a reopening. |
+| Leases on the gateways' caches | Members' writes would stop with shard 1. |
+| **Remove, wait three polls, check again** | Chosen. A write that slipped in restores the membership. |
+
+A gateway that is cut off from shard 1 can still post to a removed name. Nothing is lost by that: the debt can be cancelled, or
+the name added again.
 
 ## Names that predate the registry
 
