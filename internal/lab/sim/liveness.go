@@ -68,7 +68,8 @@ func (q *majority) checkLiveness() {
 		q.appliedIndex, q.appliedAt = index, w.now
 	}
 	if w.now-q.appliedAt > commitTimeout {
-		w.failRun("liveness", "%s are connected and have committed nothing since %s", formatMembers(q.members), q.appliedAt)
+		w.failRun("liveness", "%s are connected and have committed nothing since %s",
+			formatMembers(q.members), q.appliedAt)
 	}
 }
 

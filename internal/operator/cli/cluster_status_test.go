@@ -11,7 +11,8 @@ import (
 func TestClusterStatusShowsTheExclusionsOfTheLatestLog(t *testing.T) {
 	var nodes []config.Node
 	for index := range uint32(6) {
-		nodes = append(nodes, config.Node{ID: config.NodeID{Role: config.RoleLedger, Group: 1 + index/3, Member: 1 + index%3}})
+		id := config.NodeID{Role: config.RoleLedger, Group: 1 + index/3, Member: 1 + index%3}
+		nodes = append(nodes, config.Node{ID: id})
 	}
 	rows, _ := buildNodeRows(nodes, map[config.NodeID]*pb.NodeStatus{
 		nodes[0].ID: {CommitIndex: 9, BlockedMemberIds: []uint64{3}, Leader: true},

@@ -115,7 +115,8 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		sender.maxVersion = uint8(report.GetMaxVersion())
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
-		sender.reportedAbsent, sender.reportedAt = memberSet(report.GetAbsentMembers()), time.Duration(report.GetAskedAtNs())
+		sender.reportedAbsent = memberSet(report.GetAbsentMembers())
+		sender.reportedAt = time.Duration(report.GetAskedAtNs())
 		if !c.fence.isLifted {
 			c.recordAnswer(sender, report)
 		}

@@ -19,7 +19,8 @@ func (g *testGroup) expectReadiness(expected bool, duration time.Duration, membe
 	for start := g.now; g.now < start+duration; g.runFor(testStep) {
 		for _, m := range members {
 			if g.isReady(m) != expected {
-				g.t.Fatalf("member %d has is_ready=%t after %s, expected %t", m.getID(), !expected, g.now-start, expected)
+				g.t.Fatalf("member %d has is_ready=%t after %s, expected %t",
+					m.getID(), !expected, g.now-start, expected)
 			}
 		}
 	}
