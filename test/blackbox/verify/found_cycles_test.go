@@ -43,7 +43,9 @@ func TestOutcomeBoundOfAFoundCycle(t *testing.T) {
 					polled := &pb.Cycle{SubmissionId: submissionID, Status: testCase.polledStatus}
 					v.checkEntry(&record.Entry{Label: record.Call, Method: "GetCycle", End: end, Response: polled})
 				}
-				response := &pb.StreamCyclesResponse{Shard: 1, Cursor: uint64(second), TimeMs: shardOffsetMS + end.Milliseconds()}
+				response := &pb.StreamCyclesResponse{
+					Shard: 1, Cursor: uint64(second), TimeMs: shardOffsetMS + end.Milliseconds(),
+				}
 				if second == 50 {
 					response.Cycles = []*pb.Cycle{{
 						SubmissionId: submissionID, Status: refused,
@@ -56,7 +58,9 @@ func TestOutcomeBoundOfAFoundCycle(t *testing.T) {
 					isSilent = isSilent || silence[0] < second && second < silence[1]
 				}
 				if !isSilent {
-					v.checkEntry(&record.Entry{Label: record.CycleStream, Method: "StreamCycles", End: end, Response: response})
+					v.checkEntry(&record.Entry{
+						Label: record.CycleStream, Method: "StreamCycles", End: end, Response: response,
+					})
 				}
 			}
 			if actual := v.Verdicts[OutcomeBound].ViolationCount; actual != testCase.expectedViolationCount {
