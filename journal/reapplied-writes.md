@@ -37,6 +37,17 @@ same run is the dry run. A model of balances would have been cheaper, but a seco
   writes of the same obligation now wait with it.
 - "Add the missing ledgers first." An added ledger inherits the controls of that moment, so it has to follow the others.
 
+## Measurements
+
+One run on a 32-core machine at a load average of about 30, with 4 ledgers of one replica and the standard commit delays.
+The loss was 500,000 posts and 12,001 members, in 78 MB of files.
+
+| Step | Seconds |
+|---|---|
+| List the loss | 3.6 |
+| Dry run | 2.2 |
+| Reapply, which waits for each batch of 2,000 writes to commit | 19.9 |
+
 ## The matrix
 
 `write_rows_test.go` has one row for each kind of write and control, and `write_matrix_test.go` runs every row through a

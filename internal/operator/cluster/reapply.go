@@ -76,7 +76,14 @@ func (r *ReapplyResult) addWrite(path string, lineNumber int, command *pb.Ledger
 	} else if command.GetTransfer().GetPayee() == swap.Issuer {
 		kind = "withdrawal"
 	}
-	r.addResult(RejectedWrite{File: path, Line: lineNumber, Kind: kind}, result.Duplicate, result.Error)
+	rejection := result.Error
+	if control := command.GetConfigureAccount(); control.GetLedgerCount() != 0 && rejection.GetRetryable() {
+		rejection = pb.NewError(rejection.Code,
+			"it changes participant=%q on all ledger_count=%d ledgers, but another "+
+				"ledger has been added or awaits its controls; repeat the change by hand", control.Participant,
+			control.LedgerCount)
+	}
+	r.addResult(RejectedWrite{File: path, Line: lineNumber, Kind: kind}, result.Duplicate, rejection)
 }
 
 // ReapplyWrites repeats the writes that WriteLossReport stored in directory, on the cluster that was
@@ -100,8 +107,11 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		group := a.NewGroupClient(config.RoleLedger, id)
 		defer group.Close()
 		ledgers = append(ledgers, &ledgerReapplication{
-			config: ledger.Config{ID: id, LedgerCount: config.MaxLedgerCount, ClusterID: a.Config.ID},
-			group:  group, directory: directory, writeCount: report.WriteCounts[id],
+			config: ledger.Config{
+				ID: id, LedgerCount: config.MaxLedgerCount, ClusterID: a.Config.ID,
+				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
+			},
+			group: group, directory: directory, writeCount: report.WriteCounts[id],
 		})
 	}
 	// A simulation holds a whole ledger in memory.
