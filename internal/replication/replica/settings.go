@@ -10,10 +10,11 @@ import (
 // ProposeSettings asks this member, if it leads, to log a revision of the
 // group's settings. It reads only the fields of config that a group stores. The
 // revision takes effect unless the group has applied an equal or greater one.
-func (n *Node) ProposeSettings(revision uint64, config Config) error {
+// payload, which may be nil, is an idempotent command that is applied with it.
+func (n *Node) ProposeSettings(revision uint64, config Config, payload []byte) error {
 	settings := core.BuildSettings(revision, config.buildCoreConfig())
 	err := core.ErrNotLeader
-	n.driveCore(func(core.Instant) { err = n.core.ProposeSettings(settings) })
+	n.driveCore(func(core.Instant) { err = n.core.ProposeSettings(settings, payload) })
 	return err
 }
 

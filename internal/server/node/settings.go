@@ -200,7 +200,12 @@ func (s *adminServer) ProposeSettings(
 	}
 	var replicaConfig replica.Config
 	e.setGroupSettings(&replicaConfig, next)
-	if err := e.replica.ProposeSettings(request.Revision, replicaConfig); err != nil {
+	var payload []byte
+	if e.ID.Role == config.RoleCoordinator {
+		shardConfig := next.BuildCoordinatorConfig()
+		payload = shardConfig.EncodePolicyUpdate()
+	}
+	if err := e.replica.ProposeSettings(request.Revision, replicaConfig, payload); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	e.Logger.Info("proposed settings", "revision", request.Revision, "values", request.Values)

@@ -159,7 +159,6 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	logEntry := &pb.LogEntry{
 		TimeMs:    timeMS,
 		HorizonMs: timeMS - getRetentionMS(c.getSettings(), timeMS),
-		Settings:  c.getUnloggedSettings(),
 		Entropy:   make([]byte, entropyBytes),
 		Requests:  make([]*pb.LoggedRequest, len(sealed.commands)),
 	}
@@ -169,6 +168,7 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 	for index, command := range sealed.commands {
 		logEntry.Requests[index] = &pb.LoggedRequest{Caller: uint32(command.Request.Caller), Payload: command.Request.Payload}
 	}
+	c.addUnloggedSettings(logEntry)
 	return encodeEntry(c.GetLoggedVersion(), logEntry)
 }
 

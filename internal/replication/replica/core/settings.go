@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -27,6 +28,8 @@ type settingsState struct {
 	agreed *pb.GroupSettings
 	// proposed is the operator's latest change. It is nil unless the member leads.
 	proposed *pb.GroupSettings
+	// proposedPayload is the command, or nil, that is logged in the same entry as proposed.
+	proposedPayload []byte
 }
 
 // BuildSettings returns the fields of config that a group stores.
@@ -91,24 +94,28 @@ func (c *Core) observeInitialSettings(sender *peer, reported *pb.GroupSettings) 
 }
 
 // ProposeSettings adds settings to the leader's entries until they are applied,
-// or returns ErrNotLeader. A change of leader may discard them.
-func (c *Core) ProposeSettings(settings *pb.GroupSettings) error {
+// or returns ErrNotLeader. A change of leader may discard them. payload, which may
+// be nil, is an idempotent command from machine.RoleSelf that ends each such entry,
+// so a state machine's own copy of the settings changes atomically with them.
+func (c *Core) ProposeSettings(settings *pb.GroupSettings, payload []byte) error {
 	if !c.leadership.isLeading {
 		return ErrNotLeader
 	}
-	c.settings.proposed = settings
+	c.settings.proposed, c.settings.proposedPayload = settings, payload
 	return nil
 }
 
-// getUnloggedSettings returns the value of LogEntry.settings.
-func (c *Core) getUnloggedSettings() *pb.GroupSettings {
+// addUnloggedSettings completes logEntry, which has the requests of its batch.
+func (c *Core) addUnloggedSettings(logEntry *pb.LogEntry) {
 	switch {
 	case c.applied.Settings == nil:
-		return c.settings.agreed
+		logEntry.Settings = c.settings.agreed
 	case c.settings.proposed.GetRevision() > c.applied.Settings.Revision:
-		return c.settings.proposed
-	default:
-		return nil
+		logEntry.Settings = c.settings.proposed
+		if payload := c.settings.proposedPayload; payload != nil {
+			request := &pb.LoggedRequest{Caller: uint32(machine.RoleSelf), Payload: payload}
+			logEntry.Requests = append(logEntry.Requests, request)
+		}
 	}
 }
 

@@ -85,11 +85,11 @@ func TestDriftChangeAppliesOnlyToLaterTime(t *testing.T) {
 	for index, driftPPM := range []int64{-10_000, 0, 10_000} {
 		leader, followers := g.getRoles()
 		settings := &pb.GroupSettings{Revision: uint64(index + 2), ClockDriftPpm: driftPPM}
-		if err := followers[0].core.ProposeSettings(settings); !errors.Is(err, ErrNotLeader) {
+		if err := followers[0].core.ProposeSettings(settings, nil); !errors.Is(err, ErrNotLeader) {
 			t.Fatalf("ProposeSettings on a follower = %v, expected ErrNotLeader", err)
 		}
 		startOffsetMS := g.getClockOffsetMS()
-		g.requireNoError(leader.core.ProposeSettings(settings))
+		g.requireNoError(leader.core.ProposeSettings(settings, nil))
 		g.runFor(10 * time.Second)
 		// The previous rate holds until the next entry, which is at most idleInterval later.
 		actualMS, expectedMS := g.getClockOffsetMS()-startOffsetMS, driftPPM/100
@@ -104,14 +104,33 @@ func TestShorterRetentionIsDeferredByMinRetention(t *testing.T) {
 	g := startGroup(t, Config{Retention: time.Hour, MinRetention: 5 * time.Second})
 	leader, _ := g.getRoles()
 	for _, revision := range []uint64{2, 3} {
-		g.requireNoError(leader.core.ProposeSettings(&pb.GroupSettings{Revision: revision, RetentionMs: 1000}))
+		g.requireNoError(leader.core.ProposeSettings(&pb.GroupSettings{Revision: revision, RetentionMs: 1000}, nil))
 		g.runFor(2 * time.Second)
 		g.requireRetention(time.Hour)
 	}
 	g.runFor(2 * time.Second)
 	g.requireRetention(time.Second)
 
-	g.requireNoError(leader.core.ProposeSettings(&pb.GroupSettings{Revision: 3, RetentionMs: 9000}))
+	g.requireNoError(leader.core.ProposeSettings(&pb.GroupSettings{Revision: 3, RetentionMs: 9000}, nil))
 	g.runFor(time.Second)
 	g.requireRetention(time.Second)
+}
+
+func TestSettingsAndTheirCommandAreAppliedTogether(t *testing.T) {
+	g := startGroup(t, Config{CommitDelay: 20 * time.Millisecond})
+	leader, _ := g.getRoles()
+	g.requireNoError(g.submitCommand(leader, []byte("earlier"), false))
+	g.requireNoError(leader.core.ProposeSettings(&pb.GroupSettings{Revision: 2}, []byte("policy")))
+	for range time.Second / testStep {
+		g.runFor(testStep)
+		for index, m := range g.members {
+			revision, requests := m.applier.GetPosition().Settings.GetRevision(), m.state.requests
+			if hasPolicy := len(requests) > 1 && requests[1].payload == "policy"; hasPolicy != (revision == 2) {
+				t.Fatalf("member %d has revision=%d with requests=%v", index+1, revision, requests)
+			}
+		}
+	}
+	if revision := leader.applier.GetPosition().Settings.GetRevision(); revision != 2 {
+		t.Errorf("revision = %d, expected 2", revision)
+	}
 }
