@@ -15,11 +15,14 @@ var memberTable = messageTable[*pb.Member]{
 }
 
 func newMemberListCommand(connection *connectionFlags) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the members in the order in which they joined", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "list", Short: "List the members in the order in which they joined", Args: cobra.NoArgs,
+	}
 	var limit uint32
 	addLimitFlag(command, &limit)
 	command.RunE = connection.withSession(func(s *session) error {
-		return memberTable.printList(s, s.api.IterateMembers(s.ctx, &pb.ListMembersRequest{Limit: getPageLimit(limit)}), limit)
+		request := &pb.ListMembersRequest{Limit: getPageLimit(limit)}
+		return memberTable.printList(s, s.api.IterateMembers(s.ctx, request), limit)
 	})
 	return command
 }

@@ -117,7 +117,8 @@ func (j *memberImportJob) addMembers(rows []dayfile.Member) (added []dayfile.Mem
 		}
 		for index, member := range batch {
 			if rejection := rejections[index]; rejection != nil {
-				j.addError(&dayfile.RowError{File: j.arguments[0], Row: member.Row, Cause: errors.New(rejection.Message)})
+				cause := errors.New(rejection.Message)
+				j.addError(&dayfile.RowError{File: j.arguments[0], Row: member.Row, Cause: cause})
 			} else {
 				added = append(added, member)
 			}

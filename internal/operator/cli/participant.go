@@ -41,10 +41,14 @@ func newParticipantCommand() *cobra.Command {
 
 // newConfigureCommand returns a command that sends request for one participant,
 // after complete, if it is not nil, has filled in what depends on other flags.
-func newConfigureCommand(connection *connectionFlags, name, summary string, request *pb.ConfigureParticipantRequest, complete func(*session) error) *cobra.Command {
+func newConfigureCommand(
+	connection *connectionFlags, name, summary string,
+	request *pb.ConfigureParticipantRequest, complete func(*session) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: name + " PARTICIPANT", Short: summary, Args: cobra.ExactArgs(1)}
 	var ledgers []int32
-	command.Flags().Int32SliceVar(&ledgers, "ledger", nil, "the ledgers' `numbers`, comma-separated (default all, and those added later)")
+	command.Flags().Int32SliceVar(&ledgers, "ledger", nil,
+		"the ledgers' `numbers`, comma-separated (default all, and those added later)")
 	requestID := addRequestIDFlag(command, "request-id")
 	command.RunE = connection.withSession(func(s *session) error {
 		request.Participant, request.RequestId = s.arguments[0], requestID.getValue()
@@ -93,17 +97,20 @@ func requireMember(s *session, participant string) error {
 
 // requireParticipant fails unless participant has an account on a reachable ledger.
 func requireParticipant(s *session, participant string) error {
-	for _, err := range s.api.IterateAccounts(s.ctx, &pb.ListAccountsRequest{Participant: participant, AllowPartial: true}) {
+	request := &pb.ListAccountsRequest{Participant: participant, AllowPartial: true}
+	for _, err := range s.api.IterateAccounts(s.ctx, request) {
 		return err
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-		"participant=%q has no account on any reachable ledger; \"cervane participant add\" opens its accounts", participant)
+		"participant=%q has no account on any reachable ledger; \"cervane participant add\" opens its accounts",
+		participant)
 }
 
 func newParticipantCapCommand(connection *connectionFlags) *cobra.Command {
 	var amountText string
 	request := &pb.ConfigureParticipantRequest{}
-	command := newConfigureCommand(connection, "cap", "Limit a participant's reserved and escrowed funds on each ledger", request,
+	command := newConfigureCommand(connection, "cap",
+		"Limit a participant's reserved and escrowed funds on each ledger", request,
 		func(s *session) error {
 			ledger, err := findCommonCurrencyLedger(s, request.Ledgers)
 			if err != nil {
@@ -130,7 +137,8 @@ func findCommonCurrencyLedger(s *session, ledgers []uint32) (uint32, error) {
 			return 0, err
 		}
 		if first := ledgers[0]; description.Currency != s.getCurrency(first) {
-			return 0, fmt.Errorf("ledger %d is in %s and ledger %d in %s: name the ledgers of one currency with --ledger",
+			return 0, fmt.Errorf(
+				"ledger %d is in %s and ledger %d in %s: name the ledgers of one currency with --ledger",
 				first, s.getCurrency(first), ledger, description.Currency)
 		}
 	}
@@ -145,7 +153,8 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	var minStagger time.Duration
-	command.Flags().DurationVar(&minStagger, "min-stagger", 30*time.Second, "the least stagger to accept in a cycle without the refund guard")
+	command.Flags().DurationVar(&minStagger, "min-stagger", 30*time.Second,
+		"the least stagger to accept in a cycle without the refund guard")
 	command.RunE = connection.withSession(func(s *session) error {
 		if err := requireParticipant(s, s.arguments[0]); err != nil {
 			return err
@@ -155,7 +164,8 @@ func newParticipantAgentCommand(connection *connectionFlags) *cobra.Command {
 			logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 		}
 		logger.Info("agent started", "participant", s.arguments[0])
-		agent := client.NewAgent(s.api, client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
+		agent := client.NewAgent(s.api,
+			client.AgentConfig{Participant: s.arguments[0], MinStagger: minStagger, Logger: logger})
 		go keepRenewalsSaved(s.ctx, s.api, connection.getConfiguredToken(), logger)
 		return s.ignoreInterrupt(agent.Run(s.ctx))
 	})

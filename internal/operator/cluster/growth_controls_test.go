@@ -68,7 +68,8 @@ func TestAddedLedgersInheritControls(t *testing.T) {
 	addNodes(t, started.Access, addition)
 	expectControls(t, api, 3, expected)
 	post := &pb.PostObligationRequest{Ledger: 3, Debtor: "suspended", Creditor: "resumed", Id: "1", Amount: 5}
-	if _, err := api.PostObligation(t.Context(), post); client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_SUSPENDED {
+	_, err := api.PostObligation(t.Context(), post)
+	if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_SUSPENDED {
 		t.Errorf("the post of a suspended member returned %v, expected SUSPENDED", err)
 	}
 

@@ -24,8 +24,9 @@ type Member struct {
 
 var (
 	// countedTotalsLabel matches "Total: 25" and "Total (25 members)".
-	countedTotalsLabel = regexp.MustCompile(`(?i)^` + totalsWords + `(:| ?\(\d| \d+( \pL+)?$| (members|participants|rows)\b)`)
-	mandateValues      = map[string]bool{
+	countedTotalsLabel = regexp.MustCompile(
+		`(?i)^` + totalsWords + `(:| ?\(\d| \d+( \pL+)?$| (members|participants|rows)\b)`)
+	mandateValues = map[string]bool{
 		"yes": true, "y": true, "true": true, "1": true, "grant": true, "granted": true,
 		"no": false, "n": false, "false": false, "0": false, "withdraw": false, "withdrawn": false,
 	}
@@ -35,8 +36,9 @@ var (
 // to the registry, which knows the spelling that is a member's.
 func (r *Reader) LoadMembers(path string) ([]Member, error) {
 	layout := schema{
-		columns: []string{"participant", "cap", "mandate", "ledger", "currency"}, requiredColumns: []string{"participant"},
-		headerNames: r.options.HeaderNames, numberColumn: "cap",
+		columns:         []string{"participant", "cap", "mandate", "ledger", "currency"},
+		requiredColumns: []string{"participant"},
+		headerNames:     r.options.HeaderNames, numberColumn: "cap",
 	}
 	type controlKey struct {
 		accountKey

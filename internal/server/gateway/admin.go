@@ -11,7 +11,9 @@ import (
 )
 
 // ConfigureParticipant implements ClearingService.
-func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.ConfigureParticipantRequest) (*pb.ConfigureParticipantResponse, error) {
+func (g *Gateway) ConfigureParticipant(
+	ctx context.Context, request *pb.ConfigureParticipantRequest,
+) (*pb.ConfigureParticipantResponse, error) {
 	ledgers, err := g.selectLedgers(request.Ledgers)
 	if err := getFirstError(validateConfiguration(getCaller(ctx), request), err); err != nil {
 		return nil, err
@@ -33,7 +35,8 @@ func (g *Gateway) ConfigureParticipant(ctx context.Context, request *pb.Configur
 	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: change}}
 	response := &pb.ConfigureParticipantResponse{}
-	for _, result := range mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerResult { return ledger.executeCommand(ctx, command) }) {
+	execute := func(ledger *ledgerGroup) *pb.LedgerResult { return ledger.executeCommand(ctx, command) }
+	for _, result := range mapConcurrently(ledgers, execute) {
 		if result.Error != nil {
 			return nil, result.Error
 		}
@@ -58,7 +61,8 @@ func validateConfiguration(client *caller, request *pb.ConfigureParticipantReque
 			return err
 		}
 	}
-	return getFirstError(swap.ValidateParticipant("participant", request.Participant), swap.ValidateID("request_id", request.RequestId))
+	return getFirstError(swap.ValidateParticipant("participant", request.Participant),
+		swap.ValidateID("request_id", request.RequestId))
 }
 
 // PauseLedger implements ClearingService.
@@ -68,7 +72,8 @@ func (g *Gateway) PauseLedger(ctx context.Context, request *pb.PauseLedgerReques
 		return nil, err
 	}
 	command := &pb.SetPausedCommand{
-		RequestId: request.RequestId, Paused: request.Paused, LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
+		RequestId: request.RequestId, Paused: request.Paused,
+		LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
 	}
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}})
 	if result.Error != nil {

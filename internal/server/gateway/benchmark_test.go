@@ -35,7 +35,10 @@ type benchmarkCluster struct {
 // BenchmarkStoredDay stores 3 million obligations on the standard profile, settles
 // two thirds of them, and times each look-up. Run it with -benchtime 20x.
 func BenchmarkStoredDay(b *testing.B) {
-	local, err := cluster.Start(b.Context(), cluster.Options{Directory: b.TempDir(), Overrides: []string{"finder_count=0"}, EnablePprof: true})
+	local, err := cluster.Start(b.Context(), cluster.Options{
+		Directory: b.TempDir(), EnablePprof: true,
+		Overrides: []string{"finder_count=0", "operator_posts_add_members=true"},
+	})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -77,7 +77,8 @@ func (g *Gateway) copyControls(ctx context.Context, sources []*ledgerGroup, targ
 	}
 	for accounts := tally.listInheritedAccounts(); ; accounts = accounts[inheritanceBatchSize:] {
 		batch := &pb.InheritControlsCommand{
-			Accounts: accounts[:min(len(accounts), inheritanceBatchSize)], IsLast: len(accounts) <= inheritanceBatchSize,
+			Accounts: accounts[:min(len(accounts), inheritanceBatchSize)],
+			IsLast:   len(accounts) <= inheritanceBatchSize,
 		}
 		command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_InheritControls{InheritControls: batch}}
 		if err := target.executeCommand(ctx, command).Error; err != nil || batch.IsLast {

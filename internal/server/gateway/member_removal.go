@@ -69,7 +69,8 @@ func (g *Gateway) checkUnused(ctx context.Context, participant string) *pb.Error
 		result, err = ledger.executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: participant}))
 		for _, account := range result.GetAccounts() {
 			if account.Balance != 0 || account.Escrowed != 0 {
-				return pb.NewError(codeInvalidArgument, "participant=%q has balance=%d and escrowed=%d on %s, expected 0",
+				return pb.NewError(codeInvalidArgument,
+					"participant=%q has balance=%d and escrowed=%d on %s, expected 0",
 					participant, account.Balance, account.Escrowed, ledger.name)
 			}
 		}

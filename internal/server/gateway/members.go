@@ -174,7 +174,8 @@ func (d *memberDirectory) matchNames(
 	}
 	answers := slices.Concat(registered.GetMatches(), found.GetMatches())
 	if len(answers) != len(names) {
-		return nil, pb.NewError(codeInternal, "%s returned %d matches, expected %d", d.host.name, len(answers), len(names))
+		return nil, pb.NewError(codeInternal, "%s returned %d matches, expected %d",
+			d.host.name, len(answers), len(names))
 	}
 	matches := make(map[string]memberMatch, len(names))
 	for index, name := range slices.Concat(newNames, lookupNames) {

@@ -94,7 +94,8 @@ func (d *memberDirectory) readMembers(
 // ID. Ledgers hold unregistered names after a migration from format 1, and after
 // a restore, whose groups were backed up at different moments and which changes
 // the ID. No name is registered before the import ends, because it could be a
-// look-alike of one of those. The import also updates the members' look-alike keys. Several gateways may import concurrently.
+// look-alike of one of those. The import also updates the members' look-alike keys.
+// Several gateways may import concurrently.
 func (d *memberDirectory) importAccountNames(ctx context.Context) {
 	d.runSharedCall(ctx, "import", d.executeImport)
 }
@@ -114,7 +115,8 @@ func (d *memberDirectory) executeImport(ctx context.Context) {
 			})
 		})...))
 		if err == nil {
-			_, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: &pb.RegistryCommand_FinishImport{FinishImport: importID}})
+			kind := &pb.RegistryCommand_FinishImport{FinishImport: importID}
+			_, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
 		}
 	}
 	if err == nil {

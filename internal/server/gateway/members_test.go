@@ -157,10 +157,12 @@ func TestOperatorPostAddsNoMember(t *testing.T) {
 		newPost(1, "visa", "1", "hbsc", 5).GetPost(), newPost(1, "vsia", "2", "hsbc", 5).GetPost(),
 		newPost(1, "new", "3", "newer", 5).GetPost(),
 	} {
-		checked, err := f.operator.CheckObligations(ctx, &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{post}})
+		checked, err := f.operator.CheckObligations(ctx,
+			&pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{post}})
 		requireNoError(t, err)
 		expectError(t, checked.Results[0].Error, pb.ErrorCode_ERROR_CODE_NOT_FOUND, "is not a member")
-		expectError(t, getError(f.operator.PostObligation(ctx, post)), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "participant add")
+		expectError(t, getError(f.operator.PostObligation(ctx, post)),
+			pb.ErrorCode_ERROR_CODE_NOT_FOUND, "participant add")
 	}
 	for _, name := range []string{"\u03bdisa", "\u04bbsbc"} {
 		expectError(t, getError(f.operator.AddMember(ctx, &pb.AddMemberRequest{Participant: name})),
@@ -180,7 +182,8 @@ func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
 		return getError(first.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name}))
 	}
 	f.addMembers(t, "ACME", "alice")
-	token, err := first.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "ACME"})
+	token, err := first.IssueToken(ctx,
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "ACME"})
 	requireNoError(t, err)
 	f.applyWrites(t, newDeposit(1, "alice", "wire", 5))
 	requireNoError(t, getError(second.PostObligation(ctx, newPost(1, "alice", "1", "ACME", 5).GetPost())))
@@ -194,7 +197,9 @@ func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
 	expectError(t, getError(first.WithToken(token.Token).GetIdentity(ctx, &pb.GetIdentityRequest{})),
 		pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED)
 
-	probe := &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{newPost(1, "alice", "2", "ACME", 5).GetPost()}}
+	probe := &pb.PostObligationsRequest{
+		Obligations: []*pb.PostObligationRequest{newPost(1, "alice", "2", "ACME", 5).GetPost()},
+	}
 	transfer := &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "ACME", Amount: 1, RequestId: "transfer"}
 	for _, api := range []*client.Client{first, second} {
 		clustertest.WaitUntil(t, func() error {
@@ -203,7 +208,8 @@ func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
 			}
 			return nil
 		})
-		expectError(t, getError(api.Transfer(ctx, transfer)), pb.ErrorCode_ERROR_CODE_NOT_FOUND, `payee="ACME" is not a member`)
+		expectError(t, getError(api.Transfer(ctx, transfer)),
+			pb.ErrorCode_ERROR_CODE_NOT_FOUND, `payee="ACME" is not a member`)
 	}
 	expectError(t, getError(second.PostObligation(ctx, probe.Obligations[0])), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 	f.addMembers(t, "Acme")

@@ -24,7 +24,9 @@ func getMemberReferences(client *caller, write *routedCommand) (references [2]me
 	transfer := write.command.GetTransfer()
 	switch post, isOperator := &write.post, client.isOperator(); {
 	case write.command == nil:
-		references[0] = memberReference{field: "debtor", name: post.Debtor, mayRegister: !isOperator, isOperatorPost: isOperator}
+		references[0] = memberReference{
+			field: "debtor", name: post.Debtor, mayRegister: !isOperator, isOperatorPost: isOperator,
+		}
 		references[1] = memberReference{field: "creditor", name: post.Creditor, isOperatorPost: isOperator}
 	case transfer.GetPayer() == swap.Issuer:
 		references[0] = memberReference{field: "participant", name: transfer.Payee, mayRegister: true}

@@ -42,7 +42,8 @@ func TestAddedLedgerRefusesWritesUntilItHasAllControls(t *testing.T) {
 	bob := &pb.Account{Participant: "bob", Suspended: true, SuspendedOnAllLedgers: true}
 	f.applyAndReload(addedLedgerConfig, newInheritance(true, bob))
 	f.expectCode(post, pb.ErrorCode_ERROR_CODE_SUSPENDED)
-	if account := f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "read", Participant: "bob"}).Account; !account.SuspendedOnAllLedgers {
+	account := f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "read", Participant: "bob"}).Account
+	if !account.SuspendedOnAllLedgers {
 		t.Errorf("account={%v}, expected suspended_on_all_ledgers", account)
 	}
 
@@ -57,7 +58,8 @@ func TestLedgerAddedByVersion2StaysOpen(t *testing.T) {
 	deposit := &pb.TransferCommand{RequestId: "wire", Payer: swap.Issuer, Payee: "alice", Amount: 5}
 	request := newGatewayRequest(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}})
 	f.index++
-	f.history.Apply(f.ledger, &machine.Entry{Version: 2, Index: f.index, TimeMS: f.timeMS, Requests: []machine.Request{request}})
+	f.history.Apply(f.ledger,
+		&machine.Entry{Version: 2, Index: f.index, TimeMS: f.timeMS, Requests: []machine.Request{request}})
 	f.expectFunds("alice", 5, 0, 0)
 	f.depositFunds("bob", 5)
 }
@@ -65,7 +67,9 @@ func TestLedgerAddedByVersion2StaysOpen(t *testing.T) {
 func TestChangeForAllLedgersMustIncludeAnAnnouncedOne(t *testing.T) {
 	f := newFixture(t)
 	newSuspension := func(requestID string, count uint32) *pb.ConfigureAccountCommand {
-		return &pb.ConfigureAccountCommand{RequestId: requestID, Participant: "alice", Suspended: new(true), LedgerCount: count}
+		return &pb.ConfigureAccountCommand{
+			RequestId: requestID, Participant: "alice", Suspended: new(true), LedgerCount: count,
+		}
 	}
 	f.requireAccepted(newSuspension("before", 3))
 	f.applyAndReload(ledger.Config{ID: 1, LedgerCount: ledgerCount},

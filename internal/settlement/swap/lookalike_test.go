@@ -22,11 +22,13 @@ func TestGetLookalikeKeysGroupsSpellings(t *testing.T) {
 		{"dbs", "\u0501bs", "D\u0392S"},
 		{"nomura", "\u039dOMURA", "n\u0585mura", "no\U00011700ura"},
 		{"\u0432\u0442\u0431", "\u0412\u0422\u0411"},
-		{"muller"}, {"acme2"}, {"acme-ltd"}, {"\u682a\u5f0f"}, {"nisa"}, {"firm-10"}, {"firm-lo"}, {"modern"}, {"modem"},
+		{"muller"}, {"acme2"}, {"acme-ltd"}, {"\u682a\u5f0f"}, {"nisa"},
+		{"firm-10"}, {"firm-lo"}, {"modern"}, {"modem"},
 	}
 	isLookalike := func(left, right string) bool {
 		rightKeys := swap.GetLookalikeKeys(right)
-		return slices.ContainsFunc(swap.GetLookalikeKeys(left), func(key string) bool { return slices.Contains(rightKeys, key) })
+		return slices.ContainsFunc(swap.GetLookalikeKeys(left),
+			func(key string) bool { return slices.Contains(rightKeys, key) })
 	}
 	for index, names := range groups {
 		for _, name := range names {

@@ -28,7 +28,8 @@ const WaitTimeout = 90 * time.Second
 
 // SmallProfile has 14 processes: 3 ledgers and a shard of 3 replicas each, a finder and a gateway.
 var SmallProfile = []string{
-	"ledger_count=3", "finder_count=1", "min_commit_delay=2ms", "max_commit_delay=10ms", "operator_posts_add_members=true",
+	"ledger_count=3", "finder_count=1", "min_commit_delay=2ms", "max_commit_delay=10ms",
+	"operator_posts_add_members=true",
 }
 
 func init() {
