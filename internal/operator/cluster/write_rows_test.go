@@ -185,7 +185,7 @@ var exemptKinds = map[string][]string{
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
 		"LedgerCommand.reserve", "LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.cancel_swap",
-		"LedgerCommand.relay", "LedgerCommand.retain",
+		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.day",
 	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",

@@ -55,9 +55,19 @@ const (
 	// StreamNotices holds a ledger's records of wire.Notice, or a coordinator
 	// shard's cycles that finished without settling.
 	StreamNotices
+	// StreamArchive holds the statements of a ledger's closed days. Its records never expire.
+	StreamArchive
 	// StreamCount is the number of streams.
 	StreamCount
 )
+
+// GetHorizonMS returns the time before which the stream's records have expired, in a history with horizonMS.
+func (s Stream) GetHorizonMS(horizonMS int64) int64 {
+	if s == StreamArchive {
+		return 0
+	}
+	return horizonMS
+}
 
 // History is the disk-resident part of the replicated state, as seen by Apply.
 // Every replica gets the same answers at the same log position, also while it

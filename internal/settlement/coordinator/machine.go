@@ -42,6 +42,8 @@ type state struct {
 	admission           *pb.AdmissionConditions
 	conditions          conditions
 	finderLease         *pb.FinderLease
+	// businessDate is that of new cycles.
+	businessDate uint32
 	// submittedCount is also the sequence of the latest submission.
 	submittedCount, supersededAttemptCount uint64
 	outcomeCounts                          outcomeCounts
@@ -100,6 +102,7 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 	if err := m.inspectBatch(request.SubmissionBatch, encoded.Caller); err != nil {
 		return err
 	}
+	m.raiseBusinessDate(request.BusinessDate, encoded.Caller)
 	if request.DriverUpdate != nil {
 		m.applyUpdate(request.DriverUpdate)
 	}

@@ -48,6 +48,8 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 		return m.prepareFinishedQuery(kind.Finished), nil
 	case *pb.CoordinatorQuery_All:
 		return m.prepareAllQuery(kind.All), nil
+	case *pb.CoordinatorQuery_UndecidedUntilDate:
+		return m.prepareDayQuery(kind.UndecidedUntilDate, result), nil
 	case *pb.CoordinatorQuery_Recent:
 		return m.prepareRecentQuery(kind.Recent), nil
 	}

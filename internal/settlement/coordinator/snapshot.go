@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -33,6 +34,10 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		FinderLease:            m.finderLease,
 		IndexBuckets:           slices.Clone(m.index.buckets[:]),
 		IndexValueCount:        m.index.valueCount,
+		BusinessDate:           m.businessDate,
+	}
+	if m.businessDate != 0 {
+		header.FormatVersion = machine.NewestVersion
 	}
 	return func(writer io.Writer) error {
 		defer records.Release()
@@ -66,14 +71,14 @@ func (m *Machine) Restore(reader io.Reader) error {
 
 // LoadSnapshot replaces the in-memory state, and retains parts of snapshot.
 func (m *Machine) LoadSnapshot(snapshot *pb.CoordinatorSnapshot) error {
-	if snapshot.FormatVersion != SnapshotFormatVersion {
-		return fmt.Errorf("coordinator snapshot has format_version=%d, expected %d",
-			snapshot.FormatVersion, SnapshotFormatVersion)
+	if snapshot.FormatVersion < SnapshotFormatVersion || snapshot.FormatVersion > machine.NewestVersion {
+		return fmt.Errorf("coordinator snapshot has format_version=%d, expected %d to %d",
+			snapshot.FormatVersion, SnapshotFormatVersion, machine.NewestVersion)
 	}
 	m.EndChanges()
 	m.state = state{
 		cursor: snapshot.Cursor, timeMS: snapshot.TimeMs, eventCursor: snapshot.EventCursor,
-		finderLease:    snapshot.FinderLease,
+		finderLease: snapshot.FinderLease, businessDate: snapshot.BusinessDate,
 		submittedCount: snapshot.SubmittedCount, supersededAttemptCount: snapshot.SupersededAttemptCount,
 	}
 	m.setConditions(snapshot.Policy, snapshot.Admission)

@@ -59,7 +59,9 @@ type Ledger struct {
 	revokedTokens []*pb.RevokedToken
 	journal       *journal.Writer
 	retention     retention
-	inheritance   inheritance
+	// days is nil until the first close. It is replaced, never modified.
+	days        *pb.DayState
+	inheritance inheritance
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -227,6 +229,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.describeResult(l.applyClaimMessage(kind.Claim))
 	case *pb.LedgerCommand_CancelSwap:
 		return l.describeResult(l.applyCancelMessage(kind.CancelSwap))
+	case *pb.LedgerCommand_Day:
+		return l.applyDayCommand(command)
 	case *pb.LedgerCommand_Retain:
 		return l.retainHistory(kind.Retain)
 	case *pb.LedgerCommand_Relay:

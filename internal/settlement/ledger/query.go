@@ -78,6 +78,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.readParticipantEvents(kind.ParticipantEvents, result)
 	case *pb.LedgerQuery_Statement:
 		return l.readStatement(kind.Statement, result)
+	case *pb.LedgerQuery_Day:
+		step = l.readDays(kind.Day, result)
 	case *pb.LedgerQuery_Payments:
 		return l.listPayments(kind.Payments, result)
 	case *pb.LedgerQuery_AccountNames:

@@ -67,7 +67,7 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 	switch refusal := l.swaps.getSubmission(state).refusal; {
 	case refusal != noRefusal:
 		return refusal
-	case state.isCancelled || l.timeMS >= state.leaseUntilMS:
+	case state.isCancelled || l.timeMS >= state.leaseUntilMS || state.businessDate < l.days.GetMinBusinessDate():
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION

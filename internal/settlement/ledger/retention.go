@@ -38,5 +38,5 @@ func (l *Ledger) GetRetainedFromMS() int64 {
 	if len(l.retention.firstTimeoutsMS) == 0 || l.paymentsSuspended {
 		return 0
 	}
-	return slices.Min(l.retention.firstTimeoutsMS) - l.retention.maxLeadMS
+	return min(slices.Min(l.retention.firstTimeoutsMS)-l.retention.maxLeadMS, l.getUnarchivedFromMS())
 }

@@ -93,6 +93,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 
 		RetainedFirstTimeoutsMs: l.retention.firstTimeoutsMS,
 		MaxLeadMs:               l.retention.maxLeadMS,
+		Days:                    l.days,
 
 		AnnouncedLedgerCount:   l.inheritance.announcedLedgerCount,
 		HasBegunInheritance:    l.inheritance.hasBegun,

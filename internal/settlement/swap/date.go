@@ -14,6 +14,9 @@ const (
 	DayMS int64 = 24 * 3_600_000
 )
 
+// CloseOperator is the operator of the payments that the close of a day makes.
+const CloseOperator = "$close"
+
 // ParseDate returns the date of text, which is YYYY-MM-DD or empty.
 func ParseDate(field, text string) (uint32, *pb.Error) {
 	if text == "" {

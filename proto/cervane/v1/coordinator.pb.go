@@ -142,7 +142,9 @@ type CoordinatorRequest struct {
 	// From the shard's own leader.
 	DriverUpdate *DriverUpdate `protobuf:"bytes,3,opt,name=driver_update,json=driverUpdate,proto3" json:"driver_update,omitempty"`
 	// From a gateway. They are applied before submissions, and have no results.
-	Refusals      []*DerivedRefusal `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []*DerivedRefusal `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// From a gateway: raises the business date of new cycles.
+	BusinessDate  uint32 `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *CoordinatorRequest) GetRefusals() []*DerivedRefusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *CoordinatorRequest) GetBusinessDate() uint32 {
+	if x != nil {
+		return x.BusinessDate
+	}
+	return 0
 }
 
 // DerivedRefusal is a refusal that a gateway has reported without the shard. It becomes the submission's outcome
@@ -918,10 +927,8 @@ type CoordinatorPolicy struct {
 	ShardCount     uint32              `protobuf:"varint,11,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The part of shard_count that was added to the running cluster.
 	AddedShardCount uint32 `protobuf:"varint,20,opt,name=added_shard_count,json=addedShardCount,proto3" json:"added_shard_count,omitempty"`
-	// The business date of new cycles, in days from 1970-01-01, or 0.
-	BusinessDate  uint32 `protobuf:"varint,12,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorPolicy) Reset() {
@@ -1034,13 +1041,6 @@ func (x *CoordinatorPolicy) GetShardCount() uint32 {
 func (x *CoordinatorPolicy) GetAddedShardCount() uint32 {
 	if x != nil {
 		return x.AddedShardCount
-	}
-	return 0
-}
-
-func (x *CoordinatorPolicy) GetBusinessDate() uint32 {
-	if x != nil {
-		return x.BusinessDate
 	}
 	return 0
 }
@@ -1174,6 +1174,7 @@ type CoordinatorQuery struct {
 	//	*CoordinatorQuery_Finished
 	//	*CoordinatorQuery_Recent
 	//	*CoordinatorQuery_All
+	//	*CoordinatorQuery_UndecidedUntilDate
 	Kind          isCoordinatorQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1270,6 +1271,15 @@ func (x *CoordinatorQuery) GetAll() *AllCyclesQuery {
 	return nil
 }
 
+func (x *CoordinatorQuery) GetUndecidedUntilDate() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*CoordinatorQuery_UndecidedUntilDate); ok {
+			return x.UndecidedUntilDate
+		}
+	}
+	return 0
+}
+
 type isCoordinatorQuery_Kind interface {
 	isCoordinatorQuery_Kind()
 }
@@ -1298,6 +1308,11 @@ type CoordinatorQuery_All struct {
 	All *AllCyclesQuery `protobuf:"bytes,10,opt,name=all,proto3,oneof"`
 }
 
+type CoordinatorQuery_UndecidedUntilDate struct {
+	// Answered with day, for the cycles with a business date up to this one.
+	UndecidedUntilDate uint32 `protobuf:"varint,60,opt,name=undecided_until_date,json=undecidedUntilDate,proto3,oneof"`
+}
+
 func (*CoordinatorQuery_Status) isCoordinatorQuery_Kind() {}
 
 func (*CoordinatorQuery_Cycles) isCoordinatorQuery_Kind() {}
@@ -1309,6 +1324,8 @@ func (*CoordinatorQuery_Finished) isCoordinatorQuery_Kind() {}
 func (*CoordinatorQuery_Recent) isCoordinatorQuery_Kind() {}
 
 func (*CoordinatorQuery_All) isCoordinatorQuery_Kind() {}
+
+func (*CoordinatorQuery_UndecidedUntilDate) isCoordinatorQuery_Kind() {}
 
 type CoordinatorStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1805,6 +1822,7 @@ type CoordinatorQueryResult struct {
 	NextPageToken []byte             `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Status        *CoordinatorStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	Cycles        []*Cycle           `protobuf:"bytes,6,rep,name=cycles,proto3" json:"cycles,omitempty"`
+	Day           *ShardDayStatus    `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,6 +1895,13 @@ func (x *CoordinatorQueryResult) GetStatus() *CoordinatorStatus {
 func (x *CoordinatorQueryResult) GetCycles() []*Cycle {
 	if x != nil {
 		return x.Cycles
+	}
+	return nil
+}
+
+func (x *CoordinatorQueryResult) GetDay() *ShardDayStatus {
+	if x != nil {
+		return x.Day
 	}
 	return nil
 }
@@ -2241,6 +2266,7 @@ type CoordinatorSnapshot struct {
 	// The entries of the outcome index that are not yet in the history, by bucket, and the number of values that are.
 	IndexBuckets    [][]byte `protobuf:"bytes,14,rep,name=index_buckets,json=indexBuckets,proto3" json:"index_buckets,omitempty"`
 	IndexValueCount uint64   `protobuf:"varint,15,opt,name=index_value_count,json=indexValueCount,proto3" json:"index_value_count,omitempty"`
+	BusinessDate    uint32   `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2366,17 +2392,25 @@ func (x *CoordinatorSnapshot) GetIndexValueCount() uint64 {
 	return 0
 }
 
+func (x *CoordinatorSnapshot) GetBusinessDate() uint32 {
+	if x != nil {
+		return x.BusinessDate
+	}
+	return 0
+}
+
 var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xf9\x01\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\x9e\x02\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
 	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
-	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\"\x80\x01\n" +
+	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\x12#\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\"\x80\x01\n" +
 	"\x0eDerivedRefusal\x12;\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
@@ -2430,7 +2464,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\"V\n" +
 	"\x0fOverdueDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\x93\x04\n" +
+	"\x0fawaited_ledgers\x18\x02 \x03(\rR\x0eawaitedLedgers\"\xf4\x03\n" +
 	"\x11CoordinatorPolicy\x12\x1e\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\tR\n" +
@@ -2447,15 +2481,14 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\x0e2\x1f.cervane.v1.ReservationStrategyR\vreservation\x12\x1f\n" +
 	"\vshard_count\x18\v \x01(\rR\n" +
 	"shardCount\x12*\n" +
-	"\x11added_shard_count\x18\x14 \x01(\rR\x0faddedShardCount\x12#\n" +
-	"\rbusiness_date\x18\f \x01(\rR\fbusinessDate\"w\n" +
+	"\x11added_shard_count\x18\x14 \x01(\rR\x0faddedShardCountJ\x04\b\f\x10\r\"w\n" +
 	"\x13AdmissionConditions\x125\n" +
 	"\aledgers\x18\x01 \x03(\v2\x1b.cervane.v1.LedgerConditionR\aledgers\x12)\n" +
 	"\x10congestion_limit\x18\x02 \x01(\x04R\x0fcongestionLimit\"\x81\x01\n" +
 	"\x0fLedgerCondition\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12&\n" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12$\n" +
-	"\x0ewatcher_lag_ms\x18\x03 \x03(\x03R\fwatcherLagMs\"\xf3\x02\n" +
+	"\x0ewatcher_lag_ms\x18\x03 \x03(\x03R\fwatcherLagMs\"\xa7\x03\n" +
 	"\x10CoordinatorQuery\x12<\n" +
 	"\x06status\x18\x01 \x01(\v2\".cervane.v1.CoordinatorStatusQueryH\x00R\x06status\x121\n" +
 	"\x06cycles\x18\x02 \x01(\v2\x17.cervane.v1.CyclesQueryH\x00R\x06cycles\x12>\n" +
@@ -2463,7 +2496,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\bfinished\x18\x04 \x01(\v2\x1f.cervane.v1.FinishedCyclesQueryH\x00R\bfinished\x127\n" +
 	"\x06recent\x18\x05 \x01(\v2\x1d.cervane.v1.RecentCyclesQueryH\x00R\x06recent\x12.\n" +
 	"\x03all\x18\n" +
-	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03allB\x06\n" +
+	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
+	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
 	"\x04kind\"\x18\n" +
 	"\x16CoordinatorStatusQuery\"O\n" +
 	"\vCyclesQuery\x12%\n" +
@@ -2502,14 +2536,15 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xfc\x01\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xaa\x02\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x125\n" +
 	"\x06status\x18\x05 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\x12)\n" +
-	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\"\xa5\x04\n" +
+	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\x12,\n" +
+	"\x03day\x18< \x01(\v2\x1a.cervane.v1.ShardDayStatusR\x03day\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\x04R\rinFlightCount\x12$\n" +
@@ -2545,7 +2580,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x123\n" +
 	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01B\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
-	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\xeb\x04\n" +
+	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\x90\x05\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x17\n" +
@@ -2560,7 +2595,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x17.cervane.v1.FinderLeaseR\vfinderLease\x121\n" +
 	"\arecords\x18\v \x03(\v2\x17.cervane.v1.CycleRecordR\arecords\x12#\n" +
 	"\rindex_buckets\x18\x0e \x03(\fR\findexBuckets\x12*\n" +
-	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCountJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
+	"\x11index_value_count\x18\x0f \x01(\x04R\x0findexValueCount\x12#\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDateJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e*\x82\x01\n" +
 	"\x13ReservationStrategy\x12$\n" +
 	" RESERVATION_STRATEGY_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cRESERVATION_STRATEGY_ORDERED\x10\x01\x12#\n" +
@@ -2626,8 +2662,9 @@ var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(*Error)(nil),                  // 31: cervane.v1.Error
 	(*Cycle)(nil),                  // 32: cervane.v1.Cycle
 	(CycleStatus)(0),               // 33: cervane.v1.CycleStatus
-	(*SwapTerms)(nil),              // 34: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 35: cervane.v1.Leg
+	(*ShardDayStatus)(nil),         // 34: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 35: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 36: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
@@ -2664,26 +2701,27 @@ var file_cervane_v1_coordinator_proto_depIdxs = []int32{
 	31, // 31: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
 	25, // 32: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
 	32, // 33: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	26, // 34: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	14, // 35: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 36: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	33, // 37: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	30, // 38: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 39: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	34, // 40: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	35, // 41: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 42: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	30, // 43: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	26, // 44: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	13, // 45: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	14, // 46: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 47: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	27, // 48: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	34, // 34: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	26, // 35: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	14, // 36: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 37: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	33, // 38: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	30, // 39: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 40: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	35, // 41: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	36, // 42: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 43: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	30, // 44: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	26, // 45: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	13, // 46: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	14, // 47: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	7,  // 48: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	27, // 49: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2691,6 +2729,7 @@ func file_cervane_v1_coordinator_proto_init() {
 	if File_cervane_v1_coordinator_proto != nil {
 		return
 	}
+	file_cervane_v1_days_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_coordinator_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cervane_v1_coordinator_proto_msgTypes[14].OneofWrappers = []any{
@@ -2700,6 +2739,7 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_Finished)(nil),
 		(*CoordinatorQuery_Recent)(nil),
 		(*CoordinatorQuery_All)(nil),
+		(*CoordinatorQuery_UndecidedUntilDate)(nil),
 	}
 	file_cervane_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}

@@ -48,6 +48,13 @@ func (m *CoordinatorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BusinessDate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Refusals) > 0 {
 		for iNdEx := len(m.Refusals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Refusals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -806,11 +813,6 @@ func (m *CoordinatorPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.BusinessDate != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.ShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
 		i--
@@ -1172,6 +1174,20 @@ func (m *CoordinatorQuery_All) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x52
 	}
+	return len(dAtA) - i, nil
+}
+func (m *CoordinatorQuery_UndecidedUntilDate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CoordinatorQuery_UndecidedUntilDate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndecidedUntilDate))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *CoordinatorStatusQuery) MarshalVT() (dAtA []byte, err error) {
@@ -1604,6 +1620,18 @@ func (m *CoordinatorQueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Day != nil {
+		size, err := m.Day.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.Cycles) > 0 {
 		for iNdEx := len(m.Cycles) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cycles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1982,6 +2010,13 @@ func (m *CoordinatorSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BusinessDate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusinessDate))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IndexValueCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexValueCount))
 		i--
@@ -2106,6 +2141,9 @@ func (m *CoordinatorRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BusinessDate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2415,9 +2453,6 @@ func (m *CoordinatorPolicy) SizeVT() (n int) {
 	if m.ShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
 	}
-	if m.BusinessDate != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
-	}
 	if m.AddedShardCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddedShardCount))
 	}
@@ -2550,6 +2585,15 @@ func (m *CoordinatorQuery_All) SizeVT() (n int) {
 		l = m.All.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *CoordinatorQuery_UndecidedUntilDate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.UndecidedUntilDate))
 	return n
 }
 func (m *CoordinatorStatusQuery) SizeVT() (n int) {
@@ -2746,6 +2790,10 @@ func (m *CoordinatorQueryResult) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Day != nil {
+		l = m.Day.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2938,6 +2986,9 @@ func (m *CoordinatorSnapshot) SizeVT() (n int) {
 	if m.IndexValueCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexValueCount))
 	}
+	if m.BusinessDate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BusinessDate))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3111,6 +3162,25 @@ func (m *CoordinatorRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusinessDate", wireType)
+			}
+			m.BusinessDate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusinessDate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5155,25 +5225,6 @@ func (m *CoordinatorPolicy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusinessDate", wireType)
-			}
-			m.BusinessDate = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BusinessDate |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddedShardCount", wireType)
@@ -5760,6 +5811,26 @@ func (m *CoordinatorQuery) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &CoordinatorQuery_All{All: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedUntilDate", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &CoordinatorQuery_UndecidedUntilDate{UndecidedUntilDate: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7012,6 +7083,42 @@ func (m *CoordinatorQueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Day", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Day == nil {
+				m.Day = &ShardDayStatus{}
+			}
+			if err := m.Day.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8254,6 +8361,25 @@ func (m *CoordinatorSnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexValueCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusinessDate", wireType)
+			}
+			m.BusinessDate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusinessDate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -161,6 +161,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_HoldObligation
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
+	//	*LedgerCommand_Day
 	//	*LedgerCommand_Reserve
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
@@ -317,6 +318,15 @@ func (x *LedgerCommand) GetInheritControls() *InheritControlsCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetDay() *DayCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Day); ok {
+			return x.Day
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetReserve() *ReserveCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Reserve); ok {
@@ -425,6 +435,10 @@ type LedgerCommand_InheritControls struct {
 	InheritControls *InheritControlsCommand `protobuf:"bytes,51,opt,name=inherit_controls,json=inheritControls,proto3,oneof"`
 }
 
+type LedgerCommand_Day struct {
+	Day *DayCommand `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
+}
+
 type LedgerCommand_Reserve struct {
 	// From a coordinator. A gateway may send lock and claim for a participant.
 	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,proto3,oneof"`
@@ -476,6 +490,8 @@ func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_InheritControls) isLedgerCommand_Kind() {}
 
+func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
+
 func (*LedgerCommand_Reserve) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
@@ -504,6 +520,7 @@ type LedgerResult struct {
 	Refusal RefusalReason `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
 	// See WriteResult.obligation_state.
 	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
+	Day             *DayResult      `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -585,6 +602,13 @@ func (x *LedgerResult) GetObligationState() ObligationState {
 		return x.ObligationState
 	}
 	return ObligationState_OBLIGATION_STATE_UNSPECIFIED
+}
+
+func (x *LedgerResult) GetDay() *DayResult {
+	if x != nil {
+		return x.Day
+	}
+	return nil
 }
 
 type PostCommand struct {
@@ -1872,6 +1896,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Payments
 	//	*LedgerQuery_Positions
 	//	*LedgerQuery_Posts
+	//	*LedgerQuery_Day
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2031,6 +2056,15 @@ func (x *LedgerQuery) GetPosts() *PostsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetDay() *DayQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Day); ok {
+			return x.Day
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2099,6 +2133,11 @@ type LedgerQuery_Posts struct {
 	Posts *PostsQuery `protobuf:"bytes,35,opt,name=posts,proto3,oneof"`
 }
 
+type LedgerQuery_Day struct {
+	// Answered with day; for a state, also with complete_from_ms.
+	Day *DayQuery `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2124,6 +2163,8 @@ func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Posts) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Day) isLedgerQuery_Kind() {}
 
 type LedgerStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2935,6 +2976,7 @@ type LedgerQueryResult struct {
 	Position              *Position       `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
 	CounterpartyPositions []*Position     `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
 	PostResults           []*LedgerResult `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
+	Day                   *DayResult      `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -3093,6 +3135,13 @@ func (x *LedgerQueryResult) GetCounterpartyPositions() []*Position {
 func (x *LedgerQueryResult) GetPostResults() []*LedgerResult {
 	if x != nil {
 		return x.PostResults
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetDay() *DayResult {
+	if x != nil {
+		return x.Day
 	}
 	return nil
 }
@@ -3553,7 +3602,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -3562,7 +3611,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xe8\b\n" +
+	"writeCount\"\x94\t\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3576,7 +3625,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
 	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
-	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x126\n" +
+	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12*\n" +
+	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x126\n" +
 	"\areserve\x18\t \x01(\v2\x1a.cervane.v1.ReserveCommandH\x00R\areserve\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
@@ -3585,7 +3635,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"cancelSwap\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retainB\x06\n" +
-	"\x04kind\"\xe4\x02\n" +
+	"\x04kind\"\x8d\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -3595,7 +3645,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x04 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12)\n" +
 	"\x04legs\x18\x05 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\x123\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12F\n" +
-	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\"\xb6\x02\n" +
+	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12'\n" +
+	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -3709,7 +3760,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb7\x06\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xe1\x06\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3725,7 +3776,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
 	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositions\x12.\n" +
-	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05postsB\x06\n" +
+	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x12(\n" +
+	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03dayB\x06\n" +
 	"\x04kind\"\x13\n" +
 	"\x11LedgerStatusQuery\";\n" +
 	"\n" +
@@ -3784,7 +3836,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xb5\a\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xde\a\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3805,7 +3857,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
-	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12(\n" +
+	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12'\n" +
+	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
@@ -3912,18 +3965,21 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SwapRecord)(nil),              // 38: cervane.v1.SwapRecord
 	(*LegRecord)(nil),               // 39: cervane.v1.LegRecord
 	nil,                             // 40: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*Error)(nil),                   // 41: cervane.v1.Error
-	(*Obligation)(nil),              // 42: cervane.v1.Obligation
-	(*Account)(nil),                 // 43: cervane.v1.Account
-	(*LegStatus)(nil),               // 44: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 45: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 46: cervane.v1.ObligationState
-	(*SwapTerms)(nil),               // 47: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 48: cervane.v1.Leg
-	(*LedgerEventBatch)(nil),        // 49: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 50: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 51: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 52: cervane.v1.Position
+	(*DayCommand)(nil),              // 41: cervane.v1.DayCommand
+	(*Error)(nil),                   // 42: cervane.v1.Error
+	(*Obligation)(nil),              // 43: cervane.v1.Obligation
+	(*Account)(nil),                 // 44: cervane.v1.Account
+	(*LegStatus)(nil),               // 45: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 46: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 47: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 48: cervane.v1.DayResult
+	(*SwapTerms)(nil),               // 49: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 50: cervane.v1.Leg
+	(*DayQuery)(nil),                // 51: cervane.v1.DayQuery
+	(*LedgerEventBatch)(nil),        // 52: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 53: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 54: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 55: cervane.v1.Position
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3939,65 +3995,69 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	16, // 13: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
-	17, // 14: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	18, // 15: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	19, // 16: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	15, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	41, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	42, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	43, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	44, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	45, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	46, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	41, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	43, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	45, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	47, // 28: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	48, // 29: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	47, // 30: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	45, // 31: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	22, // 32: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	25, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	26, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	27, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	28, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	29, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	24, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	30, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	31, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	32, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	33, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	34, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	23, // 44: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	4,  // 45: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	46, // 46: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	41, // 47: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	36, // 48: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	43, // 49: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	42, // 50: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	37, // 51: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 52: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	49, // 53: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	50, // 54: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	51, // 55: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	52, // 56: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	52, // 57: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 58: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	40, // 59: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 60: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	38, // 61: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	45, // 62: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	47, // 63: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	39, // 64: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	48, // 65: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	44, // 66: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	41, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	16, // 14: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
+	17, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	18, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	19, // 17: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
+	20, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	15, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	42, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	43, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	44, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	45, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	46, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	47, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	48, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	42, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	44, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	46, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	49, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	50, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	49, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	46, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	22, // 34: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	25, // 35: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	26, // 36: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	27, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	28, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	29, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	24, // 40: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	30, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	31, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	32, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	33, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	34, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	23, // 46: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	51, // 47: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	4,  // 48: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	47, // 49: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	42, // 50: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	36, // 51: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	44, // 52: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	43, // 53: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	37, // 54: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 55: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	52, // 56: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	53, // 57: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	54, // 58: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	55, // 59: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	55, // 60: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 61: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	48, // 62: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	40, // 63: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 64: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	38, // 65: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	46, // 66: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	49, // 67: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	39, // 68: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	50, // 69: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	45, // 70: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4005,6 +4065,7 @@ func file_cervane_v1_ledger_proto_init() {
 	if File_cervane_v1_ledger_proto != nil {
 		return
 	}
+	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
@@ -4020,6 +4081,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_HoldObligation)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
+		(*LedgerCommand_Day)(nil),
 		(*LedgerCommand_Reserve)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
@@ -4043,6 +4105,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Payments)(nil),
 		(*LedgerQuery_Positions)(nil),
 		(*LedgerQuery_Posts)(nil),
+		(*LedgerQuery_Day)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

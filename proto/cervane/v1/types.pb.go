@@ -1362,7 +1362,8 @@ type SwapTerms struct {
 	// Nothing is reserved or locked from this time on. At most the submission's deadline and first_timeout_ms.
 	LeaseUntilMs int64 `protobuf:"varint,8,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
 	RefundGuard  bool  `protobuf:"varint,9,opt,name=refund_guard,json=refundGuard,proto3" json:"refund_guard,omitempty"`
-	// Days from 1970-01-01, or 0 if the cycle has no business date.
+	// The day after the latest close, in days from 1970-01-01, or 0 before the first close. The cycle belongs to the
+	// first business day that is closed with this date or a later one.
 	BusinessDate  uint32 `protobuf:"varint,10,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -112,7 +112,11 @@ func (c *Checkpoint) Describe() *pb.StoredHistory {
 	for _, described := range c.tables {
 		stored.Tables = append(stored.Tables, described.stored)
 	}
-	for _, source := range c.streams {
+	for streamID, source := range c.streams {
+		// Members of the previous release accept no further stream, and it is empty until they are upgraded.
+		if machine.Stream(streamID) == machine.StreamArchive && len(source.segments) == 0 {
+			break
+		}
 		storedStream := &pb.StoredStream{DeletedCursor: source.deletedCursor}
 		for _, described := range source.segments {
 			storedStream.Segments = append(storedStream.Segments, &pb.StoredSegment{
@@ -133,8 +137,9 @@ func (c *Checkpoint) Describe() *pb.StoredHistory {
 // order of ListStoredFiles. A block is verified when it is read, so the time does
 // not depend on the size of the values. It takes no references.
 func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, error) {
-	if len(stored.GetStreams()) != int(machine.StreamCount) {
-		return nil, disk.NewCorruptionError("history has stream_count=%d, expected %d", len(stored.GetStreams()), machine.StreamCount)
+	if count := len(stored.GetStreams()); count < int(machine.StreamArchive) || count > int(machine.StreamCount) {
+		return nil, disk.NewCorruptionError("history has stream_count=%d, expected %d to %d",
+			count, machine.StreamArchive, machine.StreamCount)
 	}
 	checkpoint := &Checkpoint{position: position{
 		index: stored.Index, timeMS: stored.TimeMs, horizonMS: stored.HorizonMs, restores: stored.Restores,

@@ -125,7 +125,7 @@ func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visi
 		if err != nil {
 			return err
 		}
-		if len(records) > 0 && records[0].timeMS < r.history.getAppliedHorizonMS() {
+		if len(records) > 0 && records[0].timeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
 			return machine.ErrCursorExpired
 		}
 		for _, next := range records {

@@ -9,7 +9,7 @@ import (
 // GetRecord implements machine.History.
 func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
 	found, _ := h.findRecord(stream, cursor) // EndEntry reports the failure.
-	if found.timeMS < h.entry.horizonMS {
+	if found.timeMS < stream.GetHorizonMS(h.entry.horizonMS) {
 		return nil
 	}
 	return found.data
@@ -18,7 +18,7 @@ func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
 // GetRecord implements machine.HistoryReader.
 func (r Reader) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
 	found, err := r.history.findRecord(stream, cursor)
-	if found.timeMS < r.history.getAppliedHorizonMS() {
+	if found.timeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
 		return nil, err
 	}
 	return found.data, err

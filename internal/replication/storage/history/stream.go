@@ -109,7 +109,7 @@ func (h *History) maintainStream(streamID machine.Stream) {
 		return
 	}
 	h.finishRecordBlock(writer, target)
-	if len(target.segments) > 0 && target.segments[0].newestTimeMS < h.entry.horizonMS {
+	if len(target.segments) > 0 && target.segments[0].newestTimeMS < streamID.GetHorizonMS(h.entry.horizonMS) {
 		h.deleteOldestSegment(writer, target)
 	}
 	if len(writer.items) >= blockBytes {

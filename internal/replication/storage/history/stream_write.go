@@ -1,6 +1,9 @@
 package history
 
-import "github.com/cervane/cervane/internal/replication/storage/disk"
+import (
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+)
 
 type blockBuffers struct{ items, frame []byte }
 
@@ -35,7 +38,7 @@ func (h *History) startRecordBlock(writer *streamWriter) {
 	}
 	// A segment is deleted whole, so it ends once its first block has expired.
 	if write.file == nil || write.file.GetSize() >= h.options.SegmentBytes ||
-		writer.activeStartTimeMS < h.entry.horizonMS {
+		writer != &h.writers[machine.StreamArchive] && writer.activeStartTimeMS < h.entry.horizonMS {
 		write.file, write.isNewSegment = nil, true
 	}
 	writer.pending, writer.items, writer.spare = write, writer.spare.items[:0], blockBuffers{}

@@ -76,7 +76,7 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
 	records := h.streams[stream]
 	index := sort.Search(len(records), func(index int) bool { return records[index].cursor >= cursor })
-	if index == len(records) || records[index].cursor != cursor || records[index].timeMS < h.horizonMS {
+	if index == len(records) || records[index].cursor != cursor || records[index].timeMS < stream.GetHorizonMS(h.horizonMS) {
 		return nil
 	}
 	return records[index].data
@@ -159,7 +159,7 @@ func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visi
 	records := r.history.streams[stream]
 	firstIndex := sort.Search(len(records), func(index int) bool { return records[index].cursor > afterCursor })
 	for _, stored := range records[firstIndex:] {
-		if stored.timeMS < r.history.horizonMS {
+		if stored.timeMS < stream.GetHorizonMS(r.history.horizonMS) {
 			return machine.ErrCursorExpired
 		}
 		if !visit(stored.cursor, stored.timeMS, stored.data) {

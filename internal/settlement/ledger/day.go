@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// dayLeaseMS is how long a silent gateway keeps another from writing a day's statements.
+const dayLeaseMS = 15_000
+
+// applyDayCommand executes one step of a close. Package closing describes the steps.
+func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
+	if l.version < 3 {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"ledger=%d closes no day until all of its members are upgraded", l.config.ID)
+	}
+	switch kind := command.GetDay().GetKind().(type) {
+	case *pb.DayCommand_Advance:
+		return l.advanceDay(kind.Advance)
+	case *pb.DayCommand_PayDue:
+		return l.payDueObligations(kind.PayDue)
+	case *pb.DayCommand_StoreBlocks:
+		return l.storeBlocks(kind.StoreBlocks)
+	case *pb.DayCommand_Seal:
+		return l.sealDay(kind.Seal)
+	case *pb.DayCommand_SetSchedule:
+		return l.applyOnce(swap.Issuer, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
+			state := l.replaceDayState()
+			state.Schedule, state.ScheduleSetAtMs = kind.SetSchedule.Schedule, l.timeMS
+			return &pb.LedgerResult{}
+		})
+	}
+	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "DayCommand has no known kind")
+}
+
+// replaceDayState returns a copy of the state to modify. Queries and snapshots share the previous one, and its days.
+func (l *Ledger) replaceDayState() *pb.DayState {
+	previous := l.days
+	l.days = &pb.DayState{
+		Days: slices.Clone(previous.GetDays()), MinBusinessDate: previous.GetMinBusinessDate(),
+		ArchiveCursor: previous.GetArchiveCursor(), RetainsHistory: previous.GetRetainsHistory(),
+		Schedule: previous.GetSchedule(), ScheduleSetAtMs: previous.GetScheduleSetAtMs(),
+	}
+	return l.days
+}
+
+// replaceDay returns a copy of a known day to modify.
+func (l *Ledger) replaceDay(date uint32) *pb.LedgerDay {
+	days := l.replaceDayState().Days
+	index, _ := l.days.SearchDate(date)
+	days[index] = proto.CloneOf(days[index])
+	return days[index]
+}
+
+func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
+	if !l.days.GetRetainsHistory() {
+		l.replaceDayState().RetainsHistory = true
+	}
+	if command.Date == 0 {
+		return &pb.LedgerResult{}
+	}
+	if l.days.FindDay(command.Date) == nil {
+		if rejection := l.addDay(command); rejection != nil {
+			return rejection
+		}
+	}
+	day := l.replaceDay(command.Date)
+	previousPhase := day.Phase
+	if previousPhase < pb.DayFenced {
+		day.LedgerCount = max(day.LedgerCount, command.LedgerCount)
+		day.CompleteFromMs = max(day.CompleteFromMs, command.CompleteFromMs)
+	}
+	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
+	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
+		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.obligations.lastSequence
+		// A restore repeats the cut-off between the same writes.
+		cutOff := &pb.LedgerDay{Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount}
+		l.journal.AddRequest(pb.NewAdvanceCommand(cutOff))
+	}
+	if day.Phase >= pb.DayFenced {
+		l.days.MinBusinessDate = max(l.days.MinBusinessDate, day.Date+1)
+	}
+	if command.LeaseHolder != "" && day.Phase == pb.DayFenced &&
+		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {
+		day.LeaseHolder, day.LeaseUntilMs = command.LeaseHolder, l.timeMS+dayLeaseMS
+	}
+	return &pb.LedgerResult{Duplicate: day.Phase == previousPhase, Day: &pb.DayResult{Day: day}}
+}
+
+func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
+	switch last := l.days.GetLastDay(); {
+	case command.Date < last.GetDate():
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "date=%s, expected a date after %s, the latest close",
+			swap.FormatDate(command.Date), swap.FormatDate(last.Date))
+	case last.GetPhase() == pb.DayBegun:
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"date=%s has yet to reach its cut-off on ledger=%d", swap.FormatDate(last.Date), l.config.ID)
+	}
+	state := l.replaceDayState()
+	state.Days = append(state.Days, &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue})
+	return nil
+}
+
+// payDueObligations pays what a cycle could have taken: nothing that is held or not
+// yet due, and nothing for a suspended party or a debtor that has given no mandate.
+func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
+	if l.paymentsSuspended || l.resumeAtMS != 0 {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"ledger=%d is paused by a backup or a restore", l.config.ID)
+	}
+	result := &pb.DayResult{}
+	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
+		return &pb.LedgerResult{Day: result}
+	}
+	for _, debt := range command.Debts {
+		_, target := l.findChangeable(debt.Debtor, debt.ObligationId)
+		if target == nil || !target.isEligible() {
+			continue
+		}
+		debtor := l.accounts.records.Get(target.debtor)
+		amount := min(target.getFreeAmount(), debtor.balance-debtor.reserved)
+		if amount <= 0 || debtor.suspended || debtor.selfLocking || l.accounts.records.Get(target.creditor).suspended {
+			continue
+		}
+		// An ordinary payment has an ID and a stored request, so a restore can repeat it.
+		payment := &pb.PayObligationCommand{
+			RequestId: fmt.Sprintf("close-%d-%d-%d", l.cursor, target.sequence, target.settled),
+			Debtor:    debt.Debtor, Id: debt.ObligationId, Amount: amount, Operator: swap.CloseOperator,
+		}
+		kind := &pb.LedgerCommand_PayObligation{PayObligation: payment}
+		if l.applyCommand(machine.RoleGateway, &pb.LedgerCommand{Kind: kind}).Error == nil {
+			result.PaidCount++
+		}
+	}
+	return &pb.LedgerResult{Day: result}
+}
+
+func (l *Ledger) storeBlocks(command *pb.StoreBlocksCommand) *pb.LedgerResult {
+	if phase := l.days.FindDay(command.Date).GetPhase(); phase != pb.DayFenced || l.days.ArchiveCursor == l.cursor {
+		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"another gateway writes date=%s on ledger=%d, which has phase=%s",
+			swap.FormatDate(command.Date), l.config.ID, phase)
+	}
+	l.replaceDay(command.Date).LeaseUntilMs = l.timeMS + dayLeaseMS
+	l.days.ArchiveCursor = l.cursor
+	l.history.Append(machine.StreamArchive, bytes.Clone(command.Record))
+	return &pb.LedgerResult{Day: &pb.DayResult{RecordCursor: l.cursor}}
+}
+
+// sealDay accepts the first seal of a day, and the days in order.
+func (l *Ledger) sealDay(seal *pb.DaySeal) *pb.LedgerResult {
+	index, _ := l.days.SearchDate(seal.Date)
+	switch phase := l.days.FindDay(seal.Date).GetPhase(); {
+	case phase == pb.DayClosed:
+		return &pb.LedgerResult{Duplicate: true}
+	case phase != pb.DayFenced || index > 0 && l.days.Days[index-1].Phase != pb.DayClosed:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"date=%s has phase=%s on ledger=%d, expected %s and no earlier open day",
+			swap.FormatDate(seal.Date), phase, l.config.ID, pb.DayFenced)
+	}
+	day := l.replaceDay(seal.Date)
+	day.Phase, day.Seal, day.LeaseHolder, day.LeaseUntilMs = pb.DayClosed, seal, "", 0
+	return &pb.LedgerResult{}
+}
+
+// getUnarchivedFromMS returns the time from which the statements of a later close need the history.
+func (l *Ledger) getUnarchivedFromMS() int64 {
+	if !l.days.GetRetainsHistory() {
+		return math.MaxInt64
+	}
+	for _, day := range slices.Backward(l.days.Days) {
+		if day.Seal != nil {
+			return day.Seal.NextFromMs
+		}
+	}
+	return 0
+}

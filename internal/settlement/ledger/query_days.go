@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) historyStep {
+	result.Day = &pb.DayResult{}
+	switch kind := query.Kind.(type) {
+	case *pb.DayQuery_OpenLegsDate:
+		return l.findOpenLegs(kind.OpenLegsDate, result.Day)
+	case *pb.DayQuery_Journal:
+		return l.readJournal(kind.Journal, result.Day)
+	case *pb.DayQuery_Archive:
+		return func(history machine.HistoryReader) error { return readArchive(history, kind.Archive, result.Day) }
+	}
+	index, _ := l.days.SearchDate(query.GetStateFromDate())
+	result.Day.State = &pb.DayState{
+		Days: l.days.GetDays()[max(index-1, 0):], RetainsHistory: l.days.GetRetainsHistory(),
+		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
+	}
+	maxLeadMS := l.retention.maxLeadMS
+	return func(history machine.HistoryReader) error {
+		result.CompleteFromMs = history.GetHorizonMS() + maxLeadMS
+		return nil
+	}
+}
+
+// findOpenLegs reports whether a cycle with a business date up to date has an open leg.
+func (l *Ledger) findOpenLegs(date uint32, result *pb.DayResult) historyStep {
+	accounts := l.accounts.captureView()
+	swaps := l.captureSwaps(accounts)
+	hasOpenLeg := func(source *submission) bool {
+		for candidate := range swaps.listLegs(source) {
+			if swap.IsOpen(candidate.getState()) && swaps.records.Get(candidate.swap).businessDate <= date {
+				return true
+			}
+		}
+		return false
+	}
+	return func(history machine.HistoryReader) error {
+		defer accounts.records.Release()
+		defer swaps.releaseViews()
+		if err := machine.AdmitScan(history); err != nil {
+			return err
+		}
+		result.HasOpenLegs = len(swaps.sortSubmissions(hasOpenLeg)) > 0
+		return nil
+	}
+}
+
+// readJournal returns one page of the batches in a range.
+func (l *Ledger) readJournal(query *pb.JournalRange, result *pb.DayResult) historyStep {
+	view := l.captureView("")
+	return func(history machine.HistoryReader) (err error) {
+		afterCursor, byteCount := query.AfterCursor, 0
+		if view.SetHistory(history); afterCursor == 0 {
+			if afterCursor, err = view.FindCursor(0, 0); err != nil {
+				return err
+			}
+		}
+		return history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {
+			if cursor > query.LastCursor {
+				return false
+			}
+			result.Cursors, result.Batches = append(result.Cursors, cursor), append(result.Batches, bytes.Clone(batch))
+			byteCount += len(batch)
+			return byteCount < pb.MaxPageBytes
+		})
+	}
+}
+
+func readArchive(history machine.HistoryReader, location *pb.ArchiveLocation, result *pb.DayResult) error {
+	record, err := history.GetRecord(machine.StreamArchive, location.Cursor)
+	if err != nil {
+		return err
+	}
+	end := int(location.Offset) + int(location.Size)
+	if end > len(record) {
+		return fmt.Errorf("the archive has %d bytes at cursor=%d, expected at least %d: %w",
+			len(record), location.Cursor, end, machine.ErrCursorExpired)
+	}
+	result.Content = record[location.Offset:end]
+	return nil
+}
