@@ -52,3 +52,14 @@ Still open: one chaos run on 8 cores (`--seed 9122`, scarce funds, every process
 more late. The guess was that the driver, which derived each late abort's outcome again every 200 ms, was saturated. It now
 derives only after new answers, but the earlier code also ended 32,000 cycles within 3 s of a 10 s outage. In those profiles the
 largest cost was the audit's own `GetCycle` polls, half of ledger 1's CPU, and the failed run's audit was 26 s behind.
+
+## Watcher lag at the required load
+
+With 20 s of watcher lag and failing leaders, one run at 2,000 chains/s refused 87,617 cycles as overload. The limit for a lagging
+ledger was 100,000 x (3 s / lag)^2, about 2,040 pending cycles, and a busy ledger normally has more than half of that. So a stall of
+a second reached it, and the finder repeated each refused cycle after 500 ms. `bench lag-recovery` did not reproduce that with kills
+alone on 8 lightly loaded cores (two runs), but refused 42 cycles once leaders were paused too.
+
+A shard claims every leg itself, so the refusals protected nothing. With the guard, the limit now starts at 30 s, the lag from
+which an escrow can become overdue: no refusal in the same run, and a worst second of 1,857 ms instead of 2,001 ms, which follows a
+paused shard leader. A floor under the limit was the other option, but it would have to grow with the cluster's rate.

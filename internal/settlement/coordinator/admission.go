@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -16,6 +17,11 @@ const (
 	// toleratedLagMS is the watcher lag up to which admission is not slowed.
 	// It covers the polling interval, two commits and one leader election.
 	toleratedLagMS = 3_000
+	// toleratedGuardedLagMS replaces it for a cycle with the refund guard. Less lag neither costs money nor makes an
+	// escrow overdue, and a ledger that is itself too slow reaches the congestion limit. See journal/overload.md.
+	toleratedGuardedLagMS = swap.ReleaseBoundMS
+	// guardedLagVersion is the first version with toleratedGuardedLagMS.
+	guardedLagVersion = 3
 	// maxSlowdown bounds the factor by which lag divides a ledger's admission
 	// limit: a watcher that is stalled for good must not stop all settlement.
 	maxSlowdown = 100
@@ -150,7 +156,7 @@ func (m *Machine) checkAdmission(record *Record, timing timing) pb.RefusalReason
 	case !terms.RefundGuard && timing.requiredStaggerMS > terms.StaggerMS:
 		return pb.RefusalReason_REFUSAL_REASON_WATCHER_LAG
 	case m.load.pendingCount >= int(m.policy.MaxInFlight), m.exceedsCongestionLimit(),
-		timing.lagMS > toleratedLagMS && m.exceedsLagLimit(ledgers):
+		timing.lagMS > toleratedLagMS && m.exceedsLagLimit(terms):
 		return pb.RefusalReason_REFUSAL_REASON_OVERLOAD
 	}
 	return reasonNone
@@ -193,16 +199,20 @@ func (m *Machine) findClockOutlier(ledgers []uint8) int8 {
 }
 
 // exceedsLagLimit slows admission to a ledger whose watcher lags. Its limit of
-// pending cycles falls with the square of the lag: 20 s leaves about 2%.
-func (m *Machine) exceedsLagLimit(ledgers []uint8) bool {
+// pending cycles falls with the square of the lag: 7 times the tolerated lag leaves 2%.
+func (m *Machine) exceedsLagLimit(terms *wire.Terms) bool {
+	ledgers, toleratedMS := terms.GetLedgers(), int64(toleratedLagMS)
+	if terms.RefundGuard && m.entry.Version >= guardedLagVersion {
+		toleratedMS = toleratedGuardedLagMS
+	}
 	for _, ledger := range ledgers {
 		lagMS := m.getWatcherLagMS(ledger, ledgers)
-		if lagMS <= toleratedLagMS {
+		if lagMS <= toleratedMS {
 			continue
 		}
-		lagMS = min(lagMS, maxSlowdown*toleratedLagMS)
+		lagMS = min(lagMS, maxSlowdown*toleratedMS)
 		base := min(int64(m.policy.MaxInFlight), maxLagBase)
-		limit := max(base*toleratedLagMS*toleratedLagMS/(lagMS*lagMS), base/maxSlowdown, 1)
+		limit := max(base*toleratedMS*toleratedMS/(lagMS*lagMS), base/maxSlowdown, 1)
 		if int64(m.load.pendingCounts[ledger]) >= limit {
 			return true
 		}

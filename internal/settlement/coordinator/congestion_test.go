@@ -33,3 +33,17 @@ func TestSlowLedgerLowersTheAdmissionLimit(t *testing.T) {
 		t.Errorf("congestion_limit=%d after the ledger has answered, expected 0", limit)
 	}
 }
+
+func TestWatcherLagLimitsGuardedCyclesOnlyBeyondTheReleaseBound(t *testing.T) {
+	for lag, expectedReason := range map[time.Duration]pb.RefusalReason{
+		20 * time.Second: admitted, 150 * time.Second: pb.RefusalReason_REFUSAL_REASON_OVERLOAD,
+	} {
+		cluster := sim.NewCluster(t, "max_in_flight_cycles=100")
+		cluster.GetLedger(2).WatcherLag = lag
+		cluster.RunFor(lag + 2*time.Second)
+		for index := range 3 {
+			cluster.StartCycle(fmt.Sprint(index), 1, sim.Hop{Payer: "carol", Ledger: 2}, sim.Hop{Payer: "dave", Ledger: 1})
+		}
+		requireAdmission(t, cluster, "next", 1, 2, expectedReason)
+	}
+}

@@ -164,11 +164,17 @@ func listPeakFaultCases(peak Load) []Benchmark {
 	recovery.Duration = time.Duration(len(losses)+1) * 12 * time.Second
 	outage := keepEqualChainsOnly(peak)
 	outage.Submit = true
+	lagging := peak
+	lagging.Duration, lagging.LedgerSkew = 80*time.Second, 1
 	return []Benchmark{
 		{
 			Name: "recovery", Summary: "One process of each role killed, then paused, at the required peak",
 			Target: "no cycle delayed by more than 2 s, throughput back within 3 s", Load: recovery,
 			Overrides: []string{"gateway_count=2"}, execute: measureFaults(losses...),
+		},
+		{
+			Name: "lag-recovery", Summary: "Leaders killed and paused at the required peak, while every watcher lags by 20 s",
+			Target: "no refusal for overload, p99 <= 1.5 s", Load: lagging, execute: executeLagRecovery,
 		},
 		{
 			Name: "outage", Summary: "A whole ledger down under 2,000 submitted cycles/s",
