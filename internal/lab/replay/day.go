@@ -82,7 +82,7 @@ func NewGeneratedDay(generator *workload.Generator) *Day {
 func NewSubmissionDay(pool *workload.CyclePool, concurrency int, length time.Duration) *Day {
 	return &Day{
 		Accounts: pool.GenerateAccounts(), Backlog: pool.GenerateBacklog(), Events: slices.Values([]dayfile.Event{}),
-		Pool: pool, Concurrency: concurrency, Length: length,
+		Participants: pool.GetNames(), Pool: pool, Concurrency: concurrency, Length: length,
 	}
 }
 

@@ -63,6 +63,9 @@ func (p *CyclePool) GenerateAccounts() iter.Seq[dayfile.Account] {
 	}
 }
 
+// GetNames returns the name of every participant.
+func (p *CyclePool) GetNames() []string { return p.generator.GetNames() }
+
 // GetCycleCount returns the number of submissions that pay the pool's debts in full.
 func (p *CyclePool) GetCycleCount() int {
 	return len(p.chains) * p.instalmentCount
