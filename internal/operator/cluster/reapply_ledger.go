@@ -19,7 +19,7 @@ import (
 // reapplyBatchSize keeps a batch of the largest writes far below replica.MaxPayloadBytes.
 const reapplyBatchSize = 2000
 
-var reapplyActor = wire.Actor{Subject: auth.AdminID.String()}
+var reapplyActor = wire.NewActor(pb.ActorRole_ACTOR_ROLE_OPERATOR, auth.AdminID.String(), "")
 
 // ledgerReapplication repeats the lost writes of one ledger.
 //

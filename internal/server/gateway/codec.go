@@ -54,6 +54,8 @@ func attachEncodedFields[Message proto.Message](message Message, encoded []byte)
 // zero values; and it expands what attachEncodedFields has added.
 type jsonCodec struct{ name string }
 
+var jsonOptions = protojson.MarshalOptions{EmitDefaultValues: true}
+
 func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(value any) ([]byte, error) {
@@ -70,7 +72,10 @@ func (jsonCodec) Marshal(value any) ([]byte, error) {
 	if err := (wire.BinaryCodec{}).Unmarshal(encoded, message); err != nil {
 		return nil, err
 	}
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+	if batch, isBatch := message.(*pb.LedgerEventBatch); isBatch {
+		return marshalEventsJSON(batch)
+	}
+	return jsonOptions.Marshal(message)
 }
 
 func (jsonCodec) Unmarshal(data []byte, value any) error {

@@ -22,8 +22,9 @@ import (
 
 // Config connects a gateway to its cluster.
 type Config struct {
-	// Cluster lists the nodes.
-	Cluster *config.Cluster
+	// Cluster lists the nodes at the gateway's start, and GetCluster those of the latest cluster file.
+	Cluster    *config.Cluster
+	GetCluster func() *config.Cluster
 	// GetSettings returns the cluster's stored settings, which may change.
 	GetSettings func() *config.Settings
 	// CheckSettings reports a cluster file that differs from the stored settings.

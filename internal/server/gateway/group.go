@@ -123,10 +123,10 @@ func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (
 }
 
 // probeLedgers returns each ledger's status, or nil for one that does not answer within probeTimeout.
-func (g *Gateway) probeLedgers(ctx context.Context) []*pb.LedgerStatus {
+func probeLedgers(ctx context.Context, ledgers []*ledgerGroup) []*pb.LedgerStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.LedgerStatus {
+	return mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerStatus {
 		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
 		return result.Status
 	})

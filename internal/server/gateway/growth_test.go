@@ -58,6 +58,17 @@ func TestGatewayReadsAnAddedLedgerBeforeItsRestart(t *testing.T) {
 		if len(network.GetLedgers()) != 2 {
 			t.Errorf("GetNetwork = %v, %v; expected 2 ledgers", network, err)
 		}
+		clustertest.WaitUntil(t, func() error {
+			status, err := unrestarted.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+			if len(status.GetLedgers()) != 2 {
+				t.Fatalf("GetClusterStatus = %v, %v; expected 2 ledgers", status, err)
+			}
+			added := status.Ledgers[1]
+			if added.Status.GetOpenObligationCount() != 1 || len(added.Replicas) != 1 || added.Replicas[0].Name == "" {
+				return fmt.Errorf("ledger={%v}, expected 1 open obligation and 1 named replica", added)
+			}
+			return nil
+		})
 		listed, err := unrestarted.ListPositions(ctx, &pb.ListPositionsRequest{Participant: "new-1"})
 		if positions := listed.GetPositions(); len(positions) != 1 || positions[0].Net != 7 {
 			t.Errorf("ListPositions = %v, %v; expected net=7 on ledger 2", listed, err)

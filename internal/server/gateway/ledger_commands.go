@@ -17,7 +17,11 @@ func (c *caller) getActor() wire.Actor {
 	if c == nil {
 		return wire.Actor{}
 	}
-	return wire.Actor{Subject: c.claims.Subject, TokenID: c.claims.TokenID}
+	role := pb.ActorRole_ACTOR_ROLE_PARTICIPANT
+	if c.isOperator() {
+		role = pb.ActorRole_ACTOR_ROLE_OPERATOR
+	}
+	return wire.NewActor(role, c.claims.Subject, c.claims.TokenID)
 }
 
 // submitBatch sends a batch of writeCount writes without blocking. handle gets one

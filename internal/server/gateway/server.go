@@ -92,6 +92,7 @@ func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	path, service := cervanev1connect.NewClearingServiceHandler(g, options,
 		connect.WithConditionalHandlerOptions(getSizeLimit), connect.WithInterceptors(resultInterceptor{g.metrics}))
+	service = explainMediaType(service)
 	errorWriter := connect.NewErrorWriter(options)
 	mux.Handle(path, g.requireToken(service, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure, g.requireToken(coalesceWrites(service), errorWriter))

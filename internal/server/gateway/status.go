@@ -39,17 +39,18 @@ func (g *Gateway) describeLedger(ledger *ledgerGroup) *pb.LedgerDescription {
 // GetClusterStatus implements ClearingService. It asks every part at once, and
 // leaves out what a part that does not answer in time would have said.
 func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	ledgers := g.listLedgers()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	status := &pb.ClusterStatus{TimeMs: time.Now().UnixMilli()}
 	var probes sync.WaitGroup
-	for _, ledger := range g.ledgers {
+	for _, ledger := range ledgers {
 		info := &pb.LedgerInfo{Description: g.describeLedger(ledger)}
 		status.Ledgers = append(status.Ledgers, info)
 		probes.Go(func() { info.Replicas = g.describeReplicas(ctx, config.RoleLedger, &ledger.group) })
 	}
 	probes.Go(func() {
-		for index, ledgerStatus := range g.probeLedgers(ctx) {
+		for index, ledgerStatus := range probeLedgers(ctx, ledgers) {
 			status.Ledgers[index].Status = ledgerStatus
 		}
 	})
@@ -76,7 +77,7 @@ func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 }
 
 func (g *Gateway) describeReplicas(ctx context.Context, role config.Role, target *group) []*pb.ReplicaInfo {
-	nodes := g.config.Cluster.ListNodes(role, target.number)
+	nodes := g.config.GetCluster().ListNodes(role, target.number)
 	members := target.client.GetStatus(ctx)
 	// A deposed leader that is cut off from its group may still claim the role.
 	var newestTerm uint64

@@ -169,7 +169,7 @@ func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
 // to the ledgers that were down when it was made.
 func (g *Gateway) pollRevocations(ctx context.Context) {
 	for {
-		statuses := g.probeLedgers(ctx)
+		statuses := probeLedgers(ctx, g.ledgers)
 		for _, status := range statuses {
 			g.tokens.addRevocations(status.GetRevokedTokens())
 		}

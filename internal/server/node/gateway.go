@@ -13,6 +13,7 @@ func startGateway(e *Environment) error {
 	// The cluster file lists an added shard before the stored settings send submissions there.
 	gatewayConfig := gateway.Config{
 		Cluster:         e.Cluster,
+		GetCluster:      e.network.GetCluster,
 		GetSettings:     e.GetSettings,
 		CheckSettings:   e.settings.getMismatch,
 		GetFileSettings: e.settings.getFile,

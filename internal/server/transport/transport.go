@@ -93,6 +93,9 @@ func (n *Network) GetGroupConnections(role config.Role, group uint32) []grpc.Cli
 	return connections
 }
 
+// GetCluster returns the latest argument of SetCluster, or the initial cluster.
+func (n *Network) GetCluster() *config.Cluster { return n.cluster.Load() }
+
 // Close closes every outgoing connection.
 func (n *Network) Close() {
 	n.mutex.Lock()

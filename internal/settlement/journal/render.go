@@ -49,6 +49,10 @@ func (r *Renderer) AppendBatch(buffer []byte, cursor uint64, batch []byte) ([]by
 // AppendEvent decodes the current record of reader, and appends its pb.LedgerEvent, or nothing if it has none.
 func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 	event := appendIntField(buffer, 1, reader.TimeMS) // time_ms
+	// The audit takes an event's last field for its kind.
+	if reader.Actor.Subject != "" {
+		event = appendActor(event, reader.Actor)
+	}
 	switch reader.Kind {
 	case KindObligation:
 		if reader.DecodeObligation(&r.change); r.change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED {
@@ -72,6 +76,14 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 	default:
 		return buffer
 	}
+}
+
+func appendActor(buffer []byte, actor Actor) []byte {
+	role, tokenID := actor.GetToken()
+	buffer, start := startField(buffer, 7)                     // actor
+	buffer = appendStringField(buffer, 1, actor.Subject)       // subject
+	buffer = appendStringField(buffer, 2, tokenID)             // token_id
+	return finishSized(appendIntField(buffer, 3, role), start) // role
 }
 
 // BuildEvent is AppendEvent that returns a message, or nil.

@@ -55,9 +55,6 @@ const (
 // IsWriteBatch tells a batch of writes from a ledger's other requests.
 func IsWriteBatch(payload []byte) bool { return len(payload) > 0 && payload[0] == formatWrites }
 
-// Actor is the token with which a client made the writes of a batch. It is zero for a gateway's own.
-type Actor struct{ Subject, TokenID string }
-
 // StartWrites returns an empty batch of writes, in the memory of buffer.
 func StartWrites(buffer []byte, actor Actor) []byte {
 	return appendBytes(appendBytes(append(buffer[:0], formatWrites), actor.Subject), actor.TokenID)

@@ -23,6 +23,109 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ActorRole int32
+
+const (
+	// The write precedes the release that records roles.
+	ActorRole_ACTOR_ROLE_UNSPECIFIED ActorRole = 0
+	ActorRole_ACTOR_ROLE_PARTICIPANT ActorRole = 1
+	ActorRole_ACTOR_ROLE_OPERATOR    ActorRole = 2
+)
+
+// Enum value maps for ActorRole.
+var (
+	ActorRole_name = map[int32]string{
+		0: "ACTOR_ROLE_UNSPECIFIED",
+		1: "ACTOR_ROLE_PARTICIPANT",
+		2: "ACTOR_ROLE_OPERATOR",
+	}
+	ActorRole_value = map[string]int32{
+		"ACTOR_ROLE_UNSPECIFIED": 0,
+		"ACTOR_ROLE_PARTICIPANT": 1,
+		"ACTOR_ROLE_OPERATOR":    2,
+	}
+)
+
+func (x ActorRole) Enum() *ActorRole {
+	p := new(ActorRole)
+	*p = x
+	return p
+}
+
+func (x ActorRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ActorRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_events_proto_enumTypes[0].Descriptor()
+}
+
+func (ActorRole) Type() protoreflect.EnumType {
+	return &file_cervane_v1_events_proto_enumTypes[0]
+}
+
+func (x ActorRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ActorRole.Descriptor instead.
+func (ActorRole) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{0}
+}
+
+// HiddenParty is the party whose funds a participant's event withholds. JSON omits those fields, and they are 0 in
+// the binary encoding.
+type HiddenParty int32
+
+const (
+	HiddenParty_HIDDEN_PARTY_UNSPECIFIED HiddenParty = 0
+	// Withholds payer_balance and payer_reserved.
+	HiddenParty_HIDDEN_PARTY_PAYER HiddenParty = 1
+	// Withholds payee_balance and credited.
+	HiddenParty_HIDDEN_PARTY_PAYEE HiddenParty = 2
+)
+
+// Enum value maps for HiddenParty.
+var (
+	HiddenParty_name = map[int32]string{
+		0: "HIDDEN_PARTY_UNSPECIFIED",
+		1: "HIDDEN_PARTY_PAYER",
+		2: "HIDDEN_PARTY_PAYEE",
+	}
+	HiddenParty_value = map[string]int32{
+		"HIDDEN_PARTY_UNSPECIFIED": 0,
+		"HIDDEN_PARTY_PAYER":       1,
+		"HIDDEN_PARTY_PAYEE":       2,
+	}
+)
+
+func (x HiddenParty) Enum() *HiddenParty {
+	p := new(HiddenParty)
+	*p = x
+	return p
+}
+
+func (x HiddenParty) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HiddenParty) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_events_proto_enumTypes[1].Descriptor()
+}
+
+func (HiddenParty) Type() protoreflect.EnumType {
+	return &file_cervane_v1_events_proto_enumTypes[1]
+}
+
+func (x HiddenParty) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HiddenParty.Descriptor instead.
+func (HiddenParty) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{1}
+}
+
 type ObligationAction int32
 
 const (
@@ -70,11 +173,11 @@ func (x ObligationAction) String() string {
 }
 
 func (ObligationAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[0].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
 }
 
 func (ObligationAction) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[0]
+	return &file_cervane_v1_events_proto_enumTypes[2]
 }
 
 func (x ObligationAction) Number() protoreflect.EnumNumber {
@@ -83,7 +186,7 @@ func (x ObligationAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ObligationAction.Descriptor instead.
 func (ObligationAction) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
 }
 
 type ReleaseCause int32
@@ -125,11 +228,11 @@ func (x ReleaseCause) String() string {
 }
 
 func (ReleaseCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[1].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[3].Descriptor()
 }
 
 func (ReleaseCause) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[1]
+	return &file_cervane_v1_events_proto_enumTypes[3]
 }
 
 func (x ReleaseCause) Number() protoreflect.EnumNumber {
@@ -138,7 +241,7 @@ func (x ReleaseCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseCause.Descriptor instead.
 func (ReleaseCause) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
 }
 
 type EntryKind int32
@@ -201,11 +304,11 @@ func (x EntryKind) String() string {
 }
 
 func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[4].Descriptor()
 }
 
 func (EntryKind) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[2]
+	return &file_cervane_v1_events_proto_enumTypes[4]
 }
 
 func (x EntryKind) Number() protoreflect.EnumNumber {
@@ -214,7 +317,7 @@ func (x EntryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EntryKind.Descriptor instead.
 func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 // LedgerEventBatch holds the events of one committed log entry, which take effect atomically.
@@ -316,7 +419,9 @@ type LedgerEvent struct {
 	//	*LedgerEvent_Leg
 	//	*LedgerEvent_Account
 	//	*LedgerEvent_Paused
-	Kind          isLedgerEvent_Kind `protobuf_oneof:"kind"`
+	Kind isLedgerEvent_Kind `protobuf_oneof:"kind"`
+	// The token whose write caused the event. Absent for the cluster's own work, such as the legs that it locks.
+	Actor         *Actor `protobuf:"bytes,7,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +515,13 @@ func (x *LedgerEvent) GetPaused() bool {
 	return false
 }
 
+func (x *LedgerEvent) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
 type isLedgerEvent_Kind interface {
 	isLedgerEvent_Kind()
 }
@@ -446,6 +558,68 @@ func (*LedgerEvent_Account) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
 
+// Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
+type Actor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The participant's ID, or the operator's name.
+	Subject       string    `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	TokenId       string    `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Role          ActorRole `protobuf:"varint,3,opt,name=role,proto3,enum=cervane.v1.ActorRole" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Actor) Reset() {
+	*x = Actor{}
+	mi := &file_cervane_v1_events_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Actor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Actor) ProtoMessage() {}
+
+func (x *Actor) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_events_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Actor.ProtoReflect.Descriptor instead.
+func (*Actor) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Actor) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Actor) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Actor) GetRole() ActorRole {
+	if x != nil {
+		return x.Role
+	}
+	return ActorRole_ACTOR_ROLE_UNSPECIFIED
+}
+
 type ObligationEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Action     ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.v1.ObligationAction" json:"action,omitempty"`
@@ -460,7 +634,7 @@ type ObligationEvent struct {
 
 func (x *ObligationEvent) Reset() {
 	*x = ObligationEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[2]
+	mi := &file_cervane_v1_events_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +646,7 @@ func (x *ObligationEvent) String() string {
 func (*ObligationEvent) ProtoMessage() {}
 
 func (x *ObligationEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[2]
+	mi := &file_cervane_v1_events_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +659,7 @@ func (x *ObligationEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationEvent.ProtoReflect.Descriptor instead.
 func (*ObligationEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ObligationEvent) GetAction() ObligationAction {
@@ -527,14 +701,15 @@ type TransferEvent struct {
 	PayerBalance int64                  `protobuf:"varint,5,opt,name=payer_balance,json=payerBalance,proto3" json:"payer_balance,omitempty"`
 	PayeeBalance int64                  `protobuf:"varint,6,opt,name=payee_balance,json=payeeBalance,proto3" json:"payee_balance,omitempty"`
 	// Set if the transfer pays this obligation of the payer.
-	ObligationId  string `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
+	ObligationId  string      `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
+	HiddenParty   HiddenParty `protobuf:"varint,8,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferEvent) Reset() {
 	*x = TransferEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[3]
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +721,7 @@ func (x *TransferEvent) String() string {
 func (*TransferEvent) ProtoMessage() {}
 
 func (x *TransferEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[3]
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +734,7 @@ func (x *TransferEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvent.ProtoReflect.Descriptor instead.
 func (*TransferEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransferEvent) GetRequestId() string {
@@ -611,6 +786,13 @@ func (x *TransferEvent) GetObligationId() string {
 	return ""
 }
 
+func (x *TransferEvent) GetHiddenParty() HiddenParty {
+	if x != nil {
+		return x.HiddenParty
+	}
+	return HiddenParty_HIDDEN_PARTY_UNSPECIFIED
+}
+
 // ObligationProgress is the state of one allocation's obligation after a LegEvent.
 type ObligationProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +805,7 @@ type ObligationProgress struct {
 
 func (x *ObligationProgress) Reset() {
 	*x = ObligationProgress{}
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +817,7 @@ func (x *ObligationProgress) String() string {
 func (*ObligationProgress) ProtoMessage() {}
 
 func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +830,7 @@ func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationProgress.ProtoReflect.Descriptor instead.
 func (*ObligationProgress) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ObligationProgress) GetAmount() int64 {
@@ -698,14 +880,17 @@ type LegEvent struct {
 	// One entry for each of leg.allocations.
 	Obligations []*ObligationProgress `protobuf:"bytes,10,rep,name=obligations,proto3" json:"obligations,omitempty"`
 	// Set on CLAIMED.
-	Secret        []byte `protobuf:"bytes,11,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,11,opt,name=secret,proto3" json:"secret,omitempty"`
+	// terms.hashlock in hexadecimal, as in cycles and statements. The binary encoding of StreamLedgerEvents omits it.
+	CycleId       string      `protobuf:"bytes,12,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	HiddenParty   HiddenParty `protobuf:"varint,13,opt,name=hidden_party,json=hiddenParty,proto3,enum=cervane.v1.HiddenParty" json:"hidden_party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LegEvent) Reset() {
 	*x = LegEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +902,7 @@ func (x *LegEvent) String() string {
 func (*LegEvent) ProtoMessage() {}
 
 func (x *LegEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +915,7 @@ func (x *LegEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegEvent.ProtoReflect.Descriptor instead.
 func (*LegEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LegEvent) GetTerms() *SwapTerms {
@@ -810,6 +995,20 @@ func (x *LegEvent) GetSecret() []byte {
 	return nil
 }
 
+func (x *LegEvent) GetCycleId() string {
+	if x != nil {
+		return x.CycleId
+	}
+	return ""
+}
+
+func (x *LegEvent) GetHiddenParty() HiddenParty {
+	if x != nil {
+		return x.HiddenParty
+	}
+	return HiddenParty_HIDDEN_PARTY_UNSPECIFIED
+}
+
 type StatementEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -821,13 +1020,18 @@ type StatementEntry struct {
 	ObligationId  string                 `protobuf:"bytes,7,opt,name=obligation_id,json=obligationId,proto3" json:"obligation_id,omitempty"`
 	CycleId       string                 `protobuf:"bytes,8,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	RequestId     string                 `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Those of the obligation.
+	Reference      string `protobuf:"bytes,20,opt,name=reference,proto3" json:"reference,omitempty"`
+	CounterpartyId string `protobuf:"bytes,21,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	// The operator whose write made the entry, or empty.
+	Operator      string `protobuf:"bytes,22,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1043,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1056,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatementEntry) GetTimeMs() int64 {
@@ -918,6 +1122,27 @@ func (x *StatementEntry) GetRequestId() string {
 	return ""
 }
 
+func (x *StatementEntry) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
+}
+
+func (x *StatementEntry) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 // Statement is one page of an account's history: opening_balance plus each balance_change is closing_balance.
 type Statement struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +1157,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1169,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1182,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Statement) GetLedger() uint32 {
@@ -1003,15 +1228,18 @@ type ObligationPayment struct {
 	// The obligation's amount less its settled part, after this payment.
 	Unsettled int64 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// Both are empty for a direct payment.
-	CycleId       string `protobuf:"bytes,4,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
-	SubmissionId  string `protobuf:"bytes,5,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	CycleId      string `protobuf:"bytes,4,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	SubmissionId string `protobuf:"bytes,5,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
+	// Set for a direct payment: its ID, and the operator who made it, if one did.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Operator      string `protobuf:"bytes,7,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObligationPayment) Reset() {
 	*x = ObligationPayment{}
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1251,7 @@ func (x *ObligationPayment) String() string {
 func (*ObligationPayment) ProtoMessage() {}
 
 func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1264,7 @@ func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationPayment.ProtoReflect.Descriptor instead.
 func (*ObligationPayment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ObligationPayment) GetTimeMs() int64 {
@@ -1074,6 +1302,20 @@ func (x *ObligationPayment) GetSubmissionId() string {
 	return ""
 }
 
+func (x *ObligationPayment) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ObligationPayment) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 var File_cervane_v1_events_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_events_proto_rawDesc = "" +
@@ -1086,7 +1328,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x0fprevious_cursor\x18\x03 \x01(\x04R\x0epreviousCursor\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06events\x18\x05 \x03(\v2\x17.cervane.v1.LedgerEventR\x06events\x12!\n" +
-	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\"\x9b\x02\n" +
+	"\fescrow_total\x18\x06 \x01(\x03R\vescrowTotal\"\xc4\x02\n" +
 	"\vLedgerEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12=\n" +
 	"\n" +
@@ -1095,15 +1337,20 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x19.cervane.v1.TransferEventH\x00R\btransfer\x12(\n" +
 	"\x03leg\x18\x04 \x01(\v2\x14.cervane.v1.LegEventH\x00R\x03leg\x12/\n" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
-	"\x06paused\x18\x06 \x01(\bH\x00R\x06pausedB\x06\n" +
-	"\x04kind\"\xaf\x01\n" +
+	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x12'\n" +
+	"\x05actor\x18\a \x01(\v2\x11.cervane.v1.ActorR\x05actorB\x06\n" +
+	"\x04kind\"g\n" +
+	"\x05Actor\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role\"\xaf\x01\n" +
 	"\x0fObligationEvent\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.cervane.v1.ObligationActionR\x06action\x126\n" +
 	"\n" +
 	"obligation\x18\x02 \x01(\v2\x16.cervane.v1.ObligationR\n" +
 	"obligation\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
-	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\xe1\x01\n" +
+	"\x04paid\x18\x04 \x01(\x03R\x04paid\"\x9d\x02\n" +
 	"\rTransferEvent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1112,11 +1359,12 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12#\n" +
 	"\rpayer_balance\x18\x05 \x01(\x03R\fpayerBalance\x12#\n" +
 	"\rpayee_balance\x18\x06 \x01(\x03R\fpayeeBalance\x12#\n" +
-	"\robligation_id\x18\a \x01(\tR\fobligationId\"`\n" +
+	"\robligation_id\x18\a \x01(\tR\fobligationId\x12:\n" +
+	"\fhidden_party\x18\b \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"`\n" +
 	"\x12ObligationProgress\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x03R\apending\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\x03R\asettled\"\xdd\x03\n" +
+	"\asettled\x18\x03 \x01(\x03R\asettled\"\xb4\x04\n" +
 	"\bLegEvent\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12!\n" +
 	"\x03leg\x18\x02 \x01(\v2\x0f.cervane.v1.LegR\x03leg\x12-\n" +
@@ -1129,7 +1377,9 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\bcredited\x18\t \x01(\x03R\bcredited\x12@\n" +
 	"\vobligations\x18\n" +
 	" \x03(\v2\x1e.cervane.v1.ObligationProgressR\vobligations\x12\x16\n" +
-	"\x06secret\x18\v \x01(\fR\x06secret\"\xb0\x02\n" +
+	"\x06secret\x18\v \x01(\fR\x06secret\x12\x19\n" +
+	"\bcycle_id\x18\f \x01(\tR\acycleId\x12:\n" +
+	"\fhidden_party\x18\r \x01(\x0e2\x17.cervane.v1.HiddenPartyR\vhiddenParty\"\x93\x03\n" +
 	"\x0eStatementEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cervane.v1.EntryKindR\x04kind\x12\"\n" +
@@ -1140,19 +1390,33 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\robligation_id\x18\a \x01(\tR\fobligationId\x12\x19\n" +
 	"\bcycle_id\x18\b \x01(\tR\acycleId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\t \x01(\tR\trequestId\"\xcd\x01\n" +
+	"request_id\x18\t \x01(\tR\trequestId\x12\x1c\n" +
+	"\treference\x18\x14 \x01(\tR\treference\x12'\n" +
+	"\x0fcounterparty_id\x18\x15 \x01(\tR\x0ecounterpartyId\x12\x1a\n" +
+	"\boperator\x18\x16 \x01(\tR\boperator\"\xcd\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12'\n" +
 	"\x0fopening_balance\x18\x03 \x01(\x03R\x0eopeningBalance\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.cervane.v1.StatementEntryR\aentries\x12'\n" +
-	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance\"\xa2\x01\n" +
+	"\x0fclosing_balance\x18\x05 \x01(\x03R\x0eclosingBalance\"\xdd\x01\n" +
 	"\x11ObligationPayment\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\x03R\tunsettled\x12\x19\n" +
 	"\bcycle_id\x18\x04 \x01(\tR\acycleId\x12#\n" +
-	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId*\xeb\x01\n" +
+	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\x12\x1a\n" +
+	"\boperator\x18\a \x01(\tR\boperator*\\\n" +
+	"\tActorRole\x12\x1a\n" +
+	"\x16ACTOR_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ACTOR_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
+	"\x13ACTOR_ROLE_OPERATOR\x10\x02*[\n" +
+	"\vHiddenParty\x12\x1c\n" +
+	"\x18HIDDEN_PARTY_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12HIDDEN_PARTY_PAYER\x10\x01\x12\x16\n" +
+	"\x12HIDDEN_PARTY_PAYEE\x10\x02*\xeb\x01\n" +
 	"\x10ObligationAction\x12!\n" +
 	"\x1dOBLIGATION_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OBLIGATION_ACTION_POSTED\x10\x01\x12\x1d\n" +
@@ -1196,49 +1460,56 @@ func file_cervane_v1_events_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_events_proto_rawDescData
 }
 
-var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_events_proto_goTypes = []any{
-	(ObligationAction)(0),      // 0: cervane.v1.ObligationAction
-	(ReleaseCause)(0),          // 1: cervane.v1.ReleaseCause
-	(EntryKind)(0),             // 2: cervane.v1.EntryKind
-	(*LedgerEventBatch)(nil),   // 3: cervane.v1.LedgerEventBatch
-	(*LedgerEvent)(nil),        // 4: cervane.v1.LedgerEvent
-	(*ObligationEvent)(nil),    // 5: cervane.v1.ObligationEvent
-	(*TransferEvent)(nil),      // 6: cervane.v1.TransferEvent
-	(*ObligationProgress)(nil), // 7: cervane.v1.ObligationProgress
-	(*LegEvent)(nil),           // 8: cervane.v1.LegEvent
-	(*StatementEntry)(nil),     // 9: cervane.v1.StatementEntry
-	(*Statement)(nil),          // 10: cervane.v1.Statement
-	(*ObligationPayment)(nil),  // 11: cervane.v1.ObligationPayment
-	(*Account)(nil),            // 12: cervane.v1.Account
-	(*Obligation)(nil),         // 13: cervane.v1.Obligation
-	(*SwapTerms)(nil),          // 14: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 15: cervane.v1.Leg
-	(*LegStatus)(nil),          // 16: cervane.v1.LegStatus
-	(LegState)(0),              // 17: cervane.v1.LegState
+	(ActorRole)(0),             // 0: cervane.v1.ActorRole
+	(HiddenParty)(0),           // 1: cervane.v1.HiddenParty
+	(ObligationAction)(0),      // 2: cervane.v1.ObligationAction
+	(ReleaseCause)(0),          // 3: cervane.v1.ReleaseCause
+	(EntryKind)(0),             // 4: cervane.v1.EntryKind
+	(*LedgerEventBatch)(nil),   // 5: cervane.v1.LedgerEventBatch
+	(*LedgerEvent)(nil),        // 6: cervane.v1.LedgerEvent
+	(*Actor)(nil),              // 7: cervane.v1.Actor
+	(*ObligationEvent)(nil),    // 8: cervane.v1.ObligationEvent
+	(*TransferEvent)(nil),      // 9: cervane.v1.TransferEvent
+	(*ObligationProgress)(nil), // 10: cervane.v1.ObligationProgress
+	(*LegEvent)(nil),           // 11: cervane.v1.LegEvent
+	(*StatementEntry)(nil),     // 12: cervane.v1.StatementEntry
+	(*Statement)(nil),          // 13: cervane.v1.Statement
+	(*ObligationPayment)(nil),  // 14: cervane.v1.ObligationPayment
+	(*Account)(nil),            // 15: cervane.v1.Account
+	(*Obligation)(nil),         // 16: cervane.v1.Obligation
+	(*SwapTerms)(nil),          // 17: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 18: cervane.v1.Leg
+	(*LegStatus)(nil),          // 19: cervane.v1.LegStatus
+	(LegState)(0),              // 20: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
-	4,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
-	5,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
-	6,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
-	8,  // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
-	12, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
-	0,  // 5: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	13, // 6: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	14, // 7: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	15, // 8: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	16, // 9: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	17, // 10: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
-	1,  // 11: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
-	7,  // 12: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
-	2,  // 13: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
-	9,  // 14: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
+	8,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
+	9,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
+	11, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
+	15, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
+	7,  // 5: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
+	0,  // 6: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
+	2,  // 7: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
+	16, // 8: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	1,  // 9: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	17, // 10: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	18, // 11: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	19, // 12: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	20, // 13: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	3,  // 14: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
+	10, // 15: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
+	1,  // 16: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	4,  // 17: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
+	12, // 18: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_events_proto_init() }
@@ -1259,8 +1530,8 @@ func file_cervane_v1_events_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_events_proto_rawDesc), len(file_cervane_v1_events_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   9,
+			NumEnums:      5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
