@@ -14,9 +14,10 @@ const (
 )
 
 var (
-	killLedgerLeader      = fault.Fault{Action: fault.ActionKill, Target: "ledger/1/leader"}
-	killCoordinatorLeader = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
-	killFinder            = fault.Fault{Action: fault.ActionKill, Target: "finder"}
+	killLedgerLeader       = fault.Fault{Action: fault.ActionKill, Target: "ledger/1/leader"}
+	killCoordinatorLeader  = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
+	pauseCoordinatorLeader = fault.Fault{Action: fault.ActionPause, Target: killCoordinatorLeader.Target}
+	killFinder             = fault.Fault{Action: fault.ActionKill, Target: "finder"}
 )
 
 // List returns every benchmark, with the given seed.
@@ -90,6 +91,11 @@ func listStressCases(tiered, sparse Load) []Benchmark {
 			Name: "failover", Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
 			Target: "no cycle delayed by more than 2 s", Load: failover,
 			execute: measureFaults(killLedgerLeader, killCoordinatorLeader, killFinder),
+		},
+		{
+			Name: "takeover", Summary: "A coordinator's leader killed, then paused, during the tiered case",
+			Target: "no cycle delayed by more than 2 s", Load: failover,
+			execute: measureFaults(killCoordinatorLeader, pauseCoordinatorLeader),
 		},
 	}
 }

@@ -23,7 +23,7 @@ func executeLagRecovery(ctx context.Context, s *session) error {
 		killLedgerLeader, killCoordinatorLeader,
 		{Action: fault.ActionKill, Target: fmt.Sprintf("ledger/%d/leader", s.Settings.LedgerCount)},
 		{Action: fault.ActionPause, Target: killLedgerLeader.Target},
-		{Action: fault.ActionPause, Target: killCoordinatorLeader.Target},
+		pauseCoordinatorLeader,
 	}
 	period := (s.load.Duration - injectedLag) / time.Duration(len(faults))
 	if period < minFaultPeriod {
