@@ -924,6 +924,8 @@ type MemberReport struct {
 	MedianWallTimeNs int64 `protobuf:"varint,16,opt,name=median_wall_time_ns,json=medianWallTimeNs,proto3" json:"median_wall_time_ns,omitempty"`
 	// Set in an answer: the members that the sender has not heard for their exclusion timeout, as in excluded_members.
 	AbsentMembers uint32 `protobuf:"varint,17,opt,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
+	// Set in a question by a follower that applies entries more slowly than they arrive: the leader briefly refuses new work.
+	RequestsThrottling bool `protobuf:"varint,18,opt,name=requests_throttling,json=requestsThrottling,proto3" json:"requests_throttling,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1077,6 +1079,13 @@ func (x *MemberReport) GetAbsentMembers() uint32 {
 		return x.AbsentMembers
 	}
 	return 0
+}
+
+func (x *MemberReport) GetRequestsThrottling() bool {
+	if x != nil {
+		return x.RequestsThrottling
+	}
+	return false
 }
 
 func (x *MemberReport) GetInitialSettings() *GroupSettings {
@@ -1627,7 +1636,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x12.\n" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
-	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xb7\x05\n" +
+	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xe8\x05\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1649,7 +1658,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x10excluded_members\x18\x0e \x01(\rR\x0fexcludedMembers\x12\x1b\n" +
 	"\tis_fenced\x18\x0f \x01(\bR\bisFenced\x12-\n" +
 	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12%\n" +
-	"\x0eabsent_members\x18\x11 \x01(\rR\rabsentMembers\x12D\n" +
+	"\x0eabsent_members\x18\x11 \x01(\rR\rabsentMembers\x12/\n" +
+	"\x13requests_throttling\x18\x12 \x01(\bR\x12requestsThrottling\x12D\n" +
 	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +

@@ -763,6 +763,18 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.RequestsThrottling {
+		i--
+		if m.RequestsThrottling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AbsentMembers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbsentMembers))
 		i--
@@ -1589,6 +1601,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.AbsentMembers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbsentMembers))
+	}
+	if m.RequestsThrottling {
+		n += 3
 	}
 	if m.InitialSettings != nil {
 		l = m.InitialSettings.SizeVT()
@@ -3794,6 +3809,26 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsThrottling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsThrottling = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialSettings", wireType)
