@@ -106,7 +106,7 @@ func (e *legEvent) hashTerms() fingerprint {
 	terms := e.Terms
 	digest := e.hashlock.addText(terms.SubmissionId).addNumber(uint64(terms.Attempt)).addNumber(uint64(terms.Amount)).
 		addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
-		addNumber(uint64(terms.LeaseUntilMs)).addFlag(terms.RefundGuard)
+		addNumber(uint64(terms.LeaseUntilMs)).addFlag(terms.RefundGuard).addNumber(uint64(terms.BusinessDate))
 	for _, ledger := range terms.Ledgers {
 		digest = digest.addNumber(uint64(ledger))
 	}

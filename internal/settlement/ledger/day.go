@@ -132,7 +132,7 @@ func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
 		}
 		// An ordinary payment has an ID and a stored request, so a restore can repeat it.
 		payment := &pb.PayObligationCommand{
-			RequestId: fmt.Sprintf("close-%d-%d-%d", l.cursor, target.sequence, target.settled),
+			RequestId: fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.sequence, target.settled),
 			Debtor:    debt.Debtor, Id: debt.ObligationId, Amount: amount, Operator: swap.CloseOperator,
 		}
 		kind := &pb.LedgerCommand_PayObligation{PayObligation: payment}

@@ -1,0 +1,199 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// DayReport counts what VerifyDays has checked.
+type DayReport struct {
+	DayCount     int    `json:"day_count"`
+	AccountCount uint64 `json:"account_count"`
+	EntryCount   uint64 `json:"entry_count"`
+	CycleCount   uint64 `json:"cycle_count"`
+}
+
+// closedLedger is what the next day of a ledger must continue.
+type closedLedger struct {
+	index    *archive.Index
+	balances map[string]int64
+}
+
+// dayVerifier checks consecutive days. Its sums are of seeded hashes times amounts, modulo 2^64.
+type dayVerifier struct {
+	source   archive.Source
+	seed     maphash.Seed
+	previous map[uint32]*closedLedger
+	// cycleSums is keyed by the hash of a cycle ID. A sum is 0 if each participant has received what it has paid.
+	cycleSums map[uint64]uint64
+	report    DayReport
+}
+
+// ledgerDay accumulates one ledger's day.
+type ledgerDay struct {
+	closedLedger
+	previous *closedLedger
+	// last is the latest part, and balance the balance after it.
+	last                    *pb.AccountStatement
+	balance, closingTotal   int64
+	entryCount, unpaidCount uint64
+	// mirrorSum is 0 if each entry and unpaid debt is also in its counterparty's statement.
+	mirrorSum uint64
+}
+
+// VerifyDays checks the closed days with dates, which are consecutive closes, and returns the first fault:
+//
+//   - Every block has the digest in its index, and every index that of the previous one.
+//   - An account opens with its previous closing balance, and its entries lead to its closing balance.
+//   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
+//   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
+func VerifyDays(ctx context.Context, source archive.Source, dates []string) (DayReport, error) {
+	v := &dayVerifier{source: source, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
+	for _, date := range dates {
+		if err := v.verifyDay(ctx, date); err != nil {
+			return v.report, fmt.Errorf("date=%s: %w", date, err)
+		}
+		v.report.DayCount++
+	}
+	return v.report, nil
+}
+
+func (v *dayVerifier) verifyDay(ctx context.Context, date string) error {
+	indexes, err := v.source.ReadIndexes(ctx, date)
+	if err != nil {
+		return err
+	}
+	if len(indexes) < len(v.previous) {
+		return fmt.Errorf("ledger_count=%d, expected at least the previous day's %d", len(indexes), len(v.previous))
+	}
+	v.cycleSums = map[uint64]uint64{}
+	for _, index := range indexes {
+		if err := v.verifyLedger(ctx, index); err != nil {
+			return fmt.Errorf("ledger=%d: %w", index.Ledger, err)
+		}
+	}
+	v.report.CycleCount += uint64(len(v.cycleSums))
+	for key, sum := range v.cycleSums {
+		if sum != 0 {
+			return fmt.Errorf("cycle_id=%s is not whole: a participant's payment and receipt differ",
+				v.findCycleID(ctx, date, key))
+		}
+	}
+	return nil
+}
+
+// findCycleID reads the day again, because a million IDs would fill the memory for nothing.
+func (v *dayVerifier) findCycleID(ctx context.Context, date string, key uint64) string {
+	for part := range v.source.IterateStatements(ctx, []string{date}, "") {
+		for _, entry := range part.GetEntries() {
+			if maphash.String(v.seed, entry.CycleId) == key {
+				return entry.CycleId
+			}
+		}
+	}
+	return "unknown"
+}
+
+func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) error {
+	day := &ledgerDay{closedLedger: closedLedger{index, map[string]int64{}}, previous: v.previous[index.Ledger]}
+	if previous := day.previous; previous != nil && !bytes.Equal(index.PreviousSha256, previous.index.SHA256[:]) {
+		return fmt.Errorf("it follows date=%q with sha256=%x, expected date=%s with sha256=%x",
+			index.PreviousDate, index.PreviousSha256, previous.index.Date, previous.index.SHA256)
+	}
+	for _, block := range index.FindBlocks("") {
+		parts, err := v.source.ReadBlock(ctx, block, "")
+		if err != nil {
+			return err
+		}
+		// A member's statement is found through these two names.
+		if entry := block.GetEntry(); len(parts) == 0 || parts[0].Participant != entry.FirstParticipant ||
+			parts[len(parts)-1].Participant != entry.LastParticipant {
+			return fmt.Errorf("block=%d does not range from %q to %q", block.Number, entry.FirstParticipant, entry.LastParticipant)
+		}
+		for _, part := range parts {
+			if err := v.verifyPart(day, part); err != nil {
+				return fmt.Errorf("participant=%q: %w", part.Participant, err)
+			}
+		}
+	}
+	v.previous[index.Ledger] = &day.closedLedger
+	v.report.AccountCount += uint64(len(day.balances))
+	v.report.EntryCount += day.entryCount
+	return day.checkTotals()
+}
+
+func (d *ledgerDay) checkTotals() error {
+	switch totals := d.index.Totals; {
+	case d.last.GetHasNextPart():
+		return fmt.Errorf("the statement of participant=%q lacks its last part", d.last.Participant)
+	case d.closingTotal != swap.Supply:
+		return fmt.Errorf("the closing balances sum to %d, expected the supply of %d", d.closingTotal, int64(swap.Supply))
+	case d.mirrorSum != 0:
+		return errors.New("an entry or unpaid debt differs between the statements of its two parties")
+	case d.entryCount != totals.GetEntryCount() || d.unpaidCount != totals.GetUnpaidCount():
+		return fmt.Errorf("entry_count=%d and unpaid_count=%d, expected the index's %d and %d",
+			d.entryCount, d.unpaidCount, totals.GetEntryCount(), totals.GetUnpaidCount())
+	}
+	return nil
+}
+
+func (d *ledgerDay) startPart(part *pb.AccountStatement) error {
+	last := d.last
+	if d.last = part; last.GetHasNextPart() {
+		if part.Participant != last.Participant || part.PartIndex != last.PartIndex+1 ||
+			part.OpeningBalance != last.OpeningBalance || part.ClosingBalance != last.ClosingBalance {
+			return fmt.Errorf("part_index=%d does not continue the statement of %q", part.PartIndex, last.Participant)
+		}
+		return nil
+	}
+	if part.Participant <= last.GetParticipant() || part.PartIndex != 0 {
+		return fmt.Errorf("part_index=%d follows the statement of %q", part.PartIndex, last.GetParticipant())
+	}
+	if d.previous != nil && part.OpeningBalance != d.previous.balances[part.Participant] {
+		return fmt.Errorf("opening_balance=%d, expected the closing_balance=%d of date=%s",
+			part.OpeningBalance, d.previous.balances[part.Participant], d.previous.index.Date)
+	}
+	d.balance, d.balances[part.Participant] = part.OpeningBalance, part.ClosingBalance
+	d.closingTotal += part.ClosingBalance
+	return nil
+}
+
+func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) error {
+	if err := day.startPart(part); err != nil {
+		return err
+	}
+	for _, entry := range part.Entries {
+		change := entry.BalanceChange
+		if day.balance += change; entry.Balance != day.balance || entry.Amount != max(change, -change) {
+			return fmt.Errorf("entry {%v} does not follow from balance=%d", entry, day.balance-change)
+		}
+		parties := [...]string{entry.Counterparty, part.Participant, entry.ObligationId, entry.CycleId, entry.RequestId}
+		if change < 0 {
+			parties[0], parties[1] = parties[1], parties[0]
+		}
+		day.mirrorSum += maphash.Comparable(v.seed, parties) * uint64(change)
+		if entry.CycleId != "" {
+			v.cycleSums[maphash.String(v.seed, entry.CycleId)] += maphash.String(v.seed, part.Participant) * uint64(change)
+		}
+	}
+	day.entryCount += uint64(len(part.Entries))
+	for _, debt := range part.Unpaid {
+		term := maphash.Comparable(v.seed, [...]string{debt.Debtor, debt.Creditor, debt.ObligationId}) * uint64(debt.Amount)
+		if debt.Debtor == part.Participant {
+			day.unpaidCount++
+			term = -term
+		}
+		day.mirrorSum += term
+	}
+	if !part.HasNextPart && day.balance != part.ClosingBalance {
+		return fmt.Errorf("the entries lead to balance=%d, but closing_balance=%d", day.balance, part.ClosingBalance)
+	}
+	return nil
+}

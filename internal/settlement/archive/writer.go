@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"crypto/sha256"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// blockBytes is the decoded size at which a block ends. A member's statement decodes one block of each ledger.
+	blockBytes = 128 << 10
+	// recordBytes of blocks are stored together, because each record costs its ledger one commit.
+	recordBytes = 1 << 20
+	// fieldAccounts is the field number in ArchiveBlock.
+	fieldAccounts = 1
+)
+
+// Writer encodes one ledger's day. Accounts are added in order of participant name.
+type Writer struct {
+	index *pb.ArchiveIndex
+	// storeRecord returns the cursor of the stored record.
+	storeRecord func(record []byte) (uint64, error)
+	// account is the current part, and accountBytes its approximate size.
+	account      *pb.AccountStatement
+	accountBytes int
+	// block holds the encoded parts that entry describes, and record the blocks in unstored.
+	block, record []byte
+	entry         *pb.ArchiveBlockEntry
+	unstored      []*pb.ArchiveLocation
+	err           error
+}
+
+// NewWriter returns a writer that adds the blocks to index.
+func NewWriter(index *pb.ArchiveIndex, storeRecord func(record []byte) (cursor uint64, err error)) *Writer {
+	index.FormatVersion = FormatVersion
+	return &Writer{index: index, storeRecord: storeRecord}
+}
+
+// StartAccount ends the previous account.
+func (w *Writer) StartAccount(participant string, openingBalance, closingBalance int64) {
+	if w.finishPart(); len(w.block) >= blockBytes {
+		w.finishBlock()
+	}
+	w.account = &pb.AccountStatement{
+		Participant: participant, OpeningBalance: openingBalance, ClosingBalance: closingBalance,
+	}
+}
+
+// AddEntry adds to the current account, and retains entry.
+func (w *Writer) AddEntry(entry *pb.StatementEntry) {
+	w.reserveBytes(entry.SizeVT())
+	w.account.Entries = append(w.account.Entries, entry)
+}
+
+// AddUnpaid follows the current account's entries, and retains debt.
+func (w *Writer) AddUnpaid(debt *pb.UnpaidDebt) {
+	w.reserveBytes(debt.SizeVT())
+	w.account.Unpaid = append(w.account.Unpaid, debt)
+}
+
+// reserveBytes continues the account in a new block if the current part fills one by itself.
+func (w *Writer) reserveBytes(size int) {
+	if full := w.account; w.accountBytes >= blockBytes {
+		full.HasNextPart = true
+		w.finishPart()
+		w.finishBlock()
+		w.StartAccount(full.Participant, full.OpeningBalance, full.ClosingBalance)
+		w.account.PartIndex = full.PartIndex + 1
+	}
+	w.accountBytes += size
+}
+
+func (w *Writer) finishPart() {
+	if w.account == nil {
+		return
+	}
+	if w.entry == nil {
+		w.entry = &pb.ArchiveBlockEntry{FirstParticipant: w.account.Participant}
+	}
+	w.entry.LastParticipant, w.entry.HasNextPart = w.account.Participant, w.account.HasNextPart
+	w.block, _ = pb.AppendField(w.block, fieldAccounts, w.account)
+	w.account, w.accountBytes = nil, 0
+}
+
+func (w *Writer) finishBlock() {
+	if w.entry == nil {
+		return
+	}
+	offset := len(w.record)
+	w.record = getEncoder().EncodeAll(w.block, w.record)
+	digest := sha256.Sum256(w.record[offset:])
+	w.entry.Sha256, w.entry.Location = digest[:], w.addLocation(offset)
+	w.index.Blocks, w.entry, w.block = append(w.index.Blocks, w.entry), nil, w.block[:0]
+	if len(w.record) >= recordBytes {
+		w.flushRecord()
+	}
+}
+
+func (w *Writer) addLocation(offset int) *pb.ArchiveLocation {
+	location := &pb.ArchiveLocation{Offset: uint32(offset), Size: uint32(len(w.record) - offset)}
+	w.unstored = append(w.unstored, location)
+	return location
+}
+
+func (w *Writer) flushRecord() {
+	var cursor uint64
+	if w.err == nil && len(w.record) > 0 {
+		cursor, w.err = w.storeRecord(w.record)
+	}
+	for _, location := range w.unstored {
+		location.Cursor = cursor
+	}
+	w.record, w.unstored = nil, nil
+}
+
+// FinishDay stores the remaining blocks and then the index. It returns the first error of any store.
+func (w *Writer) FinishDay() (location *pb.ArchiveLocation, indexDigest []byte, err error) {
+	w.finishPart()
+	w.finishBlock()
+	w.flushRecord()
+	w.record = pb.Encode(w.index)
+	digest, location := sha256.Sum256(w.record), w.addLocation(0)
+	w.flushRecord()
+	return location, digest[:], w.err
+}

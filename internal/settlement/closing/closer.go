@@ -1,0 +1,204 @@
+package closing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxConcurrentLedgers bounds the memory and the cores that a close takes from its gateway.
+	maxConcurrentLedgers = 2
+	// maxShardWaitMS after the cut-off, a day is fenced without its shards. It is twice the default first timeout.
+	maxShardWaitMS = 60_000
+)
+
+// Closer continues the closes that have begun, and begins the scheduled ones. It is not safe for concurrent use.
+type Closer struct {
+	environment Environment
+	// name is unique among the gateways.
+	name string
+	// Every day up to closedDate is known to be closed.
+	closedDate uint32
+}
+
+// NewCloser returns a closer, which does nothing until AdvanceCloses is called.
+func NewCloser(environment Environment, name string) *Closer {
+	return &Closer{environment: environment, name: name}
+}
+
+// GetClosedDate returns the last date that the closer has seen closed, or 0.
+func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
+
+// AdvanceCloses does what can be done without waiting, and reports whether a close is in progress.
+// It is called periodically, also after an error.
+func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.Error) {
+	calendar, err := ReadCalendar(ctx, c.environment, c.closedDate+1)
+	if err != nil {
+		return false, err
+	}
+	var unclosed []*pb.LedgerDay
+	var cutOffDate uint32
+	for _, date := range calendar.listDates() {
+		day := calendar.mergeDay(date)
+		if day.Phase == pb.DayClosed && len(unclosed) == 0 {
+			c.closedDate = max(c.closedDate, date)
+		} else if date > c.closedDate {
+			unclosed = append(unclosed, day)
+		}
+		if day.Phase >= pb.DayCutOff {
+			cutOffDate = date
+		}
+	}
+	for _, day := range unclosed {
+		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.
+		isFenced := calendar.States[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
+		if day.Phase < pb.DayCutOff || !isFenced && int(day.LedgerCount) < len(calendar.States) {
+			return true, c.cutOffDay(ctx, calendar, day)
+		}
+	}
+	if date := findScheduledDate(calendar.States[0], calendar.timeMS); date > calendar.getLastDate() {
+		return true, BeginClose(ctx, c.environment, date, calendar.States[0].Schedule.PayDue)
+	}
+	if cutOffDate == 0 {
+		return false, nil
+	}
+	// An added or restored group has missed the earlier closes.
+	err = cmp.Or(c.raiseBusinessDates(ctx, cutOffDate), c.retainHistories(ctx, calendar))
+	if len(unclosed) == 0 {
+		return false, err
+	}
+	return true, cmp.Or(c.finishDay(ctx, calendar, unclosed[0]), err)
+}
+
+func (c *Closer) forEachLedger(day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
+	if knownCount := len(c.environment.ListLedgers()); int(day.LedgerCount) > knownCount {
+		return newUnavailableError("date=%s covers %d ledgers, and this gateway knows %d",
+			swap.FormatDate(day.Date), day.LedgerCount, knownCount)
+	}
+	return forEachGroup(c.environment, int(day.LedgerCount), limit, run)
+}
+
+// advanceLedgers moves every ledger of day to phase. Ledger 1 must have decided the day's parameters.
+func (c *Closer) advanceLedgers(ctx context.Context, day *pb.LedgerDay, phase pb.DayPhase) *pb.Error {
+	return c.forEachLedger(day, int(day.LedgerCount), func(ledger uint32) *pb.Error {
+		_, err := advanceDay(ctx, c.environment, ledger, buildAdvance(day, phase))
+		return err
+	})
+}
+
+func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
+	return &pb.LedgerDay{
+		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount, CompleteFromMs: day.CompleteFromMs,
+	}
+}
+
+func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
+	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
+	if err == nil {
+		err = c.advanceLedgers(ctx, day, pb.DayBegun)
+	}
+	if err != nil {
+		return err
+	}
+	isCutOff := func(state *pb.DayState) bool { return state.FindDay(day.Date).GetPhase() >= pb.DayCutOff }
+	if day.PayDue && !slices.ContainsFunc(calendar.States, isCutOff) {
+		pay := func(ledger uint32) *pb.Error { return c.payDueDebts(ctx, ledger, day.Date) }
+		if err := c.forEachLedger(day, 2*maxConcurrentLedgers, pay); err != nil {
+			return err
+		}
+	}
+	// The shards are first, so that the next day's deposits seldom fund a cycle of this one. One that
+	// does not answer is told later, and does not keep the ledgers from their cut-off.
+	shardError := c.raiseBusinessDates(ctx, day.Date)
+	return cmp.Or(c.advanceLedgers(ctx, day, pb.DayCutOff), shardError)
+}
+
+func (c *Closer) forEachShard(ctx context.Context, date uint32, run func(int, *pb.ShardDayStatus) *pb.Error) *pb.Error {
+	query := &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_UndecidedUntilDate{UndecidedUntilDate: date}}
+	shardCount := c.environment.GetShardCount()
+	return forEachGroup(c.environment, shardCount, shardCount, func(shard uint32) *pb.Error {
+		result, err := c.environment.QueryShard(ctx, int(shard), query)
+		if err != nil {
+			return err
+		}
+		return run(int(shard), result.Day)
+	})
+}
+
+// raiseBusinessDates makes each shard date its new cycles after cutOffDate.
+func (c *Closer) raiseBusinessDates(ctx context.Context, cutOffDate uint32) *pb.Error {
+	return c.forEachShard(ctx, 0, func(shard int, status *pb.ShardDayStatus) *pb.Error {
+		if status.GetBusinessDate() > cutOffDate {
+			return nil
+		}
+		return c.environment.ExecuteOnShard(ctx, shard, &pb.CoordinatorRequest{BusinessDate: cutOffDate + 1})
+	})
+}
+
+func (c *Closer) retainHistories(ctx context.Context, calendar *Calendar) *pb.Error {
+	return forEachGroup(c.environment, len(calendar.States), 1, func(ledger uint32) (err *pb.Error) {
+		if !calendar.States[ledger-1].GetRetainsHistory() {
+			_, err = advanceDay(ctx, c.environment, ledger, &pb.LedgerDay{})
+		}
+		return err
+	})
+}
+
+// finishDay requires that calendar was read after the day's cut-off, and that the earlier days are closed.
+func (c *Closer) finishDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	if day.Phase < pb.DayFenced {
+		return c.fenceDay(ctx, calendar, day)
+	}
+	return c.forEachLedger(day, maxConcurrentLedgers, func(ledger uint32) *pb.Error {
+		state := calendar.States[ledger-1]
+		if state.FindDay(day.Date).GetPhase() == pb.DayClosed {
+			return nil
+		}
+		query := &pb.DayQuery{Kind: &pb.DayQuery_OpenLegsDate{OpenLegsDate: day.Date}}
+		result, err := queryDay(ctx, c.environment, ledger, query)
+		if err != nil || result.Day.GetHasOpenLegs() {
+			return err
+		}
+		lease := buildAdvance(day, pb.DayFenced)
+		lease.LeaseHolder = c.name
+		leased, err := advanceDay(ctx, c.environment, ledger, lease)
+		if err != nil || leased.LeaseHolder != c.name {
+			return err
+		}
+		return c.writeStatements(ctx, ledger, leased, state.FindPreviousDay(day.Date))
+	})
+}
+
+func (c *Closer) fenceDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	if first := calendar.States[0].FindDay(day.Date); first.GetPhase() < pb.DayFenced {
+		if calendar.timeMS < first.GetCutOffAtMs()+maxShardWaitMS {
+			if isWaiting, err := c.hasUndecidedCycles(ctx, day); isWaiting || err != nil {
+				return err
+			}
+		}
+		if calendar.States[0].FindPreviousDay(day.Date) == nil {
+			day.CompleteFromMs = max(day.CompleteFromMs, calendar.completeFromMS)
+		}
+	}
+	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayFenced))
+	if err != nil {
+		return err
+	}
+	return c.advanceLedgers(ctx, day, pb.DayFenced)
+}
+
+// hasUndecidedCycles reports whether a shard may still reserve a leg of day, or knows a ledger that day lacks.
+func (c *Closer) hasUndecidedCycles(ctx context.Context, day *pb.LedgerDay) (bool, *pb.Error) {
+	isUndecided := make([]bool, c.environment.GetShardCount())
+	err := c.forEachShard(ctx, day.Date, func(shard int, status *pb.ShardDayStatus) *pb.Error {
+		isUndecided[shard-1] = status.GetBusinessDate() <= day.Date || status.HasUndecidedCycles ||
+			status.LedgerCount > day.LedgerCount
+		return nil
+	})
+	return slices.Contains(isUndecided, true), err
+}

@@ -1,0 +1,195 @@
+// Package closing closes business days. It performs I/O only through an Environment.
+//
+// A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
+//
+//  1. Ledger 1 logs the date, and then every ledger does. The due debts are paid, if that was asked for.
+//  2. The shards date new cycles with the next day, and each ledger logs its cut-off.
+//  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
+//     of the day.
+//  4. Once a ledger has no open leg of the day, its statements are built from its journal, stored and sealed.
+//
+// A cycle is whole in one day because its date is in its terms, and step 4 follows its last change on each ledger.
+// That holds whatever the shards do; the wait in step 3 only keeps the fence from refusing cycles.
+package closing
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Environment connects a Closer to the groups, which are numbered from 1. A call returns a group's rejection as its
+// error, and fails if the group does not answer in time. Queries are linearizable.
+type Environment interface {
+	ListLedgers() []*pb.LedgerDescription
+	GetShardCount() int
+	QueryLedger(ctx context.Context, ledger uint32, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error)
+	ExecuteOnLedger(ctx context.Context, ledger uint32, command *pb.LedgerCommand) (*pb.LedgerResult, *pb.Error)
+	QueryShard(ctx context.Context, shard int, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error)
+	ExecuteOnShard(ctx context.Context, shard int, request *pb.CoordinatorRequest) *pb.Error
+	// RunConcurrently calls run for each index below taskCount, at most limit at once, and waits for all.
+	RunConcurrently(taskCount, limit int, run func(index int))
+}
+
+// forEachGroup calls run with the numbers from 1 to count, and returns the first error.
+func forEachGroup(environment Environment, count, limit int, run func(number uint32) *pb.Error) *pb.Error {
+	errs := make([]*pb.Error, count)
+	environment.RunConcurrently(count, limit, func(index int) { errs[index] = run(uint32(index + 1)) })
+	return cmp.Or(errs...)
+}
+
+func queryDay(
+	ctx context.Context, environment Environment, ledger uint32, query *pb.DayQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	return environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Day{Day: query}})
+}
+
+func newUnavailableError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
+}
+
+// Calendar is every ledger's record of the days from one date on, and of the day before them.
+type Calendar struct {
+	// States is indexed by ledger - 1.
+	States []*pb.DayState
+	// timeMS is the clock of ledger 1.
+	timeMS int64
+	// completeFromMS is the first timeout from which every ledger has all of a cycle's history.
+	completeFromMS int64
+	fromDate       uint32
+}
+
+// ReadCalendar needs every ledger.
+func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32) (*Calendar, *pb.Error) {
+	results := make([]*pb.LedgerQueryResult, len(environment.ListLedgers()))
+	query := &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: fromDate}}
+	err := forEachGroup(environment, len(results), len(results), func(ledger uint32) (err *pb.Error) {
+		results[ledger-1], err = queryDay(ctx, environment, ledger, query)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	calendar := &Calendar{timeMS: results[0].TimeMs, fromDate: fromDate}
+	for _, result := range results {
+		calendar.States = append(calendar.States, result.Day.GetState())
+		calendar.completeFromMS = max(calendar.completeFromMS, result.CompleteFromMs)
+	}
+	return calendar, nil
+}
+
+// listDates returns the dates that any ledger knows, in order. After a restore, the ledgers may know different ones.
+func (c *Calendar) listDates() (dates []uint32) {
+	for _, state := range c.States {
+		for _, day := range state.GetDays() {
+			dates = append(dates, day.Date)
+		}
+	}
+	slices.Sort(dates)
+	return slices.Compact(dates)
+}
+
+func (c *Calendar) getLastDate() (date uint32) {
+	for _, state := range c.States {
+		date = max(date, state.GetLastDay().GetDate())
+	}
+	return date
+}
+
+// mergeDay returns what all ledgers have in common for date: the earliest phase, and the close's parameters.
+func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
+	merged := &pb.LedgerDay{Date: date, Phase: pb.DayClosed}
+	for _, state := range c.States {
+		day := state.FindDay(date)
+		merged.PayDue = merged.PayDue || day.GetPayDue()
+		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
+		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
+	}
+	for index := range int(max(merged.LedgerCount, 1)) {
+		if index == len(c.States) {
+			merged.Phase = min(merged.Phase, pb.DayCutOff)
+			break
+		}
+		merged.Phase = min(merged.Phase, c.States[index].FindDay(date).GetPhase())
+	}
+	return merged
+}
+
+// ListDays describes the days from the calendar's first date on.
+func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
+	var previousDate uint32
+	for _, date := range c.listDates() {
+		if date >= c.fromDate {
+			days = append(days, c.describeDay(date, previousDate))
+		}
+		previousDate = date
+	}
+	return days
+}
+
+func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
+	merged := c.mergeDay(date)
+	described := &pb.BusinessDay{
+		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
+		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue,
+	}
+	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
+		day := state.FindDay(date)
+		described.Ledgers = append(described.Ledgers, &pb.BusinessDayLedger{
+			Ledger: uint32(index + 1), Phase: day.GetPhase(),
+			CutOffCursor: day.GetCutOffCursor(), CutOffAtMs: day.GetCutOffAtMs(),
+			Totals: day.GetSeal().GetTotals(), IndexSha256: hex.EncodeToString(day.GetSeal().GetIndexSha256()),
+		})
+	}
+	return described
+}
+
+// BeginClose logs the close of date, unless that has been done. A Closer does the rest.
+func BeginClose(ctx context.Context, environment Environment, date uint32, payDue bool) *pb.Error {
+	calendar, err := ReadCalendar(ctx, environment, date)
+	if err != nil {
+		return err
+	}
+	day := calendar.mergeDay(date)
+	if day.LedgerCount == 0 {
+		if err := calendar.checkNewDate(date); err != nil {
+			return err
+		}
+		begun := &pb.LedgerDay{Date: date, Phase: pb.DayBegun, PayDue: payDue, LedgerCount: uint32(len(calendar.States))}
+		if day, err = advanceDay(ctx, environment, 1, begun); err != nil {
+			return err
+		}
+	}
+	if day.PayDue != payDue {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+			"date=%s has been closed with pay_due=%t", swap.FormatDate(date), day.PayDue)
+	}
+	return nil
+}
+
+func (c *Calendar) checkNewDate(date uint32) *pb.Error {
+	// No date can follow a close, so a mistyped year must not pass. Tomorrow has begun in some time zones.
+	switch tomorrow, lastDate := uint32(c.timeMS/swap.DayMS)+1, c.getLastDate(); {
+	case date > tomorrow:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"date=%s, expected at most %s, which is tomorrow in UTC", swap.FormatDate(date), swap.FormatDate(tomorrow))
+	case date < lastDate:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"date=%s, expected a date after %s, the latest close", swap.FormatDate(date), swap.FormatDate(lastDate))
+	case lastDate != 0 && c.mergeDay(lastDate).Phase < pb.DayCutOff:
+		return newUnavailableError("the close of date=%s has yet to reach its cut-off", swap.FormatDate(lastDate))
+	}
+	return nil
+}
+
+// advanceDay returns the ledger's record of the day after the command.
+func advanceDay(
+	ctx context.Context, environment Environment, ledger uint32, day *pb.LedgerDay,
+) (*pb.LedgerDay, *pb.Error) {
+	result, err := environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(day))
+	return result.GetDay().GetDay(), err
+}

@@ -1,0 +1,182 @@
+package closing
+
+import (
+	"strings"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// issuerNumber is the account number of swap.Issuer.
+const issuerNumber = 0
+
+// movement is one payment of the day. It has no pointer, so millions cost the garbage collector nothing.
+type movement struct {
+	timeMS, amount int64
+	// The obligation's ID is at textOffset. It is followed by the request's ID, or by the hashlock if isLeg.
+	textOffset             int
+	payer, payee           uint32
+	idLength, sourceLength uint16
+	payerKind, payeeKind   uint8
+	isLeg                  bool
+}
+
+type obligationKey struct {
+	debtor uint32
+	id     string
+}
+
+// laterPayments sums what later days have paid of an obligation.
+type laterPayments struct {
+	amount int64
+	// closed is nil while the obligation is open.
+	closed   *journal.Obligation
+	creditor uint32
+}
+
+// dayCollector sorts a ledger's journal into the movements of one day and those of later days.
+type dayCollector struct {
+	// previous is nil for the ledger's first day.
+	day, previous *pb.LedgerDay
+	movements     []movement
+	texts         []byte
+	// changes and laterChanges are indexed by account number.
+	changes, laterChanges []int64
+	laterPayments         map[obligationKey]*laterPayments
+	paidCount             uint64
+	paidAmount            money.Total
+	// nextAfterCursor and nextFromMS are the fields of pb.DaySeal.
+	nextAfterCursor uint64
+	nextFromMS      int64
+
+	// lastCursor is that of the last batch that has been collected.
+	lastCursor uint64
+	reader     journal.Reader
+	leg        journal.Leg
+}
+
+func newDayCollector(day, previous *pb.LedgerDay, accountCount int) *dayCollector {
+	return &dayCollector{
+		day: day, previous: previous, lastCursor: previous.GetSeal().GetNextAfterCursor(),
+		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
+		laterPayments: map[obligationKey]*laterPayments{}, nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs,
+	}
+}
+
+func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
+	for c.reader.Reset(batch); c.reader.ReadRecord(); {
+		switch c.reader.Kind {
+		case journal.KindLeg:
+			if _, state := c.reader.PeekLeg(); state == pb.LegClaimed {
+				c.collectClaim(cursor)
+			}
+		case journal.KindTransfer:
+			c.collectTransfer(cursor)
+		case journal.KindObligation:
+			c.collectChange(cursor)
+		}
+	}
+	c.lastCursor = cursor
+	return c.reader.GetError()
+}
+
+// collectClaim dates a leg by its terms, and not by its position in the journal.
+func (c *dayCollector) collectClaim(cursor uint64) {
+	leg := &c.leg
+	c.reader.DecodeLeg(leg)
+	c.reader.CompleteLeg(leg)
+	date := leg.Terms.BusinessDate
+	isLater := date > c.day.Date
+	isEarlier := c.previous != nil && date <= c.previous.Date || leg.Terms.FirstTimeoutMS < c.day.CompleteFromMs
+	if isLater && cursor <= c.nextAfterCursor {
+		c.nextAfterCursor, c.nextFromMS = c.lastCursor, c.reader.TimeMS
+	}
+	paid := movement{
+		payer: leg.Payer, payee: leg.Payee, isLeg: true,
+		payerKind: uint8(pb.EntryKind_ENTRY_KIND_ESCROW_PAID), payeeKind: uint8(pb.EntryKind_ENTRY_KIND_RECEIPT),
+	}
+	if leg.SetOff {
+		paid.payerKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_PAID)
+	}
+	if !leg.IsCredited {
+		paid.payeeKind = uint8(pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED)
+	}
+	for index := range leg.Allocations {
+		allocation := &leg.Allocations[index]
+		switch paid.amount = allocation.Amount; {
+		case isLater:
+			c.addLaterMovement(paid, allocation.Obligation.ID)
+		case !isEarlier:
+			addMovement(c, paid, allocation.Obligation.ID, leg.Terms.Hashlock[:])
+		}
+		c.collectClosing(leg.Payer, leg.Payee, &allocation.Obligation)
+	}
+}
+
+func (c *dayCollector) collectTransfer(cursor uint64) {
+	var transfer journal.Transfer
+	c.reader.DecodeTransfer(&transfer)
+	kind := pb.EntryKind_ENTRY_KIND_TRANSFER
+	switch {
+	case transfer.ObligationID != "":
+		kind = pb.EntryKind_ENTRY_KIND_PAYMENT
+	case transfer.Payer == issuerNumber:
+		kind = pb.EntryKind_ENTRY_KIND_DEPOSIT
+	case transfer.Payee == issuerNumber:
+		kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL
+	}
+	paid := movement{
+		payer: transfer.Payer, payee: transfer.Payee, amount: transfer.Amount,
+		payerKind: uint8(kind), payeeKind: uint8(kind),
+	}
+	switch {
+	case cursor > c.day.CutOffCursor:
+		c.addLaterMovement(paid, transfer.ObligationID)
+	case cursor > c.previous.GetCutOffCursor():
+		addMovement(c, paid, transfer.ObligationID, transfer.RequestID)
+	}
+}
+
+func (c *dayCollector) collectChange(cursor uint64) {
+	var change journal.ObligationChange
+	c.reader.DecodeObligation(&change)
+	if change.Operator == swap.CloseOperator && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
+		c.paidCount++
+		c.paidAmount.Add(change.Paid)
+	}
+	c.collectClosing(change.Debtor, change.Creditor, &change.Obligation)
+}
+
+func addMovement[Text string | []byte](c *dayCollector, paid movement, obligationID string, source Text) {
+	paid.timeMS, paid.textOffset = c.reader.TimeMS, len(c.texts)
+	paid.idLength, paid.sourceLength = uint16(len(obligationID)), uint16(len(source))
+	c.texts = append(append(c.texts, obligationID...), source...)
+	c.movements = append(c.movements, paid)
+	c.changes[paid.payer] -= paid.amount
+	c.changes[paid.payee] += paid.amount
+}
+
+func (c *dayCollector) addLaterMovement(paid movement, obligationID string) {
+	c.laterChanges[paid.payer] -= paid.amount
+	c.laterChanges[paid.payee] += paid.amount
+	if obligationID == "" {
+		return
+	}
+	key := obligationKey{paid.payer, strings.Clone(obligationID)}
+	if c.laterPayments[key] == nil {
+		c.laterPayments[key] = &laterPayments{}
+	}
+	c.laterPayments[key].amount += paid.amount
+}
+
+// collectClosing keeps an obligation that a later day has paid, because the open state no longer has it.
+func (c *dayCollector) collectClosing(debtor, creditor uint32, obligation *journal.Obligation) {
+	if !obligation.IsClosed {
+		return
+	}
+	if later := c.laterPayments[obligationKey{debtor, obligation.ID}]; later != nil {
+		later.closed, later.creditor = new(*obligation), creditor
+	}
+}

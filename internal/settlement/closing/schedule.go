@@ -1,0 +1,74 @@
+package closing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+	_ "time/tzdata" // Every gateway must know the schedule's zone, whatever its machine has installed.
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const daysPerWeek = 7
+
+// timeOfDay is a parsed CloseSchedule.
+type timeOfDay struct {
+	hour, minute int
+	location     *time.Location
+}
+
+// ValidateSchedule accepts nil, which closes no date.
+func ValidateSchedule(schedule *pb.CloseSchedule) *pb.Error {
+	if schedule == nil {
+		return nil
+	}
+	_, err := parseSchedule(schedule)
+	return err
+}
+
+func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.Error) {
+	const codeInvalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if clock, err := time.Parse("15:04", schedule.Time); err == nil {
+		parsed.hour, parsed.minute = clock.Hour(), clock.Minute()
+	} else if schedule.Time == "24:00" {
+		parsed.hour = 24
+	}
+	// 00:00 would close a date as it begins.
+	if parsed.hour == 0 && parsed.minute == 0 {
+		return parsed, pb.NewError(codeInvalid, "time=%.16q, expected HH:MM from 00:01 to 24:00", schedule.Time)
+	}
+	var err error
+	if parsed.location, err = time.LoadLocation(schedule.TimeZone); err != nil || schedule.TimeZone == "Local" {
+		return parsed, pb.NewError(codeInvalid, "time_zone=%.64q, expected a name such as Europe/London", schedule.TimeZone)
+	}
+	isInvalid := func(weekday uint32) bool { return weekday < 1 || weekday > daysPerWeek }
+	if len(schedule.Weekdays) > daysPerWeek || slices.ContainsFunc(schedule.Weekdays, isInvalid) {
+		return parsed, pb.NewError(codeInvalid,
+			"weekdays=%.64s, expected up to 7 numbers from 1 for Monday to 7 for Sunday", fmt.Sprint(schedule.Weekdays))
+	}
+	return parsed, nil
+}
+
+// findScheduledDate returns the latest date whose cut-off has passed since the schedule was set, or 0.
+func findScheduledDate(state *pb.DayState, nowMS int64) uint32 {
+	schedule := state.GetSchedule()
+	if schedule == nil {
+		return 0
+	}
+	parsed, err := parseSchedule(schedule)
+	if err != nil {
+		return 0
+	}
+	for date := uint32(nowMS/swap.DayMS) + 1; ; date-- {
+		day := time.UnixMilli(int64(date) * swap.DayMS).UTC()
+		cutOff := time.Date(day.Year(), day.Month(), day.Day(), parsed.hour, parsed.minute, 0, 0, parsed.location)
+		weekday := uint32(day.Weekday()+daysPerWeek-1)%daysPerWeek + 1
+		switch {
+		case cutOff.UnixMilli() < state.ScheduleSetAtMs:
+			return 0
+		case cutOff.UnixMilli() <= nowMS && (len(schedule.Weekdays) == 0 || slices.Contains(schedule.Weekdays, weekday)):
+			return date
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package closing
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/money"
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// writeStatements builds, stores and seals one ledger's day, which has no open leg.
+//
+// A closing balance is the present one less the later days' movements. It owes nothing to the
+// previous day's statement, so their continuity is a check that the audit can make.
+func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previous *pb.LedgerDay) *pb.Error {
+	state, err := c.readOpenState(ctx, ledger)
+	if err != nil {
+		return err
+	}
+	collector := newDayCollector(day, previous, len(state.Accounts))
+	if err := c.collectJournal(ctx, ledger, state.Cursor, collector); err != nil {
+		return err
+	}
+	unpaid := collector.listUnpaidDebts(state)
+	description := c.environment.ListLedgers()[ledger-1]
+	index := &pb.ArchiveIndex{
+		Date: swap.FormatDate(day.Date), PreviousDate: swap.FormatDate(previous.GetDate()),
+		PreviousSha256: previous.GetSeal().GetIndexSha256(), Ledger: ledger, LedgerCount: day.LedgerCount,
+		Currency: description.Currency, DecimalPlaces: description.DecimalPlaces,
+		CutOffCursor: day.CutOffCursor, CutOffAtMs: day.CutOffAtMs, Totals: collector.buildTotals(unpaid),
+	}
+	writer := archive.NewWriter(index, func(record []byte) (uint64, error) {
+		store := &pb.DayCommand_StoreBlocks{StoreBlocks: &pb.StoreBlocksCommand{Date: day.Date, Record: record}}
+		var result *pb.LedgerResult
+		result, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: store}))
+		if err != nil {
+			return 0, err
+		}
+		return result.Day.GetRecordCursor(), nil
+	})
+	collector.writeAccounts(writer, state.Accounts, unpaid)
+	seal := &pb.DaySeal{
+		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor, NextFromMs: collector.nextFromMS,
+	}
+	// The writer's only error is that of the store, which is in err.
+	if seal.Index, seal.IndexSha256, _ = writer.FinishDay(); err != nil {
+		return err
+	}
+	_, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}}))
+	return err
+}
+
+func (c *Closer) collectJournal(ctx context.Context, ledger uint32, lastCursor uint64, collector *dayCollector) *pb.Error {
+	for {
+		page := &pb.JournalRange{AfterCursor: collector.lastCursor, LastCursor: lastCursor}
+		result, err := queryDay(ctx, c.environment, ledger, &pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: page}})
+		if err != nil || len(result.Day.GetBatches()) == 0 {
+			return err
+		}
+		for index, cursor := range result.Day.Cursors {
+			if err := collector.collectBatch(cursor, result.Day.Batches[index]); err != nil {
+				return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "cursor=%d of ledger=%d: %v", cursor, ledger, err)
+			}
+		}
+	}
+}
+
+// listUnpaidDebts returns, in posting order, what was due at the cut-off and is open or was paid by a later day.
+func (c *dayCollector) listUnpaidDebts(state *pb.LedgerQueryResult) (unpaid []*pb.UnpaidDebt) {
+	debts, laterAmounts := state.Obligations, map[[2]string]int64{}
+	for key, later := range c.laterPayments {
+		debtor := state.Accounts[key.debtor].Participant
+		laterAmounts[[2]string{debtor, key.id}] = later.amount
+		if closed := later.closed; closed != nil {
+			debts = append(debts, &pb.Obligation{
+				Debtor: debtor, Id: key.id, Creditor: state.Accounts[later.creditor].Participant, Sequence: closed.Sequence,
+				DueAtMs: closed.DueAtMS, Reference: closed.Reference, CounterpartyId: closed.CounterpartyID,
+			})
+		}
+	}
+	slices.SortFunc(debts, func(left, right *pb.Obligation) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	for _, debt := range debts {
+		if debt.Sequence <= c.day.PostedCount && debt.DueAtMs <= c.day.CutOffAtMs {
+			unpaid = append(unpaid, &pb.UnpaidDebt{
+				Debtor: debt.Debtor, ObligationId: debt.Id, Creditor: debt.Creditor,
+				Amount:    debt.Amount - debt.Settled + laterAmounts[[2]string{debt.Debtor, debt.Id}],
+				Reference: debt.Reference, CounterpartyId: debt.CounterpartyId,
+				IsHeld: debt.HeldByDebtor || debt.HeldByCreditor,
+			})
+		}
+	}
+	return unpaid
+}
+
+func (c *dayCollector) buildTotals(unpaid []*pb.UnpaidDebt) *pb.DayTotals {
+	var unpaidAmount money.Total
+	for _, debt := range unpaid {
+		unpaidAmount.Add(debt.Amount)
+	}
+	return &pb.DayTotals{
+		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount, PaidAmount: c.paidAmount.GetCapped(math.MaxInt64),
+		UnpaidCount: uint64(len(unpaid)), UnpaidAmount: unpaidAmount.GetCapped(math.MaxInt64),
+	}
+}
+
+// writeAccounts requires accounts in the order of their numbers.
+func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Account, unpaid []*pb.UnpaidDebt) {
+	movementIndexes, unpaidByName := make([][]int32, len(accounts)), map[string][]*pb.UnpaidDebt{}
+	for index := range c.movements {
+		for _, number := range [...]uint32{c.movements[index].payer, c.movements[index].payee} {
+			movementIndexes[number] = append(movementIndexes[number], int32(index))
+		}
+	}
+	for _, debt := range unpaid {
+		unpaidByName[debt.Debtor] = append(unpaidByName[debt.Debtor], debt)
+		unpaidByName[debt.Creditor] = append(unpaidByName[debt.Creditor], debt)
+	}
+	numbers := make([]uint32, len(accounts))
+	for number := range numbers {
+		numbers[number] = uint32(number)
+	}
+	slices.SortFunc(numbers, func(left, right uint32) int {
+		return cmp.Compare(accounts[left].Participant, accounts[right].Participant)
+	})
+	for _, number := range numbers {
+		account := accounts[number]
+		closingBalance := account.Balance + account.Escrowed - c.laterChanges[number]
+		balance := closingBalance - c.changes[number]
+		writer.StartAccount(account.Participant, balance, closingBalance)
+		for _, index := range movementIndexes[number] {
+			entry := c.buildEntry(&c.movements[index], number, accounts)
+			balance += entry.BalanceChange
+			entry.Balance = balance
+			writer.AddEntry(entry)
+		}
+		for _, debt := range unpaidByName[account.Participant] {
+			writer.AddUnpaid(debt)
+		}
+	}
+}
+
+func (c *dayCollector) buildEntry(paid *movement, owner uint32, accounts []*pb.Account) *pb.StatementEntry {
+	text := c.texts[paid.textOffset:][:paid.idLength+paid.sourceLength]
+	entry := &pb.StatementEntry{
+		TimeMs: paid.timeMS, Kind: pb.EntryKind(paid.payeeKind), Counterparty: accounts[paid.payer].Participant,
+		Amount: paid.amount, BalanceChange: paid.amount, ObligationId: string(text[:paid.idLength]),
+	}
+	if owner == paid.payer {
+		entry.Kind, entry.Counterparty = pb.EntryKind(paid.payerKind), accounts[paid.payee].Participant
+		entry.BalanceChange = -paid.amount
+	}
+	if source := text[paid.idLength:]; paid.isLeg {
+		entry.CycleId = hex.EncodeToString(source)
+	} else {
+		entry.RequestId = string(source)
+	}
+	return entry
+}
