@@ -57,20 +57,22 @@ type pipelineResult interface {
 
 // Pipeline sends items in batches on one stream, without waiting for results.
 // It resends an item, unchanged, after a retryable error or the loss of the
-// stream, until the client's RetryTimeout. Items are independent and may apply
+// stream, until the client's RetryTimeout. While a ledger is overloaded, its
+// items queue here, oldest first, for the same time. Items are independent and may apply
 // in any order: wait for an item's result before sending one that depends on it.
 // A Pipeline is safe for concurrent use.
 type Pipeline[Item pipelineItem, Result pipelineResult] struct {
-	openStream     func(context.Context) (*itemStream[Item, Result], error)
-	newFailure     func(*pb.Error) Result
+	openStream func(context.Context) (*itemStream[Item, Result], error)
+	newFailure func(*pb.Error) Result
+	// getLedger selects an item's overload queue.
+	getLedger      func(Item) uint32
+	maxInFlight    int
 	batchInterval  time.Duration
 	retryTimeout   time.Duration
 	reportOverload bool
-	// slots has one element for each item without a result.
-	slots  chan struct{}
-	wakeup chan struct{}
-	cancel context.CancelFunc
-	done   chan struct{}
+	wakeup         chan struct{}
+	cancel         context.CancelFunc
+	done           chan struct{}
 	// lastBatchAt belongs to the sending goroutine.
 	lastBatchAt time.Time
 
@@ -78,18 +80,27 @@ type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 	closed bool
 	queued []*pipelineEntry[Item, Result]
 	// delayed holds the entries that wait for the next retry.
-	delayed     []*pipelineEntry[Item, Result]
+	delayed        []*pipelineEntry[Item, Result]
+	overloadQueues map[uint32]*overloadQueue[Item, Result]
+	// activeCount is the number of items without a result.
 	activeCount int
-	// idle is closed when activeCount reaches zero.
-	idle chan struct{}
+	// idle is closed when activeCount reaches zero, and space, if not nil, when it falls.
+	idle, space chan struct{}
 }
 
 type pipelineEntry[Item, Result any] struct {
-	item                   Item
-	size                   int
-	handle                 func(Result)
-	backoff                time.Duration
-	retryAt, retryDeadline time.Time
+	item   Item
+	size   int
+	handle func(Result)
+	// retry is nil until the entry has failed or been held back.
+	retry *retryState[Item, Result]
+}
+
+type retryState[Item, Result any] struct {
+	backoff           time.Duration
+	retryAt, deadline time.Time
+	// releasedBy is set while the entry counts in the window of that queue.
+	releasedBy *overloadQueue[Item, Result]
 }
 
 // NewWriter starts a Writer. Close it after use.
@@ -97,7 +108,8 @@ func (c *Client) NewWriter(options PipelineOptions) *Writer {
 	open := adaptStream(c.WriteStream,
 		func(writes []*pb.Write) *pb.WriteBatchRequest { return &pb.WriteBatchRequest{Writes: writes} },
 		(*pb.WriteBatchResponse).GetResults)
-	return startPipeline(c, options, open, func(err *pb.Error) *pb.WriteResult { return &pb.WriteResult{Error: err} })
+	newFailure := func(err *pb.Error) *pb.WriteResult { return &pb.WriteResult{Error: err} }
+	return startPipeline(c, options, open, newFailure, getWriteLedger)
 }
 
 // NewSubmitter starts a Submitter. Close it after use.
@@ -107,12 +119,14 @@ func (c *Client) NewSubmitter(options PipelineOptions) *Submitter {
 			return &pb.SubmitCyclesRequest{Submissions: submissions}
 		},
 		(*pb.SubmitCyclesResponse).GetResults)
-	return startPipeline(c, options, open, func(err *pb.Error) *pb.SubmitResult { return &pb.SubmitResult{Error: err} })
+	newFailure := func(err *pb.Error) *pb.SubmitResult { return &pb.SubmitResult{Error: err} }
+	return startPipeline(c, options, open, newFailure, func(*pb.CycleSubmission) uint32 { return 0 })
 }
 
 func startPipeline[Item pipelineItem, Result pipelineResult](
 	c *Client, options PipelineOptions,
 	openStream func(context.Context) (*itemStream[Item, Result], error), newFailure func(*pb.Error) Result,
+	getLedger func(Item) uint32,
 ) *Pipeline[Item, Result] {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Pipeline[Item, Result]{
@@ -121,7 +135,9 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 		batchInterval:  cmp.Or(options.BatchInterval, defaultBatchInterval),
 		retryTimeout:   c.retryTimeout,
 		reportOverload: options.ReportOverload,
-		slots:          make(chan struct{}, cmp.Or(max(options.MaxInFlight, 0), defaultMaxInFlight)),
+		getLedger:      getLedger,
+		maxInFlight:    cmp.Or(max(options.MaxInFlight, 0), defaultMaxInFlight),
+		overloadQueues: map[uint32]*overloadQueue[Item, Result]{},
 		wakeup:         make(chan struct{}, 1),
 		cancel:         cancel,
 		done:           make(chan struct{}),
@@ -140,19 +156,14 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
 			"item has size=%d bytes, expected at most %d", entry.size, pipelineBatchBytes)
 	}
-	select {
-	case p.slots <- struct{}{}:
-	default:
-		select {
-		case p.slots <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for !p.closed && p.activeCount >= p.maxInFlight {
+		if err := p.waitForSpaceLocked(ctx); err != nil {
+			return err
+		}
+	}
 	if p.closed {
-		<-p.slots
 		return ErrClosed
 	}
 	if p.activeCount++; p.activeCount == 1 {
@@ -162,6 +173,22 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 		p.wakeSender()
 	}
 	return nil
+}
+
+// waitForSpaceLocked releases the mutex while it waits.
+func (p *Pipeline[Item, Result]) waitForSpaceLocked(ctx context.Context) error {
+	if p.space == nil {
+		p.space = make(chan struct{})
+	}
+	space := p.space
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	select {
+	case <-space:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Flush waits until no item is without a result.
@@ -205,54 +232,102 @@ func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelin
 	defer p.mutex.Unlock()
 	if !dueAt.IsZero() {
 		p.delayed = slices.DeleteFunc(p.delayed, func(entry *pipelineEntry[Item, Result]) bool {
-			isDue := !entry.retryAt.After(dueAt)
+			isDue := !entry.retry.retryAt.After(dueAt)
 			if isDue {
 				entries = append(entries, entry)
 			}
 			return isDue
 		})
 	}
-	entries, p.queued = append(entries, p.queued...), nil
-	return entries
+	queued := p.queued
+	p.queued = make([]*pipelineEntry[Item, Result], 0, min(2*len(queued), pipelineBatchItems))
+	if len(p.overloadQueues) > 0 {
+		queued = p.limitEntriesLocked(queued)
+	}
+	return append(entries, queued...)
 }
 
-// scheduleRetry reports whether an entry that failed with err is sent again.
-func (e *pipelineEntry[Item, Result]) scheduleRetry(err *pb.Error, now time.Time, retryTimeout time.Duration) bool {
-	if !err.GetRetryable() {
-		return false
+// abandonEntries gives every entry that has no result UNAVAILABLE. No stream may be open.
+func (p *Pipeline[Item, Result]) abandonEntries() {
+	p.mutex.Lock()
+	entries := p.delayed
+	for _, queue := range p.overloadQueues {
+		entries = slices.Concat(entries, queue.refused, queue.held)
 	}
-	if e.retryDeadline.IsZero() {
-		e.retryDeadline = now.Add(retryTimeout)
-	}
-	// Resending at a fixed rate would multiply the load that caused a refusal.
-	if err.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
-		e.backoff = min(max(2*e.backoff, itemRetryInterval), maxItemBackoff)
-		e.retryAt = now.Add(e.backoff)
-	}
-	return now.Before(e.retryDeadline)
+	entries = append(entries, p.queued...)
+	p.mutex.Unlock()
+	err := pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the pipeline was closed before the result arrived")
+	p.deliverFailures(entries, err)
 }
 
-// completeEntries delivers each entry's result, or schedules its retry.
-func (p *Pipeline[Item, Result]) completeEntries(entries []*pipelineEntry[Item, Result], getResult func(index int) Result) {
-	now := time.Now()
-	var retries []*pipelineEntry[Item, Result]
-	for index, entry := range entries {
-		result := getResult(index)
-		isShed := p.reportOverload && entry.retryDeadline.IsZero() && result.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
-		if !isShed && entry.scheduleRetry(result.GetError(), now, p.retryTimeout) {
-			retries = append(retries, entry)
-			continue
-		}
-		<-p.slots
-		entry.handle(result)
+// deliverFailures makes err the final result of entries.
+func (p *Pipeline[Item, Result]) deliverFailures(entries []*pipelineEntry[Item, Result], err *pb.Error) {
+	for _, entry := range entries {
+		entry.handle(p.newFailure(err))
 	}
+	p.countResults(len(entries))
+}
+
+func (p *Pipeline[Item, Result]) countResults(resultCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.delayed = append(p.delayed, retries...)
-	if p.activeCount -= len(entries) - len(retries); p.activeCount == 0 && p.idle != nil {
+	if p.activeCount -= resultCount; p.activeCount == 0 && p.idle != nil {
 		close(p.idle)
 		p.idle = nil
 	}
+	if p.space != nil {
+		close(p.space)
+		p.space = nil
+	}
+}
+
+// scheduleRetry reports whether an entry that ended with err is sent again.
+func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Item, Result], err *pb.Error, now time.Time) bool {
+	isOverloaded := err.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
+	if entry.retry == nil {
+		if !err.GetRetryable() || isOverloaded && p.reportOverload {
+			return false
+		}
+		entry.retry = &retryState[Item, Result]{deadline: now.Add(p.retryTimeout)}
+	}
+	retry := entry.retry
+	var expired []*pipelineEntry[Item, Result]
+	isRetried := err.GetRetryable() && now.Before(retry.deadline)
+	p.mutex.Lock()
+	if retry.releasedBy != nil {
+		retry.releasedBy.countResult(err)
+		retry.releasedBy = nil
+		p.wakeSender()
+	}
+	if isOverloaded {
+		expired = p.handleRefusalLocked(entry, isRetried, now)
+	} else if isRetried {
+		// Resending at a fixed rate would multiply the load that caused a refusal.
+		if err.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			retry.backoff = min(max(2*retry.backoff, itemRetryInterval), maxItemBackoff)
+			retry.retryAt = now.Add(retry.backoff)
+		}
+		p.delayed = append(p.delayed, entry)
+	}
+	p.mutex.Unlock()
+	if len(expired) > 0 {
+		p.deliverFailures(expired, err)
+	}
+	return isRetried
+}
+
+// completeEntries delivers each entry's result, or schedules its retry.
+func (p *Pipeline[Item, Result]) completeEntries(
+	entries []*pipelineEntry[Item, Result], getResult func(index int) Result,
+) {
+	now, resultCount := time.Now(), 0
+	for index, entry := range entries {
+		if result := getResult(index); !p.scheduleRetry(entry, result.GetError(), now) {
+			entry.handle(result)
+			resultCount++
+		}
+	}
+	p.countResults(resultCount)
 }
 
 func (p *Pipeline[Item, Result]) failEntries(entries []*pipelineEntry[Item, Result], err *pb.Error) {

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // itemStream is a bidirectional stream of items and their results.
@@ -45,11 +43,55 @@ func adaptStream[Item, Result, Request, Response any](
 	}
 }
 
+// sentBlockSize entries share one map entry.
+const sentBlockSize = 128
+
 // sentEntries holds the entries of one stream that have no result, by their index in the stream.
 type sentEntries[Item, Result any] struct {
-	mutex     sync.Mutex
-	entries   map[uint64]*pipelineEntry[Item, Result]
+	mutex sync.Mutex
+	// blocks is keyed by index / sentBlockSize.
+	blocks    map[uint64]*sentBlock[Item, Result]
 	nextIndex uint64
+}
+
+type sentBlock[Item, Result any] struct {
+	entries       [sentBlockSize]*pipelineEntry[Item, Result]
+	answeredCount int
+}
+
+func (s *sentEntries[Item, Result]) addEntries(entries []*pipelineEntry[Item, Result]) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(entries) > 0 {
+		key, offset := s.nextIndex/sentBlockSize, s.nextIndex%sentBlockSize
+		if offset == 0 {
+			s.blocks[key] = &sentBlock[Item, Result]{}
+		}
+		count := copy(s.blocks[key].entries[offset:], entries)
+		entries, s.nextIndex = entries[count:], s.nextIndex+uint64(count)
+	}
+}
+
+// takeEntryLocked returns nil unless the item at index is in flight.
+func (s *sentEntries[Item, Result]) takeEntryLocked(index uint64) *pipelineEntry[Item, Result] {
+	block := s.blocks[index/sentBlockSize]
+	if block == nil || block.entries[index%sentBlockSize] == nil {
+		return nil
+	}
+	entry := block.entries[index%sentBlockSize]
+	block.entries[index%sentBlockSize] = nil
+	if block.answeredCount++; block.answeredCount == sentBlockSize {
+		delete(s.blocks, index/sentBlockSize)
+	}
+	return entry
+}
+
+// listEntries returns the entries in the order in which they were sent. The stream must have ended.
+func (s *sentEntries[Item, Result]) listEntries() (entries []*pipelineEntry[Item, Result]) {
+	for _, key := range slices.Sorted(maps.Keys(s.blocks)) {
+		entries = append(entries, s.blocks[key].entries[:]...)
+	}
+	return slices.DeleteFunc(entries, func(entry *pipelineEntry[Item, Result]) bool { return entry == nil })
 }
 
 // runStreams opens a stream whenever there is work and none is open.
@@ -63,11 +105,7 @@ func (p *Pipeline[Item, Result]) runStreams(ctx context.Context) {
 			time.Sleep(minRetryDelay)
 		}
 	}
-	entries := p.takeQueued(time.Now().Add(maxItemBackoff))
-	for _, entry := range entries {
-		entry.retryDeadline = time.Now()
-	}
-	p.failEntries(entries, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the pipeline was closed before the result arrived"))
+	p.abandonEntries()
 }
 
 // waitForEntries returns the next entries to send, or nil when ctx ends.
@@ -93,7 +131,7 @@ func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipel
 		p.failEntries(entries, classifyError(err))
 		return
 	}
-	sent := &sentEntries[Item, Result]{entries: map[uint64]*pipelineEntry[Item, Result]{}}
+	sent := &sentEntries[Item, Result]{blocks: map[uint64]*sentBlock[Item, Result]{}}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { cancel(p.receiveResults(stream, sent)) })
 	for {
@@ -111,20 +149,11 @@ func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipel
 	_ = stream.closeRequest()
 	receiver.Wait()
 	_ = stream.closeResponse()
-	var unanswered []*pipelineEntry[Item, Result]
-	for _, index := range slices.Sorted(maps.Keys(sent.entries)) {
-		unanswered = append(unanswered, sent.entries[index])
-	}
-	p.failEntries(unanswered, classifyError(context.Cause(ctx)))
+	p.failEntries(sent.listEntries(), classifyError(context.Cause(ctx)))
 }
 
 func sendEntries[Item, Result any](stream *itemStream[Item, Result], sent *sentEntries[Item, Result], entries []*pipelineEntry[Item, Result]) error {
-	sent.mutex.Lock()
-	for _, entry := range entries {
-		sent.entries[sent.nextIndex] = entry
-		sent.nextIndex++
-	}
-	sent.mutex.Unlock()
+	sent.addEntries(entries)
 	items, size := make([]Item, 0, min(len(entries), pipelineBatchItems)), 0
 	for index, entry := range entries {
 		items, size = append(items, entry.item), size+entry.size
@@ -149,12 +178,11 @@ func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Item, Result]
 		answered = answered[:0]
 		sent.mutex.Lock()
 		for _, result := range results {
-			entry, found := sent.entries[result.GetIndex()]
-			if !found {
+			entry := sent.takeEntryLocked(result.GetIndex())
+			if entry == nil {
 				err = fmt.Errorf("the gateway sent a result for index=%d, which is not in flight", result.GetIndex())
 				break
 			}
-			delete(sent.entries, result.GetIndex())
 			answered = append(answered, entry)
 		}
 		sent.mutex.Unlock()

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// overloadPause follows a refusal. A ledger refuses with at least 250 ms of work queued, so it does not run dry.
+	overloadPause = 50 * time.Millisecond
+	// initialWindow carries 80,000 items/s at a round trip of 100 ms.
+	initialWindow = 8192
+	minWindow     = 128
+)
+
+// overloadQueue holds the items of one ledger, or all submissions, from a refusal with OVERLOADED until it is
+// empty. It releases the oldest first, within a window that halves on a refusal and grows with each other
+// result. A backoff for each item would let new items take the capacity; see journal/stream-scaling.md.
+type overloadQueue[Item, Result any] struct {
+	// refused entries have been sent before. held ones have not, and their deadlines ascend.
+	refused, held []*pipelineEntry[Item, Result]
+	// inFlightCount is the number of released entries without a result.
+	window, inFlightCount int
+	resumeAt              time.Time
+}
+
+// countResult takes the result of an entry that the queue has released.
+func (q *overloadQueue[Item, Result]) countResult(err *pb.Error) {
+	if q.inFlightCount--; !err.GetRetryable() {
+		q.window++
+	}
+}
+
+// releaseEntries moves up to limit entries to the end of released.
+func (q *overloadQueue[Item, Result]) releaseEntries(
+	released []*pipelineEntry[Item, Result], limit int,
+) []*pipelineEntry[Item, Result] {
+	for _, list := range [...]*[]*pipelineEntry[Item, Result]{&q.refused, &q.held} {
+		count := min(max(limit, 0), len(*list))
+		for _, entry := range (*list)[:count] {
+			entry.retry.releasedBy = q
+		}
+		released, *list = append(released, (*list)[:count]...), (*list)[count:]
+		q.inFlightCount, limit = q.inFlightCount+count, limit-count
+	}
+	return released
+}
+
+// takeExpired removes the held entries whose retry deadline has passed.
+func (q *overloadQueue[Item, Result]) takeExpired(now time.Time) (expired []*pipelineEntry[Item, Result]) {
+	count := 0
+	for count < len(q.held) && !now.Before(q.held[count].retry.deadline) {
+		count++
+	}
+	expired, q.held = q.held[:count:count], q.held[count:]
+	return expired
+}
+
+// handleRefusalLocked pauses the ledger of entry, and returns the held entries that have expired.
+func (p *Pipeline[Item, Result]) handleRefusalLocked(
+	entry *pipelineEntry[Item, Result], isRetried bool, now time.Time,
+) []*pipelineEntry[Item, Result] {
+	ledger := p.getLedger(entry.item)
+	queue := p.overloadQueues[ledger]
+	if queue == nil {
+		queue = &overloadQueue[Item, Result]{window: 2 * initialWindow}
+		p.overloadQueues[ledger] = queue
+	}
+	if isRetried {
+		queue.refused = append(queue.refused, entry)
+	}
+	if !now.Before(queue.resumeAt) {
+		queue.window, queue.resumeAt = max(queue.window/2, minWindow), now.Add(overloadPause)
+		time.AfterFunc(overloadPause, p.wakeSender)
+	}
+	return queue.takeExpired(now)
+}
+
+// limitEntriesLocked returns the entries to send now: what the overload queues
+// release, and those of newEntries that need not wait in one.
+func (p *Pipeline[Item, Result]) limitEntriesLocked(
+	newEntries []*pipelineEntry[Item, Result],
+) (entries []*pipelineEntry[Item, Result]) {
+	now := time.Now()
+	for _, entry := range newEntries {
+		if queue := p.overloadQueues[p.getLedger(entry.item)]; queue == nil || p.reportOverload {
+			entries = append(entries, entry)
+		} else {
+			entry.retry = &retryState[Item, Result]{deadline: now.Add(p.retryTimeout)}
+			queue.held = append(queue.held, entry)
+		}
+	}
+	for ledger, queue := range p.overloadQueues {
+		if !now.Before(queue.resumeAt) {
+			entries = queue.releaseEntries(entries, queue.window-queue.inFlightCount)
+		}
+		if len(queue.refused)+len(queue.held) == 0 {
+			delete(p.overloadQueues, ledger)
+		}
+	}
+	return entries
+}
+
+// getWriteLedger returns 0 for a write without a kind.
+func getWriteLedger(write *pb.Write) uint32 {
+	if post := write.GetPost(); post != nil {
+		return post.Ledger
+	}
+	return max(write.GetAmend().GetLedger(), write.GetCancel().GetLedger(), write.GetPay().GetLedger(),
+		write.GetHold().GetLedger(), write.GetTransfer().GetLedger(), write.GetDeposit().GetLedger(),
+		write.GetWithdraw().GetLedger())
+}

@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/client"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
+)
+
+// overloadedGateway refuses the posts to ledger 1 while isOverloaded is set.
+type overloadedGateway struct {
+	cervanev1connect.UnimplementedClearingServiceHandler
+	isOverloaded atomic.Bool
+}
+
+func (g *overloadedGateway) WriteStream(
+	_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
+) error {
+	for index := uint64(0); ; {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		response, isOverloaded := &pb.WriteBatchResponse{}, g.isOverloaded.Load()
+		for _, write := range request.Writes {
+			result := &pb.WriteResult{Index: index}
+			if index++; isOverloaded && write.GetPost().Ledger == 1 {
+				result.Error = pb.NewError(codeOverloaded, "ledger=1 is overloaded")
+			}
+			response.Results = append(response.Results, result)
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+// overloadFixture has a writer whose ledger 1 has refused its first posts.
+type overloadFixture struct {
+	t       *testing.T
+	gateway overloadedGateway
+	writer  *client.Writer
+	// These describe ledger 1's posts, which are numbered from 0.
+	sentCount       int
+	answeredNumbers []int
+	codeCounts      map[pb.ErrorCode]int
+}
+
+func newOverloadFixture(t *testing.T, retryTimeout time.Duration) *overloadFixture {
+	f := &overloadFixture{t: t, codeCounts: map[pb.ErrorCode]int{}}
+	f.gateway.isOverloaded.Store(true)
+	_, config := startServer(t, &f.gateway)
+	config.RetryTimeout = retryTimeout
+	f.writer = newClient(t, config).NewWriter(client.PipelineOptions{})
+	t.Cleanup(f.writer.Close)
+	f.sendPosts(100)
+	f.waitForOtherLedger()
+	return f
+}
+
+func (f *overloadFixture) sendPost(ledger uint32, handle func(*pb.WriteResult)) {
+	post := &pb.PostObligationRequest{Ledger: ledger, Id: strconv.Itoa(f.sentCount)}
+	if err := f.writer.Send(f.t.Context(), &pb.Write{Kind: &pb.Write_Post{Post: post}}, handle); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *overloadFixture) sendPosts(count int) {
+	for range count {
+		number := f.sentCount
+		f.sendPost(1, func(result *pb.WriteResult) {
+			f.answeredNumbers = append(f.answeredNumbers, number)
+			f.codeCounts[result.Error.GetCode()]++
+		})
+		f.sentCount++
+	}
+}
+
+// waitForOtherLedger returns when a post to ledger 2 has its result, and so has every post that was sent before it.
+func (f *overloadFixture) waitForOtherLedger() {
+	answered := make(chan struct{})
+	f.sendPost(2, func(*pb.WriteResult) { close(answered) })
+	<-answered
+}
+
+func (f *overloadFixture) flushWriter() {
+	if err := f.writer.Flush(f.t.Context()); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func TestRefusedWritesPrecedeNewOnes(t *testing.T) {
+	f := newOverloadFixture(t, time.Minute)
+	f.gateway.isOverloaded.Store(false)
+	f.sendPosts(20_000)
+	f.flushWriter()
+	if f.codeCounts[codeOK] != f.sentCount || slices.Max(f.answeredNumbers[:100]) != 99 {
+		t.Errorf("code_counts=%v and the first results are those of %v, expected %d successes, from the refused posts on",
+			f.codeCounts, f.answeredNumbers[:100], f.sentCount)
+	}
+}
+
+func TestHeldWritesEndAtTheRetryTimeout(t *testing.T) {
+	f := newOverloadFixture(t, 300*time.Millisecond)
+	f.sendPosts(20_000)
+	f.flushWriter()
+	if f.codeCounts[codeOverloaded] != f.sentCount {
+		t.Errorf("code_counts=%v, expected %d with code=%s", f.codeCounts, f.sentCount, codeOverloaded)
+	}
+}
+
+func TestHeldWritesDelayNoOtherLedgerAndAreAnsweredAtClose(t *testing.T) {
+	f := newOverloadFixture(t, time.Hour)
+	f.sendPosts(20_000)
+	f.waitForOtherLedger()
+	f.writer.Close()
+	if f.codeCounts[codeUnavailable] != f.sentCount {
+		t.Errorf("code_counts=%v, expected %d with code=%s", f.codeCounts, f.sentCount, codeUnavailable)
+	}
+}
