@@ -82,7 +82,8 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	flags.BoolVar(&load.Submit, "submit", load.Submit, "submit ready-made cycles instead of running a finder")
 	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency, "submitted cycles in flight; 0 submits at --rate in an open loop")
 	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize, "distinct chains that the submitted cycles pay in instalments")
-	flags.BoolVar(&load.DeferAudit, "defer-audit", false, "with --submit, read the ledgers' events after the traffic, to spare the client's CPU")
+	flags.BoolVar(&load.DeferAudit, "defer-audit", false,
+		"audit every event after the traffic instead of during it, to spare the CPU")
 	flags.Float64Var(&load.ReadsPerSecond, "reads", load.ReadsPerSecond,
 		"look-ups, statements and lists per second, of each kind")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")

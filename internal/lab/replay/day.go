@@ -38,10 +38,9 @@ type Day struct {
 	Concurrency int
 	SubmitFrom  time.Duration
 
-	// DeferAudit makes a run with a Pool read the ledgers' events after the traffic
-	// instead of during it, which frees most of the client's CPU. It is off because the
-	// cluster then serves no event stream while it is measured, and the audit holds every
-	// outcome in memory. Turn it on if the client is the bottleneck; see journal/load-generator.md.
+	// DeferAudit runs the audit after the traffic instead of during it, which frees most of the runner's
+	// CPU and half of the gateway's. It is off because the cluster then serves no ledger's events while it
+	// is measured. Turn it on if the runner competes for cores; see journal/deferred-audit.md.
 	DeferAudit bool
 
 	// IsFundingScarce adds the latency from the event that made a cycle fundable to the report.

@@ -114,13 +114,18 @@ func (r *recorder) updateSecond(update func(second *Second, nowMS int64)) {
 		return
 	}
 	nowMS := time.Since(r.startTime).Milliseconds()
-	for len(r.series) <= int(nowMS/1000) {
+	update(r.extendSeriesLocked(nowMS), nowMS)
+}
+
+// extendSeriesLocked returns the second of atMS.
+func (r *recorder) extendSeriesLocked(atMS int64) *Second {
+	for len(r.series) <= int(atMS/1000) {
 		r.series[len(r.series)-1].Latency = r.secondLatency.summarizeLatency()
 		r.secondLatency.histogram.Reset()
 		r.secondLatency.maxMS = 0
 		r.series = append(r.series, Second{Second: len(r.series)})
 	}
-	update(&r.series[len(r.series)-1], nowMS)
+	return &r.series[atMS/1000]
 }
 
 // recordCounts counts a batch of events whose time, on this process's clock, is timeMS.
@@ -129,16 +134,29 @@ func (r *recorder) recordCounts(ledger uint32, timeMS int64, added audit.Counts)
 		lagMS := r.startMS.Load() + nowMS - timeMS
 		r.eventLag.addDuration(lagMS)
 		second.EventLagMS = max(second.EventLagMS, lagMS)
-		second.ObligationsPosted += added.PostedObligations
-		second.ObligationsDischarged += added.DischargedObligations
-		if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.
-			r.valuePosted[ledger-1].Add(added.ValuePosted)
-			r.valueCleared[ledger-1].Add(added.ValueCleared)
-		}
-		if added.PostedObligations+added.ClaimedLegs > 0 {
-			r.activeUntilMS = nowMS
-		}
+		r.addCountsLocked(second, nowMS, ledger, added)
 	})
+}
+
+// recordPastCounts is recordCounts after the traffic. It counts the batch in the second of timeMS.
+func (r *recorder) recordPastCounts(ledger uint32, timeMS int64, added audit.Counts) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if atMS := timeMS - r.startMS.Load(); atMS >= 0 {
+		r.addCountsLocked(r.extendSeriesLocked(atMS), atMS, ledger, added)
+	}
+}
+
+func (r *recorder) addCountsLocked(second *Second, atMS int64, ledger uint32, added audit.Counts) {
+	second.ObligationsPosted += added.PostedObligations
+	second.ObligationsDischarged += added.DischargedObligations
+	if int(ledger) <= len(r.valuePosted) { // The day has no row for a ledger that is added during it.
+		r.valuePosted[ledger-1].Add(added.ValuePosted)
+		r.valueCleared[ledger-1].Add(added.ValueCleared)
+	}
+	if added.PostedObligations+added.ClaimedLegs > 0 {
+		r.activeUntilMS = max(r.activeUntilMS, atMS)
+	}
 }
 
 // recordOutcome counts the outcome of a cycle that became possible at scheduledMS.
@@ -172,9 +190,12 @@ func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
 	})
 }
 
-// recordFundedSettlement times a settled cycle from fundableMS.
-func (r *recorder) recordFundedSettlement(fundableMS int64) {
-	r.updateSecond(func(_ *Second, nowMS int64) { r.fundedLatency.addDuration(nowMS - fundableMS) })
+func (r *recorder) recordFundedLatency(latencyMS int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.startTime.IsZero() {
+		r.fundedLatency.addDuration(latencyMS)
+	}
 }
 
 // recordLateness notes that the rows due from scheduledMS on are being sent now.

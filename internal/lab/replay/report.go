@@ -37,6 +37,8 @@ type Report struct {
 	SendLateness Latency `json:"send_lateness_ms"`
 	// EventLag runs from the time of a ledger's batch, before its commit delay, to the end of its audit.
 	EventLag Latency `json:"event_lag_ms"`
+	// IsAuditDeferred is true if the audit ran after the traffic, and so is in neither EventLag nor the use of cores.
+	IsAuditDeferred bool `json:"audit_deferred,omitempty"`
 	// SteadyState leaves out the ramp-up and the drain. Only a day with a schedule of several seconds has one.
 	SteadyState *Rates `json:"steady_state,omitempty"`
 

@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/cervane/cervane/client"
@@ -18,10 +16,6 @@ import (
 	"github.com/cervane/cervane/internal/server/config"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// lostNodeTimeout shortens the audit's wait for a group that may never return.
-// Every other group has just answered, in the wait for quiescence.
-const lostNodeTimeout = 10 * time.Second
 
 // Options describes what a run produces besides its Report.
 type Options struct {
@@ -72,9 +66,12 @@ type run struct {
 	injector      *recordingInjector
 	faults        faultHistory
 
-	auditor  *audit.Auditor
-	recorder *recorder
-	output   *output
+	auditor *audit.Auditor
+	// If the audit is deferred, recording is set, and follower is nil until the traffic has ended.
+	follower  *live.Follower
+	recording *live.Recording
+	recorder  *recorder
+	output    *output
 	// funding is nil unless the day's funding is scarce.
 	funding   *fundingTracker
 	startTime time.Time
@@ -128,77 +125,14 @@ func (r *run) readDecimalPlaces(ctx context.Context, ledger uint32) (int, bool) 
 	return int(network.Ledgers[ledger-1].DecimalPlaces), true
 }
 
-func (r *run) createAuditor() *audit.Auditor {
-	var clockSkewsMS [audit.MaxLedgerCount]int64
-	for index, ledger := range r.settings.GetLedgers() {
-		clockSkewsMS[index] = ledger.ClockSkew.Milliseconds()
-	}
-	auditConfig := audit.Config{
-		LedgerCount:    r.settings.LedgerCount,
-		FirstTimeoutMS: r.settings.FirstTimeout.Milliseconds(),
-		StaggerMS:      r.settings.Stagger.Milliseconds(),
-		OnCounts: func(ledger uint32, timeMS int64, added audit.Counts) {
-			r.recorder.recordCounts(ledger, timeMS-clockSkewsMS[ledger-1], added)
-		},
-		OnOutcome: func(cycle *pb.Cycle, receivedAtMS int64) {
-			r.recordOutcome(cycle)
-			if r.output != nil {
-				r.output.writeCycle(cycle, receivedAtMS)
-			}
-			if r.options.OnOutcome != nil {
-				r.options.OnOutcome(cycle)
-			}
-		},
-		OnLegRow: r.options.OnLegRow,
-	}
-	if r.day.IsFundingScarce {
-		r.funding = newFundingTracker(r.settings)
-		auditConfig.OnFunds = r.funding.observeFunds
-	}
-	if r.day.DeferAudit {
-		// The events would be counted in the seconds in which they are read.
-		auditConfig.OnCounts = nil
-	}
-	if r.output != nil {
-		auditConfig.OnLegRow = func(row audit.LegRow) {
-			r.output.writeLeg(row)
-			if r.options.OnLegRow != nil {
-				r.options.OnLegRow(row)
-			}
-		}
-	}
-	return audit.New(auditConfig)
-}
-
-func (r *run) recordOutcome(cycle *pb.Cycle) {
-	startMS := r.recorder.startMS.Load()
-	scheduledMS := r.day.getCycleScheduledMS(cycle, startMS)
-	r.recorder.recordOutcome(cycle, scheduledMS)
-	if r.funding == nil {
-		return
-	}
-	if fundableMS := r.funding.takeFundableMS(cycle, startMS); cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
-		r.recorder.recordFundedSettlement(max(scheduledMS, fundableMS))
-	}
-}
-
-func (r *run) getAuditOptions() live.Options {
-	options := live.Options{Reread: len(r.day.Faults) > 0, StreamClients: r.streamClients}
-	if slices.ContainsFunc(r.day.Faults, func(injected fault.Fault) bool {
-		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
-	}) {
-		options.UnreachableTimeout = lostNodeTimeout
-	}
-	return options
-}
-
 func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err error) {
 	meter := r.access.StartUsageMeter(ctx)
 	defer meter.Stop()
-	r.auditor = r.createAuditor()
-	getFollower := sync.OnceValue(func() *live.Follower { return live.Follow(ctx, r.client, r.auditor, r.getAuditOptions()) })
-	if !r.day.DeferAudit {
-		getFollower()
+	if err := r.startAudit(ctx); err != nil {
+		return nil, nil, err
+	}
+	if r.recording != nil {
+		defer func() { err = errors.Join(err, r.recording.Close()) }()
 	}
 	r.writer = newWriter(r)
 	defer r.writer.close()
@@ -222,16 +156,13 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 
 	r.options.Observer.ObservePhase(PhaseAudit)
 	r.writer.close()
-	for _, outage := range r.faults.listOutages() {
-		r.auditor.ObserveOutage(outage)
-	}
-	result, err := getFollower().Finish(ctx)
+	result, err := r.finishAudit(ctx)
 	if err != nil {
 		return nil, nil, errors.Join(playErr, fmt.Errorf("audit: %w", err))
 	}
 	report := r.recorder.createReport()
 	addUsage(report, samples)
-	report.HistoryBytes = historyBytes
+	report.HistoryBytes, report.IsAuditDeferred = historyBytes, r.day.DeferAudit
 	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
 	report.RepeatedRows, report.Audit = int64(r.day.repeatedRowCount), result.Report
 	report.Faults, report.Footprints = append([]fault.Record{}, r.faults.records...), footprints

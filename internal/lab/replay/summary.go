@@ -69,9 +69,13 @@ func WriteFigures(writer io.Writer, report *Report) {
 		writeLatency("  once fundable", *report.FundedLatency)
 	}
 	writeLine("Cluster", "%.1f cores (%s), %.1f GiB at peak", rates.CPUCores, formatCores(rates.CPUCoresByRole), float64(report.PeakMemoryBytes)/bytesPerGiB)
-	writeLine("Load and audit", "%.1f cores, %.1f GiB at peak, rows sent at most %d ms late, events audited within %d ms",
+	auditDelay := printer.Sprintf("within %d ms", report.EventLag.Max)
+	if report.IsAuditDeferred {
+		auditDelay = "after the traffic"
+	}
+	writeLine("Load and audit", "%.1f cores, %.1f GiB at peak, rows sent at most %d ms late, events audited %s",
 		rates.CPUCoresByRole[runnerRole], float64(report.PeakMemoryBytesByRole[runnerRole])/bytesPerGiB,
-		report.SendLateness.Max, report.EventLag.Max)
+		report.SendLateness.Max, auditDelay)
 }
 
 // WriteFootprints writes the use of memory and disk over time, one tab-separated line for each.

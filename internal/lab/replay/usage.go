@@ -60,7 +60,7 @@ func addUsage(report *Report, samples []usageSample) {
 	}
 	last := samples[len(samples)-1]
 	report.PeakMemoryBytes = last.cluster.PeakMemoryBytes
-	report.PeakMemoryBytesByRole = map[string]int64{runnerRole: last.runner.PeakMemoryBytes}
+	report.PeakMemoryBytesByRole = map[string]int64{runnerRole: getRunnerUsage().PeakMemoryBytes}
 	for role, usage := range last.cluster.ByRole {
 		report.PeakMemoryBytesByRole[string(role)] = usage.PeakMemoryBytes
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/dayfile"
-	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -131,20 +130,10 @@ func (w *writer) observeResult(ledger uint32, write *pb.Write, result *pb.WriteR
 		w.run.recorder.recordRejection(result.Error.Code)
 		return
 	}
-	auditor := w.run.auditor
-	switch kind := write.Kind.(type) {
-	case *pb.Write_Post:
-		auditor.ObservePost(ledger, kind.Post.Debtor, kind.Post.Id, kind.Post.Creditor, kind.Post.Amount)
-	case *pb.Write_Amend:
-		auditor.ObserveAmendment(ledger, kind.Amend.Debtor, kind.Amend.Id, kind.Amend.Amount)
-	case *pb.Write_Cancel:
-		auditor.ObserveCancellation(ledger, kind.Cancel.Debtor, kind.Cancel.Id)
-	case *pb.Write_Transfer:
-		auditor.ObserveTransfer(ledger, kind.Transfer.RequestId, kind.Transfer.Payer, kind.Transfer.Payee, kind.Transfer.Amount)
-	case *pb.Write_Withdraw:
-		auditor.ObserveTransfer(ledger, kind.Withdraw.RequestId, kind.Withdraw.Participant, swap.Issuer, kind.Withdraw.Amount)
-	case *pb.Write_Deposit:
-		auditor.ObserveTransfer(ledger, kind.Deposit.RequestId, swap.Issuer, kind.Deposit.Participant, kind.Deposit.Amount)
+	if recording := w.run.recording; recording != nil {
+		recording.AddAcknowledgement(ledger, result.Cursor, write)
+	} else {
+		w.run.auditor.ObserveWrite(ledger, write)
 	}
 }
 

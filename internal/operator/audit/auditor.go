@@ -180,6 +180,25 @@ func (a *Auditor) ObserveTransfer(ledger uint32, requestID, payer, payee string,
 	a.observeAcknowledgement(ledger, write{kind: writeTransfer, actor: payer, id: requestID, counterparty: payee, amount: amount})
 }
 
+// ObserveWrite records that a client was told that ledger has applied write.
+func (a *Auditor) ObserveWrite(ledger uint32, write *pb.Write) {
+	switch kind := write.Kind.(type) {
+	case *pb.Write_Post:
+		a.ObservePost(ledger, kind.Post.Debtor, kind.Post.Id, kind.Post.Creditor, kind.Post.Amount)
+	case *pb.Write_Amend:
+		a.ObserveAmendment(ledger, kind.Amend.Debtor, kind.Amend.Id, kind.Amend.Amount)
+	case *pb.Write_Cancel:
+		a.ObserveCancellation(ledger, kind.Cancel.Debtor, kind.Cancel.Id)
+	case *pb.Write_Transfer:
+		transfer := kind.Transfer
+		a.ObserveTransfer(ledger, transfer.RequestId, transfer.Payer, transfer.Payee, transfer.Amount)
+	case *pb.Write_Withdraw:
+		a.ObserveTransfer(ledger, kind.Withdraw.RequestId, kind.Withdraw.Participant, issuer, kind.Withdraw.Amount)
+	case *pb.Write_Deposit:
+		a.ObserveTransfer(ledger, kind.Deposit.RequestId, issuer, kind.Deposit.Participant, kind.Deposit.Amount)
+	}
+}
+
 func (a *Auditor) observeAcknowledgement(ledger uint32, acknowledged write) {
 	if state := a.findLedger(ledger); state != nil {
 		state.writes.observeAcknowledgement(acknowledged)
@@ -197,6 +216,12 @@ func (a *Auditor) ObserveSubmission(submission *pb.CycleSubmission, submittedAtM
 // the outcome bound instead.
 func (a *Auditor) ObserveOutcome(cycle *pb.Cycle, receivedAtMS int64) {
 	a.cycles.observeOutcome(cycle, receivedAtMS, false)
+}
+
+// ObserveChangedOutcomes records that the history of shard lacks the batch that a client received at cursor.
+func (a *Auditor) ObserveChangedOutcomes(shard uint32, cursor uint64) {
+	a.findings.addFinding(checkOutcomeStable,
+		"shard=%d no longer has the outcomes that it published at cursor=%d", shard, cursor)
 }
 
 // ExpectReply records the start of a call that may return the outcome of submissionID, which a

@@ -3,7 +3,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/cervane/cervane/internal/lab/cases"
@@ -82,10 +81,9 @@ func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
 		return nil, err
 	}
 	if !l.Submit {
-		if l.DeferAudit {
-			return nil, errors.New("--defer-audit needs --submit: discharged obligations are counted from the audit's event streams")
-		}
-		return replay.NewGeneratedDay(generator), nil
+		day := replay.NewGeneratedDay(generator)
+		day.DeferAudit = l.DeferAudit
+		return day, nil
 	}
 	if l.PoolSize < 1 || l.Concurrency < 0 {
 		return nil, fmt.Errorf("pool-size=%d and concurrency=%d, expected at least 1 and 0", l.PoolSize, l.Concurrency)

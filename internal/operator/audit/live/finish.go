@@ -50,7 +50,7 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	for index, shard := range status.Shards {
-		f.waitForCursor(ctx, f.shards[index], shard.GetStatus().GetEventCursor())
+		f.shards[index].waitForCursor(ctx, shard.GetStatus().GetEventCursor(), f.options.UnreachableTimeout)
 	}
 	readable := f.waitForLedgers(ctx, status)
 	f.resolveOutcomes(ctx)
@@ -71,6 +71,11 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	}
 	readable = f.waitForLedgers(ctx, status)
 	f.events.stopTasks()
+	if recording := f.options.Recording; recording != nil {
+		if err := recording.replayRemainder(f.auditor); err != nil {
+			return nil, err
+		}
+	}
 
 	var rereads errgroup.Group
 	for index, ledger := range finalStatus.Ledgers {
@@ -120,7 +125,8 @@ func (f *Follower) readStatus(ctx context.Context, expected []bool) (*pb.Cluster
 func (f *Follower) waitForLedgers(ctx context.Context, status *pb.ClusterStatus) []bool {
 	reached := make([]bool, len(f.ledgers))
 	for index, ledger := range status.Ledgers {
-		reached[index] = ledger.Status != nil && f.waitForCursor(ctx, f.ledgers[index], ledger.Status.EventCursor)
+		reached[index] = ledger.Status != nil &&
+			f.ledgers[index].waitForCursor(ctx, ledger.Status.EventCursor, f.options.UnreachableTimeout)
 	}
 	return reached
 }
@@ -158,7 +164,7 @@ func (f *Follower) rereadLedger(ctx context.Context, ledger uint32) error {
 	})
 	defer silence.Stop()
 	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: f.ledgers[ledger-1].startCursor}
-	api := f.getStreamClient(ledger)
+	api := selectClient(f.options.StreamClients, ledger)
 	err := api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
 		silence.Reset(f.options.UnreachableTimeout)
 		f.auditor.ObserveRereadBatch(batch, events)

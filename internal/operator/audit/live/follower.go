@@ -2,6 +2,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,10 @@ type Options struct {
 	// StreamClients, if not empty, carry the streams in turn, which spreads them
 	// over gateways and connections. Queries use the follower's own client.
 	StreamClients []*client.Client
+	// Recording, if set, is that of traffic that has ended. The auditor gets its acknowledgements and times of receipt.
+	Recording *Recording
+	// OnStreamedOutcome, if set, receives each outcome as it arrives, before any check. It must not keep cycle.
+	OnStreamedOutcome func(cycle *pb.Cycle)
 }
 
 // Follower reads every ledger's events and every shard's outcomes from their
@@ -62,9 +67,13 @@ func Follow(ctx context.Context, api *client.Client, auditor *audit.Auditor, opt
 	if options.UnreachableTimeout == 0 {
 		options.UnreachableTimeout = DefaultUnreachableTimeout
 	}
+	if len(options.StreamClients) == 0 {
+		options.StreamClients = []*client.Client{api}
+	}
 	f := &Follower{api: api, auditor: auditor, options: options, startedAt: time.Now(), started: make(chan struct{})}
 	f.failure, f.fail = context.WithCancelCause(ctx)
-	f.events, f.outcomes, f.growth = f.newTaskGroup(), f.newTaskGroup(), f.newTaskGroup()
+	f.events, f.outcomes = newTaskGroup(f.failure, f.fail), newTaskGroup(f.failure, f.fail)
+	f.growth = newTaskGroup(f.failure, f.fail)
 	go func() {
 		defer close(f.started)
 		if err := f.startStreams(); err != nil {
@@ -80,7 +89,7 @@ func (f *Follower) startStreams() (err error) {
 	}
 	f.addStreams(len(f.network.Ledgers), int(f.network.ShardCount))
 	f.growth.startTask(f.followGrowth)
-	if !f.auditor.GetConfig().Detached {
+	if !f.auditor.GetConfig().Detached && f.options.Recording == nil {
 		f.outcomes.startTask(f.pollMissingOutcomes)
 	}
 	return nil
@@ -136,10 +145,15 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *st
 	position.startCursor = startCursor
 	position.cursor.Store(startCursor)
 	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}
-	api := f.getStreamClient(ledger)
+	api := selectClient(f.options.StreamClients, ledger)
 	err = api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
 		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
 			return err
+		}
+		if recording := f.options.Recording; recording != nil {
+			if err := recording.replayAcknowledgements(f.auditor, ledger, batch.Cursor); err != nil {
+				return err
+			}
 		}
 		f.auditor.ObserveEncodedBatch(batch, events)
 		position.cursor.Store(batch.Cursor)
@@ -148,11 +162,8 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *st
 	return fmt.Errorf("read the events of ledger=%d: %w", ledger, err)
 }
 
-func (f *Follower) getStreamClient(group uint32) *client.Client {
-	if len(f.options.StreamClients) == 0 {
-		return f.api
-	}
-	return f.options.StreamClients[int(group-1)%len(f.options.StreamClients)]
+func selectClient(clients []*client.Client, group uint32) *client.Client {
+	return clients[int(group-1)%len(clients)]
 }
 
 func (f *Follower) followShard(ctx context.Context, shard uint32, position *streamPosition) error {
@@ -175,28 +186,46 @@ func (f *Follower) followShard(ctx context.Context, shard uint32, position *stre
 
 func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *streamPosition) error {
 	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: position.cursor.Load()}
-	api, cycle := f.getStreamClient(shard), &pb.Cycle{}
+	api, cycle := selectClient(f.options.StreamClients, shard), &pb.Cycle{}
 	return api.FollowEncodedCycles(ctx, request, func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
-		nowMS := time.Now().UnixMilli()
+		nowMS, recordedAtMS := time.Now().UnixMilli(), int64(0)
 		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
 			return err
 		}
-		for _, encoded := range cycles {
-			cycle.ResetVT()
-			if err := cycle.UnmarshalVTUnsafe(encoded); err != nil {
+		if recording := f.options.Recording; recording != nil && len(cycles) > 0 {
+			recordedAtMS = recording.takeReceipt(f.auditor, shard, batch.Cursor, cycles)
+			if err := f.waitForLegs(ctx, position, batch.TimeMs); err != nil {
 				return err
 			}
-			f.auditor.ObserveOutcome(cycle, f.getReceiptTime(cycle, nowMS))
 		}
+		err := decodeCycles(cycles, cycle, func([]byte) {
+			if f.options.OnStreamedOutcome != nil {
+				f.options.OnStreamedOutcome(cycle)
+			}
+			f.auditor.ObserveOutcome(cycle, cmp.Or(recordedAtMS, f.getReceiptTime(cycle, nowMS)))
+		})
 		position.cursor.Store(batch.Cursor)
-		return nil
+		return err
 	})
+}
+
+// decodeCycles calls handle with each of cycles, after it has decoded that into cycle.
+func decodeCycles(cycles [][]byte, cycle *pb.Cycle, handle func(encoded []byte)) error {
+	for _, encoded := range cycles {
+		cycle.ResetVT()
+		if err := cycle.UnmarshalVTUnsafe(encoded); err != nil {
+			return err
+		}
+		handle(encoded)
+	}
+	return nil
 }
 
 // getReceiptTime returns nowMS only if this client could have been waiting for cycle, and 0 otherwise.
 func (f *Follower) getReceiptTime(cycle *pb.Cycle, nowMS int64) int64 {
 	firstTimeoutMS := cycle.GetFirstTimeoutMs()
-	if f.auditor.GetConfig().Detached || firstTimeoutMS != 0 && firstTimeoutMS < f.startedAt.UnixMilli() {
+	isAbsent := f.auditor.GetConfig().Detached || f.options.Recording != nil
+	if isAbsent || firstTimeoutMS != 0 && firstTimeoutMS < f.startedAt.UnixMilli() {
 		return 0
 	}
 	return nowMS
@@ -211,9 +240,9 @@ type taskGroup struct {
 	tasks  sync.WaitGroup
 }
 
-func (f *Follower) newTaskGroup() *taskGroup {
-	ctx, cancel := context.WithCancel(f.failure)
-	return &taskGroup{ctx: ctx, cancel: cancel, fail: f.fail}
+func newTaskGroup(ctx context.Context, fail context.CancelCauseFunc) *taskGroup {
+	ctx, cancel := context.WithCancel(ctx)
+	return &taskGroup{ctx: ctx, cancel: cancel, fail: fail}
 }
 
 func (g *taskGroup) startTask(task func(context.Context) error) {

@@ -11,6 +11,8 @@ const (
 	// maxLeadMS is how far, in recorded time, one stream of old history may run
 	// ahead of another. The auditor holds every cycle that lies in between.
 	maxLeadMS = 10_000
+	// legLeadMS exceeds the standard clock skew. It is below maxLeadMS, or the streams would wait for each other.
+	legLeadMS = 3_000
 	// recentHistory is read without waiting: a skewed clock must not hold up
 	// the live streams.
 	recentHistory = 30 * time.Second
@@ -42,21 +44,36 @@ func (p *streamPosition) getSilence() time.Duration {
 	return time.Since(time.UnixMilli(p.activeAtMS.Load()))
 }
 
+// isBehind reports whether the stream is active and has yet to reach timeMS.
+func (p *streamPosition) isBehind(timeMS int64) bool {
+	return p.timeMS.Load() < timeMS && p.getSilence() < stallTimeout
+}
+
 // waitForSlowerStreams keeps the streams of old history in step, so that the
 // auditor's memory follows the cycles in flight and not the length of history.
 func (f *Follower) waitForSlowerStreams(ctx context.Context, position *streamPosition, timeMS int64) error {
 	position.timeMS.Store(timeMS)
-	isSlower := func(other *streamPosition) bool {
-		return other.timeMS.Load() < timeMS-maxLeadMS && other.getSilence() < stallTimeout
-	}
-	hasSlowerStream := func() bool {
-		f.streamMutex.Lock()
-		defer f.streamMutex.Unlock()
-		return slices.ContainsFunc(f.ledgers, isSlower) || slices.ContainsFunc(f.shards, isSlower)
-	}
+	isOld := f.options.Recording != nil || timeMS < f.startedAt.Add(-recentHistory).UnixMilli()
+	isSlower := func(other *streamPosition) bool { return other.isBehind(timeMS - maxLeadMS) }
+	return f.waitWhile(ctx, position, func() bool {
+		return isOld && (slices.ContainsFunc(f.ledgers, isSlower) || slices.ContainsFunc(f.shards, isSlower))
+	})
+}
+
+// waitForLegs holds the recorded outcomes of timeMS back until their legs are audited, as they were published.
+func (f *Follower) waitForLegs(ctx context.Context, position *streamPosition, timeMS int64) error {
+	isSlower := func(ledger *streamPosition) bool { return ledger.isBehind(timeMS + legLeadMS) }
+	return f.waitWhile(ctx, position, func() bool { return slices.ContainsFunc(f.ledgers, isSlower) })
+}
+
+// waitWhile keeps position active while isBlocked, which may read the lists of streams, returns true.
+func (f *Follower) waitWhile(ctx context.Context, position *streamPosition, isBlocked func() bool) error {
 	for {
 		position.activeAtMS.Store(time.Now().UnixMilli())
-		if timeMS >= f.startedAt.Add(-recentHistory).UnixMilli() || !hasSlowerStream() {
+		f.streamMutex.Lock()
+		mustWait := isBlocked()
+		f.streamMutex.Unlock()
+		if !mustWait {
 			return nil
 		}
 		if err := sleepFor(ctx, pollInterval); err != nil {
@@ -65,12 +82,11 @@ func (f *Follower) waitForSlowerStreams(ctx context.Context, position *streamPos
 	}
 }
 
-// waitForCursor reports whether the stream reaches cursor before it has been
-// silent for the unreachable timeout.
-func (f *Follower) waitForCursor(ctx context.Context, position *streamPosition, cursor uint64) bool {
+// waitForCursor reports whether the stream reaches cursor before it has been silent for timeout.
+func (p *streamPosition) waitForCursor(ctx context.Context, cursor uint64, timeout time.Duration) bool {
 	waitingSince := time.Now()
-	for position.cursor.Load() < cursor {
-		if min(position.getSilence(), time.Since(waitingSince)) > f.options.UnreachableTimeout || sleepFor(ctx, pollInterval) != nil {
+	for p.cursor.Load() < cursor {
+		if min(p.getSilence(), time.Since(waitingSince)) > timeout || sleepFor(ctx, pollInterval) != nil {
 			return false
 		}
 	}
