@@ -40,6 +40,13 @@ func (c *Client) IteratePositions(ctx context.Context, request *pb.ListPositions
 	return iterateList(ctx, request, c.ListPositions, (*pb.ListPositionsResponse).GetPositions)
 }
 
+// IterateOperatorActions yields the actions of every page of request. An error is the last element.
+func (c *Client) IterateOperatorActions(
+	ctx context.Context, request *pb.ListOperatorActionsRequest,
+) iter.Seq2[*pb.OperatorAction, error] {
+	return iterateList(ctx, request, c.ListOperatorActions, (*pb.ListOperatorActionsResponse).GetActions)
+}
+
 // iterateList follows the page tokens of a List method.
 func iterateList[Request proto.Message, Response interface{ GetNextPageToken() string }, Item any](
 	ctx context.Context,

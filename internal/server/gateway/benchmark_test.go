@@ -69,6 +69,8 @@ func BenchmarkStoredDay(b *testing.B) {
 
 func formatParticipant(number int) string { return fmt.Sprintf("participant-%05d", number) }
 
+func formatInvoiceID(leg *pb.Leg) string { return "invoice-" + leg.Allocations[0].ObligationId }
+
 func newBenchmarkCycle(number int) *pb.CycleSubmission {
 	random := rand.New(rand.NewPCG(1, uint64(number)))
 	var members []int
@@ -114,7 +116,9 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 			cycle = newBenchmarkCycle(number / benchmarkHopCount)
 		}
 		leg := cycle.Legs[number%benchmarkHopCount]
-		return writer.Send(ctx, newPost(leg.Ledger, leg.Payer, leg.Allocations[0].ObligationId, leg.Payee, 1), handleWrite)
+		post := newPost(leg.Ledger, leg.Payer, leg.Allocations[0].ObligationId, leg.Payee, 1)
+		post.GetPost().CounterpartyId = formatInvoiceID(leg)
+		return writer.Send(ctx, post, handleWrite)
 	})
 	c.measurePhase(b, "cycles", benchmarkSettledCount, submitter.Flush, func(number int) error {
 		return submitter.Send(ctx, newBenchmarkCycle(number), func(result *pb.SubmitResult) {
@@ -160,7 +164,22 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 		return &pb.GetObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: leg.Allocations[0].ObligationId}
 	}
 	const stateSettled = pb.ObligationState_OBLIGATION_STATE_SETTLED
+	// The last leg of these cycles pays the busy participant.
+	paidLeg, openLeg := settled.Legs[benchmarkHopCount-1], newBenchmarkCycle(benchmarkSettledCount).Legs[benchmarkHopCount-1]
+	newSearch := func(name string, request *pb.ListObligationsRequest) lookup {
+		request.Participant = busy
+		return lookup{name: "IterateObligations/" + name, call: func() error {
+			err := fmt.Errorf("request={%v} matches no obligation", request)
+			for _, err = range api.IterateObligations(ctx, request) {
+			}
+			return err
+		}}
+	}
 	return []lookup{
+		newSearch("settled-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(paidLeg)}),
+		newSearch("open-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(openLeg)}),
+		newSearch("counterparty", &pb.ListObligationsRequest{Counterparty: paidLeg.Payer}),
+		newLookup(ctx, "ListOperatorActions/quiet", api.ListOperatorActions, &pb.ListOperatorActionsRequest{Participant: quiet}),
 		newLookup(ctx, "GetAccount", api.GetAccount, &pb.GetAccountRequest{Ledger: 14, Participant: quiet}),
 		newLookup(ctx, "ListAccounts/participant", api.ListAccounts, &pb.ListAccountsRequest{Participant: quiet}),
 		newLookup(ctx, "GetObligation/open", api.GetObligation, newObligationRequest(open.Legs[0])),

@@ -22,6 +22,7 @@ func (g *Gateway) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	cycle.CandidateDebts = g.listCandidateDebts(ctx, cycle)
 	return cycle, nil
 }
 

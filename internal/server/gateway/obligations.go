@@ -61,7 +61,10 @@ func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligatio
 		getCaller(ctx).resolveFilter("participant", &request.Participant),
 		validateOptionalID("debtor", request.Debtor),
 		validateOptionalID("id", request.Id),
+		validateOptionalID("counterparty", request.Counterparty),
+		validateOptionalID("counterparty_id", request.CounterpartyId),
 		validateEnum("state", request.State),
+		validateEnum("eligibility", request.Eligibility),
 	); err != nil {
 		return nil, err
 	}
@@ -69,6 +72,7 @@ func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligatio
 	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
 		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{
 			Id: request.Id, Debtor: request.Debtor, Participant: request.Participant, State: request.State,
+			Counterparty: request.Counterparty, CounterpartyId: request.CounterpartyId, Eligibility: request.Eligibility,
 			Limit: uint32(pageSize), PageToken: token,
 		}}}
 	}, (*pb.LedgerQueryResult).GetObligations)

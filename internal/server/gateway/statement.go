@@ -44,6 +44,9 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 		if query.PageToken = result.NextPageToken; len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
 			continue
 		}
+		if err := ledger.addReferences(ctx, request.Participant, result.Statement.Entries); err != nil {
+			return nil, err
+		}
 		response := &pb.GetStatementResponse{Statement: result.Statement, UntilMs: query.UntilMs}
 		if request.UntilMs = query.UntilMs; len(query.PageToken) > 0 {
 			response.NextPageToken = g.sealPageToken(request, &pagePosition{token: query.PageToken})

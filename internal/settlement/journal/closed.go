@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -10,34 +11,41 @@ import (
 
 // ClosedFilter selects closed obligations.
 type ClosedFilter struct {
-	// Party is the debtor or the creditor, or NoAccount for any.
-	Party uint32
-	// ID is empty for any.
-	ID string
+	// Party and Counterparty are each the debtor or the creditor, or NoAccount for any.
+	Party, Counterparty uint32
+	// ID and CounterpartyID are empty for any.
+	ID, CounterpartyID string
 }
-
-// ClosedPosition is a position in the order of closing: before the closings at
-// Cursor, apart from the first SkippedCount that match the filter.
-type ClosedPosition struct{ Cursor, SkippedCount uint64 }
 
 // ClosedView is a View that lists closed obligations.
 type ClosedView struct {
 	*View
 	filter ClosedFilter
-	// candidates has the cursors at which a match may have closed. It is nil without a filter.
-	candidates *bucketView
+	// candidates each have the cursors at which a match may have closed.
+	candidates []*bucketView
+	// counterpartyIDs is a further one, from the cursor in upgrade on. It is nil if the filter has none.
+	counterpartyIDs *bucketView
+	upgrade         bucketView
 	// closings and recentClosings serve VisitClosedSince.
 	closings       termIndex
 	recentClosings map[uint64][]closing
 }
 
 // CaptureClosedView is CaptureView for a list. sinceCursor is the argument of VisitClosedSince, if that will be called.
-func (w *Writer) CaptureClosedView(filter ClosedFilter, sinceCursor uint64) *ClosedView {
+// version is that of the last entry.
+func (w *Writer) CaptureClosedView(filter ClosedFilter, sinceCursor uint64, version uint8) *ClosedView {
 	view := &ClosedView{View: w.CaptureView(filter.Party), filter: filter, closings: termIndex{kind: keyClosing}}
 	if filter.ID != "" {
-		view.candidates = new(w.closedIDs.captureBucket(hashClosedID(filter.ID)))
-	} else if filter.Party != NoAccount {
-		view.candidates = &view.activity
+		view.candidates = append(view.candidates, new(w.closedIDs.captureBucket(hashClosedID(filter.ID))))
+	}
+	for _, account := range []uint32{filter.Counterparty, filter.Party} {
+		if account != NoAccount {
+			view.candidates = append(view.candidates, new(w.activity.captureBucket(uint64(account))))
+		}
+	}
+	if filter.CounterpartyID != "" && version >= 3 {
+		view.counterpartyIDs = new(w.closedIDs.captureBucket(hashClosedID(filter.CounterpartyID)))
+		view.upgrade = w.activity.captureBucket(termUpgrade)
 	}
 	if sinceCursor < w.lastCursor {
 		view.closings.buckets = append(view.closings.buckets, w.closings.buckets...)
@@ -45,17 +53,38 @@ func (w *Writer) CaptureClosedView(filter ClosedFilter, sinceCursor uint64) *Clo
 	return view
 }
 
+// selectIndexes returns the indexes that have every match after afterCursor, the most selective first.
+func (v *ClosedView) selectIndexes(afterCursor uint64) ([]*bucketView, error) {
+	if v.counterpartyIDs == nil {
+		return v.candidates, nil
+	}
+	upgradeCursor, err := v.findNextCursor(&v.upgrade, afterCursor+1)
+	if err != nil || upgradeCursor != math.MaxUint64 {
+		return v.candidates, err
+	}
+	return append([]*bucketView{v.counterpartyIDs}, v.candidates...), nil
+}
+
+func (f *ClosedFilter) matchesParties(reader *Reader) bool {
+	return (f.Party == NoAccount || reader.HasParty(f.Party)) &&
+		(f.Counterparty == NoAccount || reader.HasParty(f.Counterparty))
+}
+
+func (f *ClosedFilter) matchesIDs(o *Obligation) bool {
+	return (f.ID == "" || f.ID == o.ID) && (f.CounterpartyID == "" || f.CounterpartyID == o.CounterpartyID)
+}
+
 // visitMatches visits the obligations that batch closes and that match the filter, until visit returns false.
 func (v *ClosedView) visitMatches(batch []byte, visit func(*Reader, *Obligation) bool) error {
 	var reader Reader
 	hasRoom := true
 	visitIfMatching := func(o *Obligation, _ int64) {
-		if hasRoom && o.IsClosed && (v.filter.ID == "" || v.filter.ID == o.ID) {
+		if hasRoom && o.IsClosed && v.filter.matchesIDs(o) {
 			hasRoom = visit(&reader, o)
 		}
 	}
 	for reader.Reset(batch); hasRoom && reader.ReadRecord(); {
-		if v.filter.Party == NoAccount || reader.HasParty(v.filter.Party) {
+		if v.filter.matchesParties(&reader) {
 			v.renderer.visitObligations(&reader, visitIfMatching)
 		}
 	}
@@ -66,13 +95,11 @@ func (v *ClosedView) visitMatches(batch []byte, visit func(*Reader, *Obligation)
 // lastCursor, in that order. Before each step it advances position and calls
 // hasRoom, and stops if that returns false.
 func (v *ClosedView) VisitClosed(
-	position *ClosedPosition, lastCursor uint64, hasRoom func() bool, visit func(*pb.Obligation),
+	position *Position, lastCursor uint64, hasRoom func() bool, visit func(*pb.Obligation),
 ) error {
 	var readErr error
 	startBatch := func(cursor uint64) bool {
-		if cursor != position.Cursor {
-			*position = ClosedPosition{Cursor: cursor}
-		}
+		position.moveTo(cursor)
 		return cursor <= lastCursor && hasRoom()
 	}
 	visitBatch := func(batch []byte) bool {
@@ -95,15 +122,12 @@ func (v *ClosedView) VisitClosed(
 			return err
 		}
 		afterCursor := max(max(position.Cursor, 1)-1, expiredCursor)
-		if v.candidates != nil {
-			err := v.candidates.visitCursors(v.history, afterCursor, func(cursor uint64) bool {
-				if !startBatch(cursor) {
-					return false
-				}
-				var batch []byte
-				batch, readErr = v.readBatch(cursor)
-				return readErr == nil && visitBatch(batch)
-			})
+		indexes, err := v.selectIndexes(afterCursor)
+		if err != nil {
+			return err
+		}
+		if len(indexes) > 0 {
+			err := v.visitCommonBatches(indexes, afterCursor, startBatch, visitBatch)
 			return cmp.Or(err, readErr)
 		}
 		err = v.history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {

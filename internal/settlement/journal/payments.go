@@ -3,6 +3,7 @@ package journal
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -15,6 +16,8 @@ func (v *View) ListPayments(
 	cursor uint64, debtor uint32, id string, maxCount int,
 ) (payments []*pb.ObligationPayment, nextCursor uint64, err error) {
 	var reader Reader
+	// transfer precedes the record of a direct payment.
+	var transfer Transfer
 	for ; cursor != 0 && len(payments) < maxCount && !v.IsBudgetSpent(); cursor = nextCursor {
 		batch, err := v.readBatch(cursor)
 		if err != nil {
@@ -30,11 +33,13 @@ func (v *View) ListPayments(
 				nextCursor = max(nextCursor, o.PreviousPaymentCursor)
 			}
 			if paid > 0 {
-				payments = append(payments, v.renderer.buildPayment(&reader, o, paid))
+				payments = append(payments, v.renderer.buildPayment(&reader, o, paid, transfer.RequestID))
 			}
 		}
 		for reader.Reset(batch); reader.ReadRecord(); {
-			if reader.Payer == debtor {
+			if reader.Payer == debtor && reader.Kind == KindTransfer {
+				reader.DecodeTransfer(&transfer)
+			} else if reader.Payer == debtor {
 				v.renderer.visitObligations(&reader, addPayment)
 			}
 		}
@@ -46,15 +51,13 @@ func (v *View) ListPayments(
 	return payments, cursor, nil
 }
 
-func (r *Renderer) buildPayment(reader *Reader, o *Obligation, paid int64) *pb.ObligationPayment {
+func (r *Renderer) buildPayment(reader *Reader, o *Obligation, paid int64, requestID string) *pb.ObligationPayment {
 	payment := &pb.ObligationPayment{TimeMs: reader.TimeMS, Amount: paid, Unsettled: o.Amount - o.Settled}
-	if reader.Kind == KindLeg {
-		hashlock := sha256.Sum256(r.leg.Secret[:])
-		payment.CycleId, payment.SubmissionId = swap.FormatCycleID(
-			hashlock[:],
-		), string(
-			r.leg.Submission.appendText(nil),
-		)
+	if reader.Kind != KindLeg {
+		payment.RequestId, payment.Operator = strings.Clone(requestID), strings.Clone(r.change.Operator)
+		return payment
 	}
+	hashlock := sha256.Sum256(r.leg.Secret[:])
+	payment.CycleId, payment.SubmissionId = swap.FormatCycleID(hashlock[:]), string(r.leg.Submission.appendText(nil))
 	return payment
 }

@@ -23,6 +23,10 @@ type Writer struct {
 	history        machine.History
 	cursor         uint64
 	hasPublicEvent bool
+	// hasSearchIndexes is true if the entry indexes operators' writes and counterparty IDs.
+	hasSearchIndexes bool
+	// operatorCursor is the last cursor of termOperator.
+	operatorCursor uint64
 	// activeAccounts lists the set bits of isActive.
 	activeAccounts []uint32
 	isActive       []uint64
@@ -67,9 +71,6 @@ func (w *Writer) BeginEntry(history machine.History, cursor uint64, timeMS int64
 	w.history, w.cursor, w.hasPublicEvent = history, cursor, false
 	w.encoder.BeginBatch(Header{TimeMS: timeMS, PreviousCursor: w.eventCursor, BaseSequence: w.lastSequence})
 }
-
-// SetActor is Encoder.SetActor.
-func (w *Writer) SetActor(actor Actor) { w.encoder.SetActor(actor) }
 
 // SetTime is Encoder.SetTime.
 func (w *Writer) SetTime(timeMS int64) { w.encoder.SetTime(timeMS) }
@@ -154,6 +155,9 @@ func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
 	w.markActive(debtor)
 	w.markActive(creditor)
 	w.closedIDs.addEntry(w.history, hashClosedID(closed.ID), w.cursor)
+	if closed.CounterpartyID != "" && w.hasSearchIndexes {
+		w.closedIDs.addEntry(w.history, hashClosedID(closed.CounterpartyID), w.cursor)
+	}
 	w.closings.addEntry(w.history, getClosingTerm(closed.Sequence, debtor, creditor), w.cursor)
 }
 

@@ -119,7 +119,8 @@ func (j *testJournal) payDebt(debt *testDebt) (isClosed bool) {
 }
 
 func (j *testJournal) captureView(filter ClosedFilter) *ClosedView {
-	view := j.writer.CaptureClosedView(filter, 0)
+	filter.Counterparty = NoAccount
+	view := j.writer.CaptureClosedView(filter, 0, machine.NewestVersion)
 	view.SetHistory(j.history.GetReader())
 	return view
 }
@@ -181,7 +182,7 @@ func (j *testJournal) checkClosedLists(t *testing.T) {
 	filters := []ClosedFilter{{Party: NoAccount}, {Party: 1}, {Party: NoAccount, ID: j.closed[9].state.ID}}
 	for _, filter := range filters {
 		var actual []string
-		var position ClosedPosition
+		var position Position
 		for hasMore := true; hasMore; {
 			pageEnd := len(actual) + 97
 			hasMore = false

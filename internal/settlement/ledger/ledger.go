@@ -112,8 +112,9 @@ func newEmpty(config Config) *Ledger {
 
 // Apply fires the timeouts up to the entry's time, then executes its requests.
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
-	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
+	l.journal.SetVersion(l.version, entry.Version)
+	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	if entry.FollowsRestore {
 		l.suspendPayments()
 	}

@@ -27,11 +27,11 @@ func TestPositionSeparatesDueHeldAndPendingAmounts(t *testing.T) {
 		TimeMs: f.timeMS, Cursor: f.index,
 		Position: &pb.Position{
 			Ledger: 1, Net: 323, Receivable: receivable,
-			Payable: &pb.DebtTotals{Due: 170, NotDue: 7, Held: 70, Pending: 20, ObligationCount: 3},
+			Payable: &pb.DebtTotals{Due: 170, NotDue: 7, Held: 70, HeldDue: 70, Pending: 20, ObligationCount: 3},
 		},
 		CounterpartyPositions: []*pb.Position{{
 			Ledger: 1, Counterparty: "bob", Net: 330, Receivable: receivable,
-			Payable: &pb.DebtTotals{Due: 170, Held: 70, Pending: 20, ObligationCount: 2},
+			Payable: &pb.DebtTotals{Due: 170, Held: 70, HeldDue: 70, Pending: 20, ObligationCount: 2},
 		}, {
 			Ledger: 1, Counterparty: "carol", Net: -7, Receivable: &pb.DebtTotals{},
 			Payable: &pb.DebtTotals{NotDue: 7, ObligationCount: 1},

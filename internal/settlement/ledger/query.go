@@ -64,6 +64,10 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		err = l.listAccounts(kind.Accounts, result)
 	case *pb.LedgerQuery_Obligations:
 		return l.listObligations(kind.Obligations, result)
+	case *pb.LedgerQuery_ObligationKeys:
+		step = l.lookUpObligations(kind.ObligationKeys.Keys, result)
+	case *pb.LedgerQuery_OperatorActions:
+		return l.listOperatorActions(kind.OperatorActions, result)
 	case *pb.LedgerQuery_Submissions:
 		step = l.getSubmissions(kind.Submissions, result)
 	case *pb.LedgerQuery_Positions:

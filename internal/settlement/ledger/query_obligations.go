@@ -21,7 +21,7 @@ type listPosition struct {
 	// lastSequence and cursor describe the ledger at the first page.
 	lastSequence, cursor uint64
 	// closed starts a page of closed obligations.
-	closed journal.ClosedPosition
+	closed journal.Position
 }
 
 func (p *listPosition) listNumbers() []*uint64 {
@@ -54,8 +54,12 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	}
 	partyName := cmp.Or(query.Participant, query.Debtor)
 	party := l.accounts.findNumber(partyName)
-	if partyName != "" && party == compact.None {
+	counterparty := l.accounts.findNumber(query.Counterparty)
+	if partyName != "" && party == compact.None || query.Counterparty != "" && counterparty == compact.None {
 		return nil, nil
+	}
+	if query.Eligibility != pb.ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED {
+		query.State = cmp.Or(query.State, pb.ObligationState_OBLIGATION_STATE_OPEN)
 	}
 	// Only a list of every state includes the obligations that have closed since its first page.
 	sinceCursor := uint64(math.MaxUint64)
@@ -67,14 +71,16 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 		position.nextSequence = position.lastSequence + 1
 	}
 	page.start = *position
-	page.view = l.journal.CaptureClosedView(journal.ClosedFilter{Party: uint32(party), ID: query.Id}, sinceCursor)
+	page.view = l.journal.CaptureClosedView(journal.ClosedFilter{
+		Party: uint32(party), Counterparty: uint32(counterparty), ID: query.Id, CounterpartyID: query.CounterpartyId,
+	}, sinceCursor, l.version)
 	var state *openState
 	if position.nextSequence <= position.lastSequence {
 		state = l.captureOpenState()
 	}
 	return func(history machine.HistoryReader) error {
 		if page.view.SetHistory(history); state != nil {
-			open, err := page.findOpen(history, state, party)
+			open, err := page.findOpen(history, state, party, counterparty)
 			if err == nil {
 				err = page.addOpenAtStart(open)
 			}
@@ -85,46 +91,74 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 		if result.NextPageToken != nil || query.State == pb.ObligationState_OBLIGATION_STATE_OPEN {
 			return nil
 		}
-		return page.view.VisitClosed(&position.closed, position.cursor, page.hasRoom, page.addIfMatching)
+		return page.addClosed()
 	}, nil
 }
 
-func matchesQuery(query *pb.ObligationsQuery, message *pb.Obligation) bool {
+// addClosed adds the obligations that were closed at the first page.
+func (p *obligationPage) addClosed() error {
+	if p.query.DueFromMs > 0 && p.position.closed.Cursor == 0 {
+		afterCursor, err := p.view.FindCursor(p.query.DueFromMs, 0)
+		if err != nil {
+			return err
+		}
+		p.position.closed.Cursor = afterCursor + 1
+	}
+	return p.view.VisitClosed(&p.position.closed, p.position.cursor, p.hasRoom, p.addIfMatching)
+}
+
+// matchesQuery reports whether query selects message at the ledger time timeMS.
+func matchesQuery(query *pb.ObligationsQuery, message *pb.Obligation, timeMS int64) bool {
+	hasParty := func(name string) bool { return name == "" || name == message.Debtor || name == message.Creditor }
 	return message != nil &&
 		(query.State == pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED || query.State == message.State) &&
 		(query.Id == "" || query.Id == message.Id) &&
 		(query.Debtor == "" || query.Debtor == message.Debtor) &&
-		(query.Participant == "" || query.Participant == message.Debtor || query.Participant == message.Creditor)
+		hasParty(query.Participant) && hasParty(query.Counterparty) &&
+		(query.CounterpartyId == "" || query.CounterpartyId == message.CounterpartyId) &&
+		(query.Eligibility == pb.ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED ||
+			query.Eligibility == message.GetEligibility(timeMS)) &&
+		(query.DueUntilMs == 0 || max(message.PostedAtMs, message.DueAtMs) <= query.DueUntilMs &&
+			(message.ClosedAtMs == 0 || message.ClosedAtMs >= query.DueFromMs))
 }
 
 // findOpen returns the open obligations that the page could hold, and one more
-// if there is one. party is the index of the query's debtor or participant. It
-// releases the views of state.
+// if there is one. party is the number of the query's debtor or participant, and
+// either number is compact.None if the query lacks it. It releases the views of state.
 func (p *obligationPage) findOpen(
 	history machine.HistoryReader,
 	state *openState,
-	party int32,
+	party, counterparty int32,
 ) (found []*pb.Obligation, err error) {
 	defer state.releaseViews()
 	if err := machine.AdmitScan(history); err != nil {
 		return nil, err
 	}
 	query := p.query
-	hasParty, pageSize := query.Debtor != "" || query.Participant != "", pb.GetPageSize(query.Limit)
-	for source := range state.obligations.listFrom(p.position.nextSequence, newHintFilter(party, query.Id)) {
+	filter, pageSize := newHintFilter(party, query.Id), pb.GetPageSize(query.Limit)
+	if counterparty != compact.None {
+		filter = newHintFilter(counterparty, query.Id)
+	}
+	var candidate pb.Obligation
+	for source := range state.obligations.listFrom(p.position.nextSequence, filter) {
 		if source.sequence > p.position.lastSequence || len(found) > pageSize {
 			break
 		}
 		text := state.getText(source)
-		if hasParty && source.debtor != party && source.creditor != party ||
-			query.Id != "" && source.getID(text) != query.Id {
+		if !source.hasParty(party) || !source.hasParty(counterparty) || query.Id != "" && source.getID(text) != query.Id ||
+			query.CounterpartyId != "" && source.getAttributes(text).CounterpartyID != query.CounterpartyId {
 			continue
 		}
-		if message := state.fillObligation(source, bytes.Clone(text), &pb.Obligation{}); matchesQuery(query, message) {
-			found = append(found, message)
+		if matchesQuery(query, state.fillObligation(source, text, &candidate), p.result.TimeMs) {
+			found = append(found, state.fillObligation(source, bytes.Clone(text), &pb.Obligation{}))
 		}
 	}
 	return found, nil
+}
+
+// hasParty is true for compact.None.
+func (o *obligation) hasParty(number int32) bool {
+	return number == compact.None || number == o.debtor || number == o.creditor
 }
 
 // hasRoom reports whether the page goes on. If not, the next page starts at p.position, which has advanced.
@@ -136,7 +170,7 @@ func (p *obligationPage) hasRoom() bool {
 }
 
 func (p *obligationPage) addIfMatching(message *pb.Obligation) {
-	if matchesQuery(p.query, message) {
+	if matchesQuery(p.query, message, p.result.TimeMs) {
 		p.result.Obligations = append(p.result.Obligations, message)
 		p.budget.ChargeItem(message)
 	}

@@ -17,8 +17,8 @@ type obligationLookup struct {
 	cursor uint64
 }
 
-func (l *Ledger) startObligationLookup(debtor, id string) *obligationLookup {
-	lookup := &obligationLookup{view: l.captureView(""), debtor: debtor, id: id, number: l.accounts.findNumber(debtor)}
+func (l *Ledger) startObligationLookup(view *journal.View, debtor, id string) *obligationLookup {
+	lookup := &obligationLookup{view: view, debtor: debtor, id: id, number: l.accounts.findNumber(debtor)}
 	if index := l.obligations.findIndex(lookup.number, id); index != compact.None {
 		lookup.found, lookup.cursor = l.describeObligation(index), l.obligations.records.Get(index).lastPaymentCursor
 	}
@@ -42,13 +42,31 @@ func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err erro
 }
 
 func (l *Ledger) lookUpObligation(query *pb.ObligationsQuery, result *pb.LedgerQueryResult) historyStep {
-	lookup := l.startObligationLookup(query.Debtor, query.Id)
+	lookup, timeMS := l.startObligationLookup(l.captureView(""), query.Debtor, query.Id), l.timeMS
 	return func(history machine.HistoryReader) error {
 		err := lookup.finishLookup(history)
-		if matchesQuery(query, lookup.found) {
+		if matchesQuery(query, lookup.found, timeMS) {
 			result.Obligations = []*pb.Obligation{lookup.found}
 		}
 		return err
+	}
+}
+
+func (l *Ledger) lookUpObligations(keys []*pb.ObligationKey, result *pb.LedgerQueryResult) historyStep {
+	view, lookups := l.captureView(""), make([]*obligationLookup, len(keys))
+	for index, key := range keys {
+		lookups[index] = l.startObligationLookup(view, key.Debtor, key.Id)
+	}
+	return func(history machine.HistoryReader) error {
+		for _, lookup := range lookups {
+			if err := lookup.finishLookup(history); err != nil {
+				return err
+			}
+			if lookup.found != nil {
+				result.Obligations = append(result.Obligations, lookup.found)
+			}
+		}
+		return nil
 	}
 }
 
@@ -59,7 +77,7 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 	if _, err := decodePageToken(query.PageToken, &cursor, &unlistedAmount); err != nil {
 		return nil, err
 	}
-	lookup := l.startObligationLookup(query.Debtor, query.Id)
+	lookup := l.startObligationLookup(l.captureView(""), query.Debtor, query.Id)
 	return func(history machine.HistoryReader) (err error) {
 		if err := lookup.finishLookup(history); err != nil || lookup.found == nil {
 			return err

@@ -15,8 +15,8 @@ import (
 
 // debtTotals is pb.DebtTotals without its limit on the sums.
 type debtTotals struct {
-	due, notDue, held, pending money.Total
-	count                      uint64
+	due, notDue, held, heldDue, pending money.Total
+	count                               uint64
 }
 
 func (t *debtTotals) addObligation(source *obligation) {
@@ -28,6 +28,9 @@ func (t *debtTotals) addObligation(source *obligation) {
 	}
 	if source.hasFlag(flagHeldByDebtor | flagHeldByCreditor) {
 		t.held.Add(unsettled)
+		if !source.hasFlag(flagNotDue) {
+			t.heldDue.Add(unsettled)
+		}
 	}
 	t.pending.Add(source.pending)
 	t.count++
@@ -37,6 +40,7 @@ func (t *debtTotals) buildMessage() *pb.DebtTotals {
 	return &pb.DebtTotals{
 		Due: t.due.GetCapped(math.MaxInt64), NotDue: t.notDue.GetCapped(math.MaxInt64),
 		Held: t.held.GetCapped(math.MaxInt64), Pending: t.pending.GetCapped(math.MaxInt64), ObligationCount: t.count,
+		HeldDue: t.heldDue.GetCapped(math.MaxInt64),
 	}
 }
 

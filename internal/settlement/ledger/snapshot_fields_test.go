@@ -16,6 +16,7 @@ var unstoredFields = []string{
 	"Ledger.touchedSubmissions", "Ledger.decoding", "Ledger.records", "Ledger.allocating", "Ledger.prefetching",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
+	"Writer.hasSearchIndexes", "Writer.operatorCursor",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup",
 	// Positions in memory. The text that they refer to is stored.
 	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",

@@ -5,8 +5,12 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
+
+// maxReferenceBytes bounds the two fields that a gateway adds to an entry.
+const maxReferenceBytes = wire.MaxReferenceBytes + swap.MaxIDBytes + 8
 
 // statementPage fills one page of a statement.
 type statementPage struct {
@@ -95,8 +99,11 @@ func (p *statementPage) addEntries(batch *pb.LedgerEventBatch) bool {
 				return false
 			}
 			entry.TimeMs = event.TimeMs
+			if event.Actor.GetRole() == pb.ActorRole_ACTOR_ROLE_OPERATOR {
+				entry.Operator = event.Actor.Subject
+			}
 			statement.Entries, statement.ClosingBalance = append(statement.Entries, entry), entry.Balance
-			p.byteCount += pb.GetItemBytes(entry)
+			p.byteCount += pb.GetItemBytes(entry) + maxReferenceBytes
 		}
 	}
 	return true

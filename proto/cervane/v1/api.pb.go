@@ -1620,7 +1620,13 @@ type ListObligationsRequest struct {
 	Limit       uint32          `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken   string          `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Skip unreachable ledgers, and name them, instead of failing.
-	AllowPartial  bool `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	AllowPartial bool `protobuf:"varint,8,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// A further name that is the debtor or the creditor.
+	Counterparty string `protobuf:"bytes,9,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	// The creditor's own ID of the debt.
+	CounterpartyId string `protobuf:"bytes,10,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	// Only an open obligation has one.
+	Eligibility   ObligationEligibility `protobuf:"varint,11,opt,name=eligibility,proto3,enum=cervane.v1.ObligationEligibility" json:"eligibility,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1715,27 @@ func (x *ListObligationsRequest) GetAllowPartial() bool {
 		return x.AllowPartial
 	}
 	return false
+}
+
+func (x *ListObligationsRequest) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *ListObligationsRequest) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
+}
+
+func (x *ListObligationsRequest) GetEligibility() ObligationEligibility {
+	if x != nil {
+		return x.Eligibility
+	}
+	return ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED
 }
 
 type ListObligationsResponse struct {
@@ -5171,7 +5198,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -5287,7 +5314,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x14GetObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x87\x02\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x99\x03\n" +
 	"\x16ListObligationsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -5297,7 +5324,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
-	"\rallow_partial\x18\b \x01(\bR\fallowPartial\"\xac\x01\n" +
+	"\rallow_partial\x18\b \x01(\bR\fallowPartial\x12\"\n" +
+	"\fcounterparty\x18\t \x01(\tR\fcounterparty\x12'\n" +
+	"\x0fcounterparty_id\x18\n" +
+	" \x01(\tR\x0ecounterpartyId\x12C\n" +
+	"\veligibility\x18\v \x01(\x0e2!.cervane.v1.ObligationEligibilityR\veligibility\"\xac\x01\n" +
 	"\x17ListObligationsResponse\x128\n" +
 	"\vobligations\x18\x01 \x03(\v2\x16.cervane.v1.ObligationR\vobligations\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12/\n" +
@@ -5568,7 +5599,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x8d\x1f\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xfa\x1f\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -5601,7 +5632,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"GetAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account\"\x03\x90\x02\x01\x12V\n" +
 	"\fListAccounts\x12\x1f.cervane.v1.ListAccountsRequest\x1a .cervane.v1.ListAccountsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\fWatchAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account0\x01\x12V\n" +
-	"\fGetStatement\x12\x1f.cervane.v1.GetStatementRequest\x1a .cervane.v1.GetStatementResponse\"\x03\x90\x02\x01\x12V\n" +
+	"\fGetStatement\x12\x1f.cervane.v1.GetStatementRequest\x1a .cervane.v1.GetStatementResponse\"\x03\x90\x02\x01\x12k\n" +
+	"\x13ListOperatorActions\x12&.cervane.v1.ListOperatorActionsRequest\x1a'.cervane.v1.ListOperatorActionsResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\fListOpenLegs\x12\x1f.cervane.v1.ListOpenLegsRequest\x1a .cervane.v1.ListOpenLegsResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aLockLeg\x12\x1a.cervane.v1.LockLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12E\n" +
 	"\bClaimLeg\x12\x1b.cervane.v1.ClaimLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12e\n" +
@@ -5732,17 +5764,20 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*CycleSubmission)(nil),                // 83: cervane.v1.CycleSubmission
 	(*Cycle)(nil),                          // 84: cervane.v1.Cycle
 	(CycleStatus)(0),                       // 85: cervane.v1.CycleStatus
-	(*ObligationPayment)(nil),              // 86: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 87: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 88: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 89: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 90: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 91: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 92: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 93: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 94: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 95: cervane.v1.FinderStatus
-	(*LedgerEventBatch)(nil),               // 96: cervane.v1.LedgerEventBatch
+	(ObligationEligibility)(0),             // 86: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 87: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 88: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 89: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 90: cervane.v1.Statement
+	(*SwapTerms)(nil),                      // 91: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 92: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 93: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 94: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 95: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 96: cervane.v1.FinderStatus
+	(*ListOperatorActionsRequest)(nil),     // 97: cervane.v1.ListOperatorActionsRequest
+	(*ListOperatorActionsResponse)(nil),    // 98: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 99: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -5768,140 +5803,143 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
 	84,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	82,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	80,  // 23: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	86,  // 24: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	87,  // 25: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	80,  // 26: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	88,  // 27: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	81,  // 28: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	89,  // 29: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	90,  // 30: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	91,  // 31: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	92,  // 32: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	34,  // 33: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	92,  // 34: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	78,  // 35: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	84,  // 36: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 37: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	46,  // 38: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	46,  // 39: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	49,  // 40: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	93,  // 41: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	49,  // 42: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	94,  // 43: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	95,  // 44: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	50,  // 45: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	51,  // 46: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	52,  // 47: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	79,  // 48: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	57,  // 49: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	62,  // 50: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	81,  // 51: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 52: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	44,  // 53: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	44,  // 54: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	72,  // 55: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 56: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 57: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 58: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 59: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 60: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 61: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 62: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 63: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 64: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 65: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 66: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 67: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	83,  // 68: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 69: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 70: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 71: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 72: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 73: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 74: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 75: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 76: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 77: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 78: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	20,  // 79: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 80: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 81: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 82: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 83: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	33,  // 84: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	36,  // 85: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	37,  // 86: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	39,  // 87: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	40,  // 88: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	41,  // 89: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	43,  // 90: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	45,  // 91: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	48,  // 92: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	54,  // 93: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	56,  // 94: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	59,  // 95: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	61,  // 96: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	64,  // 97: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	66,  // 98: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	68,  // 99: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	70,  // 100: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	71,  // 101: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	74,  // 102: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	76,  // 103: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 104: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 105: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 106: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 107: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 108: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 109: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 110: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 111: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 112: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 113: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 114: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 115: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	84,  // 116: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 117: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 118: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	84,  // 119: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 120: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	84,  // 121: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	80,  // 122: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 123: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	80,  // 124: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 125: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 126: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	27,  // 127: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	81,  // 128: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 129: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	81,  // 130: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 131: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	35,  // 132: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	38,  // 133: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	38,  // 134: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	96,  // 135: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	96,  // 136: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	42,  // 137: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	44,  // 138: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	47,  // 139: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	53,  // 140: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	55,  // 141: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	58,  // 142: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	60,  // 143: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	63,  // 144: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	65,  // 145: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	67,  // 146: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	69,  // 147: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	69,  // 148: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	73,  // 149: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	75,  // 150: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	77,  // 151: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	104, // [104:152] is the sub-list for method output_type
-	56,  // [56:104] is the sub-list for method input_type
-	56,  // [56:56] is the sub-list for extension type_name
-	56,  // [56:56] is the sub-list for extension extendee
-	0,   // [0:56] is the sub-list for field type_name
+	86,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	80,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	87,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	88,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	80,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	89,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	81,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	90,  // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	91,  // 31: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	92,  // 32: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	93,  // 33: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	34,  // 34: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	93,  // 35: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	78,  // 36: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	84,  // 37: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 38: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	46,  // 39: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	46,  // 40: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	49,  // 41: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	94,  // 42: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	49,  // 43: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	95,  // 44: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	96,  // 45: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	50,  // 46: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	51,  // 47: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	52,  // 48: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	79,  // 49: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	57,  // 50: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	62,  // 51: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	81,  // 52: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 53: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	44,  // 54: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	44,  // 55: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	72,  // 56: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 57: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 58: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 59: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 60: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 61: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 62: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 63: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 64: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 65: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 66: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 67: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 68: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	83,  // 69: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 70: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 71: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 72: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 73: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 74: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 75: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 76: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 77: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 78: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 79: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	20,  // 80: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 81: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 82: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 83: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 84: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	97,  // 85: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 86: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	36,  // 87: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	37,  // 88: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	39,  // 89: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	40,  // 90: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	41,  // 91: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	43,  // 92: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	45,  // 93: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	48,  // 94: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	54,  // 95: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	56,  // 96: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	59,  // 97: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	61,  // 98: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	64,  // 99: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	66,  // 100: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	68,  // 101: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	70,  // 102: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	71,  // 103: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	74,  // 104: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	76,  // 105: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 106: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 107: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 108: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 109: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 110: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 111: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 112: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 113: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 114: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 115: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 116: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 117: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	84,  // 118: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 119: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 120: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	84,  // 121: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 122: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	84,  // 123: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	80,  // 124: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 125: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	80,  // 126: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 127: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 128: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	27,  // 129: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	81,  // 130: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 131: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	81,  // 132: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 133: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	98,  // 134: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	35,  // 135: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	38,  // 136: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	38,  // 137: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	99,  // 138: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	99,  // 139: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	42,  // 140: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	44,  // 141: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	47,  // 142: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	53,  // 143: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	55,  // 144: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	58,  // 145: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	60,  // 146: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	63,  // 147: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	65,  // 148: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	67,  // 149: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	69,  // 150: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	69,  // 151: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	73,  // 152: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	75,  // 153: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	77,  // 154: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	106, // [106:155] is the sub-list for method output_type
+	57,  // [57:106] is the sub-list for method input_type
+	57,  // [57:57] is the sub-list for extension type_name
+	57,  // [57:57] is the sub-list for extension extendee
+	0,   // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -5909,6 +5947,7 @@ func file_cervane_v1_api_proto_init() {
 	if File_cervane_v1_api_proto != nil {
 		return
 	}
+	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()

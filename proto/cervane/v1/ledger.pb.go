@@ -1896,6 +1896,8 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Payments
 	//	*LedgerQuery_Positions
 	//	*LedgerQuery_Posts
+	//	*LedgerQuery_OperatorActions
+	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -2056,6 +2058,24 @@ func (x *LedgerQuery) GetPosts() *PostsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetOperatorActions() *OperatorActionsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_OperatorActions); ok {
+			return x.OperatorActions
+		}
+	}
+	return nil
+}
+
+func (x *LedgerQuery) GetObligationKeys() *ObligationKeysQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_ObligationKeys); ok {
+			return x.ObligationKeys
+		}
+	}
+	return nil
+}
+
 func (x *LedgerQuery) GetDay() *DayQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerQuery_Day); ok {
@@ -2133,6 +2153,16 @@ type LedgerQuery_Posts struct {
 	Posts *PostsQuery `protobuf:"bytes,35,opt,name=posts,proto3,oneof"`
 }
 
+type LedgerQuery_OperatorActions struct {
+	// Answered with operator_actions.
+	OperatorActions *OperatorActionsQuery `protobuf:"bytes,70,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
+}
+
+type LedgerQuery_ObligationKeys struct {
+	// Answered with those of the obligations that are open or retained, in no fixed order.
+	ObligationKeys *ObligationKeysQuery `protobuf:"bytes,71,opt,name=obligation_keys,json=obligationKeys,proto3,oneof"`
+}
+
 type LedgerQuery_Day struct {
 	// Answered with day; for a state, also with complete_from_ms.
 	Day *DayQuery `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
@@ -2163,6 +2193,10 @@ func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Posts) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_OperatorActions) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_ObligationKeys) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Day) isLedgerQuery_Kind() {}
 
@@ -2361,10 +2395,17 @@ type ObligationsQuery struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Debtor string                 `protobuf:"bytes,2,opt,name=debtor,proto3" json:"debtor,omitempty"`
 	// The debtor or the creditor.
-	Participant   string          `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
-	State         ObligationState `protobuf:"varint,4,opt,name=state,proto3,enum=cervane.v1.ObligationState" json:"state,omitempty"`
-	Limit         uint32          `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     []byte          `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Participant string          `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	State       ObligationState `protobuf:"varint,4,opt,name=state,proto3,enum=cervane.v1.ObligationState" json:"state,omitempty"`
+	Limit       uint32          `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken   []byte          `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// See ListObligationsRequest.
+	Counterparty   string                `protobuf:"bytes,7,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	CounterpartyId string                `protobuf:"bytes,8,opt,name=counterparty_id,json=counterpartyId,proto3" json:"counterparty_id,omitempty"`
+	Eligibility    ObligationEligibility `protobuf:"varint,9,opt,name=eligibility,proto3,enum=cervane.v1.ObligationEligibility" json:"eligibility,omitempty"`
+	// If due_until_ms is set: the obligation was open and due at some time of this period.
+	DueFromMs     int64 `protobuf:"varint,10,opt,name=due_from_ms,json=dueFromMs,proto3" json:"due_from_ms,omitempty"`
+	DueUntilMs    int64 `protobuf:"varint,11,opt,name=due_until_ms,json=dueUntilMs,proto3" json:"due_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2441,6 +2482,137 @@ func (x *ObligationsQuery) GetPageToken() []byte {
 	return nil
 }
 
+func (x *ObligationsQuery) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *ObligationsQuery) GetCounterpartyId() string {
+	if x != nil {
+		return x.CounterpartyId
+	}
+	return ""
+}
+
+func (x *ObligationsQuery) GetEligibility() ObligationEligibility {
+	if x != nil {
+		return x.Eligibility
+	}
+	return ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED
+}
+
+func (x *ObligationsQuery) GetDueFromMs() int64 {
+	if x != nil {
+		return x.DueFromMs
+	}
+	return 0
+}
+
+func (x *ObligationsQuery) GetDueUntilMs() int64 {
+	if x != nil {
+		return x.DueUntilMs
+	}
+	return 0
+}
+
+type ObligationKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Debtor        string                 `protobuf:"bytes,1,opt,name=debtor,proto3" json:"debtor,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObligationKey) Reset() {
+	*x = ObligationKey{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObligationKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObligationKey) ProtoMessage() {}
+
+func (x *ObligationKey) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
+func (*ObligationKey) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ObligationKey) GetDebtor() string {
+	if x != nil {
+		return x.Debtor
+	}
+	return ""
+}
+
+func (x *ObligationKey) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type ObligationKeysQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*ObligationKey       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObligationKeysQuery) Reset() {
+	*x = ObligationKeysQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObligationKeysQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObligationKeysQuery) ProtoMessage() {}
+
+func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
+func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type SubmissionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
@@ -2452,7 +2624,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2636,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2649,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2507,7 +2679,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2691,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2704,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2575,7 +2747,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2759,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2772,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2638,7 +2810,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2822,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2835,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2704,7 +2876,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2888,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2901,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2777,7 +2949,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2961,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2974,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2826,7 +2998,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3010,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3023,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2896,7 +3068,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3080,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3093,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -2972,11 +3144,12 @@ type LedgerQueryResult struct {
 	AccountNames []string             `protobuf:"bytes,20,rep,name=account_names,json=accountNames,proto3" json:"account_names,omitempty"`
 	Payments     []*ObligationPayment `protobuf:"bytes,21,rep,name=payments,proto3" json:"payments,omitempty"`
 	// With the last page of payments: the sum of those that have expired from history.
-	ExpiredPaymentAmount  int64           `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
-	Position              *Position       `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
-	CounterpartyPositions []*Position     `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
-	PostResults           []*LedgerResult `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
-	Day                   *DayResult      `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
+	ExpiredPaymentAmount  int64             `protobuf:"varint,29,opt,name=expired_payment_amount,json=expiredPaymentAmount,proto3" json:"expired_payment_amount,omitempty"`
+	Position              *Position         `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	CounterpartyPositions []*Position       `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
+	PostResults           []*LedgerResult   `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
+	OperatorActions       []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
+	Day                   *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2985,7 +3158,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3170,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3183,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3139,6 +3312,13 @@ func (x *LedgerQueryResult) GetPostResults() []*LedgerResult {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetOperatorActions() []*OperatorAction {
+	if x != nil {
+		return x.OperatorActions
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetDay() *DayResult {
 	if x != nil {
 		return x.Day
@@ -3189,7 +3369,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3381,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3394,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3384,7 +3564,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3576,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3589,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3448,7 +3628,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3640,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3653,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3527,7 +3707,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3719,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3732,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3602,7 +3782,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -3760,7 +3940,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xe1\x06\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xfc\a\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3776,7 +3956,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
 	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositions\x12.\n" +
-	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x12(\n" +
+	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x12M\n" +
+	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
+	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03dayB\x06\n" +
 	"\x04kind\"\x13\n" +
 	"\x11LedgerStatusQuery\";\n" +
@@ -3789,7 +3971,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"\xc4\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\"\x98\x03\n" +
 	"\x10ObligationsQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12 \n" +
@@ -3797,7 +3979,19 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x05state\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\fR\tpageToken\"U\n" +
+	"page_token\x18\x06 \x01(\fR\tpageToken\x12\"\n" +
+	"\fcounterparty\x18\a \x01(\tR\fcounterparty\x12'\n" +
+	"\x0fcounterparty_id\x18\b \x01(\tR\x0ecounterpartyId\x12C\n" +
+	"\veligibility\x18\t \x01(\x0e2!.cervane.v1.ObligationEligibilityR\veligibility\x12\x1e\n" +
+	"\vdue_from_ms\x18\n" +
+	" \x01(\x03R\tdueFromMs\x12 \n" +
+	"\fdue_until_ms\x18\v \x01(\x03R\n" +
+	"dueUntilMs\"7\n" +
+	"\rObligationKey\x12\x16\n" +
+	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
+	"\x13ObligationKeysQuery\x12-\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"U\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
 	"\bhashlock\x18\x02 \x01(\fR\bhashlock\"\x8a\x01\n" +
@@ -3836,7 +4030,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xde\a\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa5\b\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3857,7 +4051,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16expired_payment_amount\x18\x1d \x01(\x03R\x14expiredPaymentAmount\x120\n" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
-	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12'\n" +
+	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12E\n" +
+	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
@@ -3922,7 +4117,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -3951,35 +4146,40 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*OpenStateQuery)(nil),          // 24: cervane.v1.OpenStateQuery
 	(*AccountsQuery)(nil),           // 25: cervane.v1.AccountsQuery
 	(*ObligationsQuery)(nil),        // 26: cervane.v1.ObligationsQuery
-	(*SubmissionsQuery)(nil),        // 27: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 28: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 29: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 30: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 31: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 32: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 33: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 34: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 35: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 36: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 37: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 38: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 39: cervane.v1.LegRecord
-	nil,                             // 40: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 41: cervane.v1.DayCommand
-	(*Error)(nil),                   // 42: cervane.v1.Error
-	(*Obligation)(nil),              // 43: cervane.v1.Obligation
-	(*Account)(nil),                 // 44: cervane.v1.Account
-	(*LegStatus)(nil),               // 45: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 46: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 47: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 48: cervane.v1.DayResult
-	(*SwapTerms)(nil),               // 49: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 50: cervane.v1.Leg
-	(*DayQuery)(nil),                // 51: cervane.v1.DayQuery
-	(*LedgerEventBatch)(nil),        // 52: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 53: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 54: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 55: cervane.v1.Position
+	(*ObligationKey)(nil),           // 27: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 28: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 29: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 30: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 31: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 32: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 33: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 34: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 35: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 36: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 37: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 38: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 39: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 40: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 41: cervane.v1.LegRecord
+	nil,                             // 42: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 43: cervane.v1.DayCommand
+	(*Error)(nil),                   // 44: cervane.v1.Error
+	(*Obligation)(nil),              // 45: cervane.v1.Obligation
+	(*Account)(nil),                 // 46: cervane.v1.Account
+	(*LegStatus)(nil),               // 47: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 48: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 49: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 50: cervane.v1.DayResult
+	(*SwapTerms)(nil),               // 51: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 52: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 53: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 54: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 55: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 56: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 57: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 58: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 59: cervane.v1.Position
+	(*OperatorAction)(nil),          // 60: cervane.v1.OperatorAction
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -3995,69 +4195,74 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	41, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	43, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	16, // 14: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
 	17, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
 	18, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	19, // 17: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
 	20, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	15, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	42, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	43, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	44, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	45, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	46, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	47, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	48, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	42, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	44, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	46, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	49, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	50, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	49, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	46, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	44, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	45, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	46, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	47, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	48, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	49, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	50, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	44, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	46, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	48, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	51, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	52, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	51, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	48, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
 	22, // 34: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
 	25, // 35: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
 	26, // 36: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	27, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	28, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	29, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	29, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	30, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	31, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
 	24, // 40: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	30, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	31, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	32, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	33, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	34, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	32, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	33, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	34, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	35, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	36, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
 	23, // 46: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	51, // 47: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	4,  // 48: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	47, // 49: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	42, // 50: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	36, // 51: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	44, // 52: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	43, // 53: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	37, // 54: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 55: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	52, // 56: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	53, // 57: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	54, // 58: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	55, // 59: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	55, // 60: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 61: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	48, // 62: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	40, // 63: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 64: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	38, // 65: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	46, // 66: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	49, // 67: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	39, // 68: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	50, // 69: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	45, // 70: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	53, // 47: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	28, // 48: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	54, // 49: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	4,  // 50: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	49, // 51: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	55, // 52: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	27, // 53: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	44, // 54: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	38, // 55: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	46, // 56: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	45, // 57: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	39, // 58: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 59: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	56, // 60: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	57, // 61: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	58, // 62: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	59, // 63: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	59, // 64: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 65: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	60, // 66: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	50, // 67: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	42, // 68: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 69: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	40, // 70: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	48, // 71: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	51, // 72: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	41, // 73: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	52, // 74: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	47, // 75: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4065,6 +4270,7 @@ func file_cervane_v1_ledger_proto_init() {
 	if File_cervane_v1_ledger_proto != nil {
 		return
 	}
+	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
@@ -4105,6 +4311,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Payments)(nil),
 		(*LedgerQuery_Positions)(nil),
 		(*LedgerQuery_Posts)(nil),
+		(*LedgerQuery_OperatorActions)(nil),
+		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),
 	}
 	type x struct{}
@@ -4113,7 +4321,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

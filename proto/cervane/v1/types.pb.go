@@ -204,6 +204,61 @@ func (ObligationState) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
+// ObligationEligibility tells whether an open obligation may join a cycle.
+type ObligationEligibility int32
+
+const (
+	ObligationEligibility_OBLIGATION_ELIGIBILITY_UNSPECIFIED ObligationEligibility = 0
+	// Due, and not held.
+	ObligationEligibility_OBLIGATION_ELIGIBILITY_DUE ObligationEligibility = 1
+	// Not yet due, and not held.
+	ObligationEligibility_OBLIGATION_ELIGIBILITY_NOT_DUE ObligationEligibility = 2
+	ObligationEligibility_OBLIGATION_ELIGIBILITY_HELD    ObligationEligibility = 3
+)
+
+// Enum value maps for ObligationEligibility.
+var (
+	ObligationEligibility_name = map[int32]string{
+		0: "OBLIGATION_ELIGIBILITY_UNSPECIFIED",
+		1: "OBLIGATION_ELIGIBILITY_DUE",
+		2: "OBLIGATION_ELIGIBILITY_NOT_DUE",
+		3: "OBLIGATION_ELIGIBILITY_HELD",
+	}
+	ObligationEligibility_value = map[string]int32{
+		"OBLIGATION_ELIGIBILITY_UNSPECIFIED": 0,
+		"OBLIGATION_ELIGIBILITY_DUE":         1,
+		"OBLIGATION_ELIGIBILITY_NOT_DUE":     2,
+		"OBLIGATION_ELIGIBILITY_HELD":        3,
+	}
+)
+
+func (x ObligationEligibility) Enum() *ObligationEligibility {
+	p := new(ObligationEligibility)
+	*p = x
+	return p
+}
+
+func (x ObligationEligibility) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ObligationEligibility) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_types_proto_enumTypes[2].Descriptor()
+}
+
+func (ObligationEligibility) Type() protoreflect.EnumType {
+	return &file_cervane_v1_types_proto_enumTypes[2]
+}
+
+func (x ObligationEligibility) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ObligationEligibility.Descriptor instead.
+func (ObligationEligibility) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
 type LegState int32
 
 const (
@@ -256,11 +311,11 @@ func (x LegState) String() string {
 }
 
 func (LegState) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[2].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (LegState) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[2]
+	return &file_cervane_v1_types_proto_enumTypes[3]
 }
 
 func (x LegState) Number() protoreflect.EnumNumber {
@@ -269,7 +324,7 @@ func (x LegState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegState.Descriptor instead.
 func (LegState) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 type RefusalReason int32
@@ -336,11 +391,11 @@ func (x RefusalReason) String() string {
 }
 
 func (RefusalReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[3].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (RefusalReason) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[3]
+	return &file_cervane_v1_types_proto_enumTypes[4]
 }
 
 func (x RefusalReason) Number() protoreflect.EnumNumber {
@@ -349,7 +404,7 @@ func (x RefusalReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalReason.Descriptor instead.
 func (RefusalReason) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type CycleStatus int32
@@ -400,11 +455,11 @@ func (x CycleStatus) String() string {
 }
 
 func (CycleStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_types_proto_enumTypes[4].Descriptor()
+	return file_cervane_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (CycleStatus) Type() protoreflect.EnumType {
-	return &file_cervane_v1_types_proto_enumTypes[4]
+	return &file_cervane_v1_types_proto_enumTypes[5]
 }
 
 func (x CycleStatus) Number() protoreflect.EnumNumber {
@@ -413,7 +468,7 @@ func (x CycleStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CycleStatus.Descriptor instead.
 func (CycleStatus) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // Error describes a rejected request.
@@ -714,8 +769,10 @@ type DebtTotals struct {
 	Held            int64  `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	Pending         int64  `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	ObligationCount uint64 `protobuf:"varint,5,opt,name=obligation_count,json=obligationCount,proto3" json:"obligation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of due that is on hold.
+	HeldDue       int64 `protobuf:"varint,6,opt,name=held_due,json=heldDue,proto3" json:"held_due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DebtTotals) Reset() {
@@ -779,6 +836,13 @@ func (x *DebtTotals) GetPending() int64 {
 func (x *DebtTotals) GetObligationCount() uint64 {
 	if x != nil {
 		return x.ObligationCount
+	}
+	return 0
+}
+
+func (x *DebtTotals) GetHeldDue() int64 {
+	if x != nil {
+		return x.HeldDue
 	}
 	return 0
 }
@@ -947,6 +1011,7 @@ type ExactDebtTotals struct {
 	NotDue        string                 `protobuf:"bytes,2,opt,name=not_due,json=notDue,proto3" json:"not_due,omitempty"`
 	Held          string                 `protobuf:"bytes,3,opt,name=held,proto3" json:"held,omitempty"`
 	Pending       string                 `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	HeldDue       string                 `protobuf:"bytes,5,opt,name=held_due,json=heldDue,proto3" json:"held_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1070,13 @@ func (x *ExactDebtTotals) GetHeld() string {
 func (x *ExactDebtTotals) GetPending() string {
 	if x != nil {
 		return x.Pending
+	}
+	return ""
+}
+
+func (x *ExactDebtTotals) GetHeldDue() string {
+	if x != nil {
+		return x.HeldDue
 	}
 	return ""
 }
@@ -1697,8 +1769,12 @@ type Cycle struct {
 	// The unreachable ledgers on which a REFUSED or REFUNDED cycle may still hold an escrow. Filled by look-ups of one
 	// cycle and by CYCLE_SELECTION_UNCONFIRMED.
 	UnconfirmedLedgers []uint32 `protobuf:"varint,24,rep,packed,name=unconfirmed_ledgers,json=unconfirmedLedgers,proto3" json:"unconfirmed_ledgers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Filled by GetCycle of a REFUSED cycle. A leg of a found cycle gets its allocations when it is reserved. For each
+	// leg without any, these are the payer's oldest 10 debts to the payee that were open and due within 3 s of the
+	// submission, in their present state. An unreachable ledger adds none.
+	CandidateDebts []*Obligation `protobuf:"bytes,25,rep,name=candidate_debts,json=candidateDebts,proto3" json:"candidate_debts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -1843,6 +1919,13 @@ func (x *Cycle) GetUnconfirmedLedgers() []uint32 {
 	return nil
 }
 
+func (x *Cycle) GetCandidateDebts() []*Obligation {
+	if x != nil {
+		return x.CandidateDebts
+	}
+	return nil
+}
+
 var File_cervane_v1_types_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_types_proto_rawDesc = "" +
@@ -1881,14 +1964,15 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\treference\x18\x11 \x01(\tR\treference\x12'\n" +
 	"\x0fcounterparty_id\x18\x12 \x01(\tR\x0ecounterpartyId\x12$\n" +
 	"\x0eheld_by_debtor\x18\x13 \x01(\bR\fheldByDebtor\x12(\n" +
-	"\x10held_by_creditor\x18\x14 \x01(\bR\x0eheldByCreditor\"\x90\x01\n" +
+	"\x10held_by_creditor\x18\x14 \x01(\bR\x0eheldByCreditor\"\xab\x01\n" +
 	"\n" +
 	"DebtTotals\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x17\n" +
 	"\anot_due\x18\x02 \x01(\x03R\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\x03R\x04held\x12\x18\n" +
 	"\apending\x18\x04 \x01(\x03R\apending\x12)\n" +
-	"\x10obligation_count\x18\x05 \x01(\x04R\x0fobligationCount\"\x90\x02\n" +
+	"\x10obligation_count\x18\x05 \x01(\x04R\x0fobligationCount\x12\x19\n" +
+	"\bheld_due\x18\x06 \x01(\x03R\aheldDue\"\x90\x02\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\"\n" +
 	"\fcounterparty\x18\x02 \x01(\tR\fcounterparty\x120\n" +
@@ -1904,12 +1988,13 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"receivable\x18\x02 \x01(\v2\x1b.cervane.v1.ExactDebtTotalsR\n" +
 	"receivable\x12\x10\n" +
-	"\x03net\x18\x03 \x01(\tR\x03net\"j\n" +
+	"\x03net\x18\x03 \x01(\tR\x03net\"\x85\x01\n" +
 	"\x0fExactDebtTotals\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\tR\x03due\x12\x17\n" +
 	"\anot_due\x18\x02 \x01(\tR\x06notDue\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\tR\x04held\x12\x18\n" +
-	"\apending\x18\x04 \x01(\tR\apending\"\xdf\x03\n" +
+	"\apending\x18\x04 \x01(\tR\apending\x12\x19\n" +
+	"\bheld_due\x18\x05 \x01(\tR\aheldDue\"\xdf\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12\x18\n" +
@@ -1973,7 +2058,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xac\x05\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xed\x05\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -1992,7 +2077,8 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x0fawaited_ledgers\x18\r \x03(\rR\x0eawaitedLedgers\x128\n" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x15.cervane.v1.LegStatusR\vlegStatuses\x12\x1b\n" +
 	"\thop_count\x18\x0f \x01(\rR\bhopCount\x12/\n" +
-	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgersB\x15\n" +
+	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgers\x12?\n" +
+	"\x0fcandidate_debts\x18\x19 \x03(\v2\x16.cervane.v1.ObligationR\x0ecandidateDebtsB\x15\n" +
 	"\x13_blocking_leg_index*\x9f\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
@@ -2026,7 +2112,12 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x1cOBLIGATION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OBLIGATION_STATE_OPEN\x10\x01\x12\x1c\n" +
 	"\x18OBLIGATION_STATE_SETTLED\x10\x02\x12\x1e\n" +
-	"\x1aOBLIGATION_STATE_CANCELLED\x10\x03*\xc7\x01\n" +
+	"\x1aOBLIGATION_STATE_CANCELLED\x10\x03*\xa4\x01\n" +
+	"\x15ObligationEligibility\x12&\n" +
+	"\"OBLIGATION_ELIGIBILITY_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aOBLIGATION_ELIGIBILITY_DUE\x10\x01\x12\"\n" +
+	"\x1eOBLIGATION_ELIGIBILITY_NOT_DUE\x10\x02\x12\x1f\n" +
+	"\x1bOBLIGATION_ELIGIBILITY_HELD\x10\x03*\xc7\x01\n" +
 	"\bLegState\x12\x19\n" +
 	"\x15LEG_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LEG_STATE_QUEUED\x10\x01\x12\x16\n" +
@@ -2076,51 +2167,53 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_types_proto_rawDescData
 }
 
-var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cervane_v1_types_proto_goTypes = []any{
-	(ErrorCode)(0),          // 0: cervane.v1.ErrorCode
-	(ObligationState)(0),    // 1: cervane.v1.ObligationState
-	(LegState)(0),           // 2: cervane.v1.LegState
-	(RefusalReason)(0),      // 3: cervane.v1.RefusalReason
-	(CycleStatus)(0),        // 4: cervane.v1.CycleStatus
-	(*Error)(nil),           // 5: cervane.v1.Error
-	(*Obligation)(nil),      // 6: cervane.v1.Obligation
-	(*DebtTotals)(nil),      // 7: cervane.v1.DebtTotals
-	(*Position)(nil),        // 8: cervane.v1.Position
-	(*ExactPosition)(nil),   // 9: cervane.v1.ExactPosition
-	(*ExactDebtTotals)(nil), // 10: cervane.v1.ExactDebtTotals
-	(*Account)(nil),         // 11: cervane.v1.Account
-	(*LockRecord)(nil),      // 12: cervane.v1.LockRecord
-	(*Allocation)(nil),      // 13: cervane.v1.Allocation
-	(*Leg)(nil),             // 14: cervane.v1.Leg
-	(*SwapTerms)(nil),       // 15: cervane.v1.SwapTerms
-	(*LegStatus)(nil),       // 16: cervane.v1.LegStatus
-	(*CycleSubmission)(nil), // 17: cervane.v1.CycleSubmission
-	(*Cycle)(nil),           // 18: cervane.v1.Cycle
+	(ErrorCode)(0),             // 0: cervane.v1.ErrorCode
+	(ObligationState)(0),       // 1: cervane.v1.ObligationState
+	(ObligationEligibility)(0), // 2: cervane.v1.ObligationEligibility
+	(LegState)(0),              // 3: cervane.v1.LegState
+	(RefusalReason)(0),         // 4: cervane.v1.RefusalReason
+	(CycleStatus)(0),           // 5: cervane.v1.CycleStatus
+	(*Error)(nil),              // 6: cervane.v1.Error
+	(*Obligation)(nil),         // 7: cervane.v1.Obligation
+	(*DebtTotals)(nil),         // 8: cervane.v1.DebtTotals
+	(*Position)(nil),           // 9: cervane.v1.Position
+	(*ExactPosition)(nil),      // 10: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil),    // 11: cervane.v1.ExactDebtTotals
+	(*Account)(nil),            // 12: cervane.v1.Account
+	(*LockRecord)(nil),         // 13: cervane.v1.LockRecord
+	(*Allocation)(nil),         // 14: cervane.v1.Allocation
+	(*Leg)(nil),                // 15: cervane.v1.Leg
+	(*SwapTerms)(nil),          // 16: cervane.v1.SwapTerms
+	(*LegStatus)(nil),          // 17: cervane.v1.LegStatus
+	(*CycleSubmission)(nil),    // 18: cervane.v1.CycleSubmission
+	(*Cycle)(nil),              // 19: cervane.v1.Cycle
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	7,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
-	7,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	9,  // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
-	10, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
-	10, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
-	12, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	13, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
-	2,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
-	3,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	14, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
-	4,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
-	3,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	14, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	16, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	8,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	10, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	11, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	11, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	13, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	14, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	3,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
+	4,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
+	15, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	5,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
+	4,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
+	15, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	17, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	7,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -2134,7 +2227,7 @@ func file_cervane_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

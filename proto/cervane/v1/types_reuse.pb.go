@@ -137,12 +137,17 @@ func (m *Cycle) ResetVT() {
 		}
 		f3 := m.LegStatuses[:0]
 		f4 := m.UnconfirmedLedgers[:0]
+		for _, mm := range m.CandidateDebts {
+			mm.Reset()
+		}
+		f5 := m.CandidateDebts[:0]
 		m.Reset()
 		m.Legs = f0
 		m.SupersededCycleIds = f1
 		m.AwaitedLedgers = f2
 		m.LegStatuses = f3
 		m.UnconfirmedLedgers = f4
+		m.CandidateDebts = f5
 	}
 }
 func (m *Cycle) ReturnToVTPool() {
@@ -978,6 +983,25 @@ func (m *DebtTotals) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldDue", wireType)
+			}
+			m.HeldDue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldDue |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1584,6 +1608,42 @@ func (m *ExactDebtTotals) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Pending = stringValue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldDue", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.HeldDue = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3718,6 +3778,47 @@ func (m *Cycle) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedLedgers", wireType)
 			}
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateDebts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.CandidateDebts) == cap(m.CandidateDebts) {
+				m.CandidateDebts = append(m.CandidateDebts, &Obligation{})
+			} else {
+				m.CandidateDebts = m.CandidateDebts[:len(m.CandidateDebts)+1]
+				if m.CandidateDebts[len(m.CandidateDebts)-1] == nil {
+					m.CandidateDebts[len(m.CandidateDebts)-1] = &Obligation{}
+				}
+			}
+			if err := m.CandidateDebts[len(m.CandidateDebts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

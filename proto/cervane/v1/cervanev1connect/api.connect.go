@@ -119,6 +119,9 @@ const (
 	// ClearingServiceGetStatementProcedure is the fully-qualified name of the ClearingService's
 	// GetStatement RPC.
 	ClearingServiceGetStatementProcedure = "/cervane.v1.ClearingService/GetStatement"
+	// ClearingServiceListOperatorActionsProcedure is the fully-qualified name of the ClearingService's
+	// ListOperatorActions RPC.
+	ClearingServiceListOperatorActionsProcedure = "/cervane.v1.ClearingService/ListOperatorActions"
 	// ClearingServiceListOpenLegsProcedure is the fully-qualified name of the ClearingService's
 	// ListOpenLegs RPC.
 	ClearingServiceListOpenLegsProcedure = "/cervane.v1.ClearingService/ListOpenLegs"
@@ -240,6 +243,8 @@ type ClearingServiceClient interface {
 	WatchAccount(context.Context, *v1.GetAccountRequest) (*connect.ServerStreamForClient[v1.Account], error)
 	// Returns one page of an account's entries for a period.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
+	// Lists what operators have done, ledger by ledger and oldest first. A participant gets what concerns it.
+	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
 	// Moves a reserved leg into escrow, for a payer without a mandate.
@@ -484,6 +489,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listOperatorActions: connect.NewClient[v1.ListOperatorActionsRequest, v1.ListOperatorActionsResponse](
+			httpClient,
+			baseURL+ClearingServiceListOperatorActionsProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListOperatorActions")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listOpenLegs: connect.NewClient[v1.ListOpenLegsRequest, v1.ListOpenLegsResponse](
 			httpClient,
 			baseURL+ClearingServiceListOpenLegsProcedure,
@@ -652,6 +664,7 @@ type clearingServiceClient struct {
 	listAccounts            *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	watchAccount            *connect.Client[v1.GetAccountRequest, v1.Account]
 	getStatement            *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
+	listOperatorActions     *connect.Client[v1.ListOperatorActionsRequest, v1.ListOperatorActionsResponse]
 	listOpenLegs            *connect.Client[v1.ListOpenLegsRequest, v1.ListOpenLegsResponse]
 	lockLeg                 *connect.Client[v1.LockLegRequest, v1.LegResponse]
 	claimLeg                *connect.Client[v1.ClaimLegRequest, v1.LegResponse]
@@ -906,6 +919,15 @@ func (c *clearingServiceClient) GetStatement(ctx context.Context, req *v1.GetSta
 	return nil, err
 }
 
+// ListOperatorActions calls cervane.v1.ClearingService.ListOperatorActions.
+func (c *clearingServiceClient) ListOperatorActions(ctx context.Context, req *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error) {
+	response, err := c.listOperatorActions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListOpenLegs calls cervane.v1.ClearingService.ListOpenLegs.
 func (c *clearingServiceClient) ListOpenLegs(ctx context.Context, req *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error) {
 	response, err := c.listOpenLegs.CallUnary(ctx, connect.NewRequest(req))
@@ -1134,6 +1156,8 @@ type ClearingServiceHandler interface {
 	WatchAccount(context.Context, *v1.GetAccountRequest, *connect.ServerStream[v1.Account]) error
 	// Returns one page of an account's entries for a period.
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
+	// Lists what operators have done, ledger by ledger and oldest first. A participant gets what concerns it.
+	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
 	// Moves a reserved leg into escrow, for a payer without a mandate.
@@ -1374,6 +1398,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceListOperatorActionsHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListOperatorActionsProcedure,
+		svc.ListOperatorActions,
+		connect.WithSchema(clearingServiceMethods.ByName("ListOperatorActions")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceListOpenLegsHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceListOpenLegsProcedure,
 		svc.ListOpenLegs,
@@ -1567,6 +1598,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceWatchAccountHandler.ServeHTTP(w, r)
 		case ClearingServiceGetStatementProcedure:
 			clearingServiceGetStatementHandler.ServeHTTP(w, r)
+		case ClearingServiceListOperatorActionsProcedure:
+			clearingServiceListOperatorActionsHandler.ServeHTTP(w, r)
 		case ClearingServiceListOpenLegsProcedure:
 			clearingServiceListOpenLegsHandler.ServeHTTP(w, r)
 		case ClearingServiceLockLegProcedure:
@@ -1726,6 +1759,10 @@ func (UnimplementedClearingServiceHandler) WatchAccount(context.Context, *v1.Get
 
 func (UnimplementedClearingServiceHandler) GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetStatement is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListOperatorActions is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error) {

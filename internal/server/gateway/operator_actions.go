@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"context"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// ListOperatorActions implements ClearingService.
+func (g *Gateway) ListOperatorActions(
+	ctx context.Context, request *pb.ListOperatorActionsRequest,
+) (*pb.ListOperatorActionsResponse, error) {
+	position, tokenError := g.openPageToken(request)
+	ledgers, err := g.selectLedger(request.Ledger)
+	err = getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant),
+		validateOptionalID("operator", request.Operator), validateEnum("kind", request.Kind))
+	if err != nil {
+		return nil, err
+	}
+	if request.FromMs < 0 || request.UntilMs != 0 && request.UntilMs < request.FromMs {
+		return nil, pb.NewError(codeInvalidArgument,
+			"from_ms=%d and until_ms=%d, expected 0 <= from_ms <= until_ms", request.FromMs, request.UntilMs)
+	}
+	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
+		query := &pb.OperatorActionsQuery{Filter: request, PageToken: token}
+		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}}
+	}, (*pb.LedgerQueryResult).GetOperatorActions)
+	listed, err := readPage(ctx, sources, position, pb.GetPageSize(request.Limit), request.AllowPartial)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListOperatorActionsResponse{
+		Actions: listed.items, NextPageToken: g.sealPageToken(request, listed.next),
+		UnreachableLedgers: listed.unreachableGroups,
+	}, nil
+}

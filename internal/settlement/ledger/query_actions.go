@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var obligationActionKinds = map[pb.ObligationAction]pb.ActionKind{
+	pb.ObligationAction_OBLIGATION_ACTION_POSTED:    pb.ActionKind_ACTION_KIND_POST,
+	pb.ObligationAction_OBLIGATION_ACTION_AMENDED:   pb.ActionKind_ACTION_KIND_AMEND,
+	pb.ObligationAction_OBLIGATION_ACTION_CANCELLED: pb.ActionKind_ACTION_KIND_CANCEL,
+	pb.ObligationAction_OBLIGATION_ACTION_PAID:      pb.ActionKind_ACTION_KIND_PAY,
+	pb.ObligationAction_OBLIGATION_ACTION_HELD:      pb.ActionKind_ACTION_KIND_HOLD,
+	pb.ObligationAction_OBLIGATION_ACTION_RELEASED:  pb.ActionKind_ACTION_KIND_RELEASE,
+}
+
+var legActionKinds = map[pb.LegState]pb.ActionKind{
+	pb.LegLocked: pb.ActionKind_ACTION_KIND_LOCK, pb.LegClaimed: pb.ActionKind_ACTION_KIND_CLAIM,
+}
+
+// listOperatorActions returns one page. Its token is a journal.Position.
+func (l *Ledger) listOperatorActions(query *pb.OperatorActionsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+	var position journal.Position
+	if _, err := decodePageToken(query.PageToken, &position.Cursor, &position.SkippedCount); err != nil {
+		return nil, err
+	}
+	filter := query.Filter
+	party := l.accounts.findNumber(filter.GetParticipant())
+	if filter == nil || filter.Participant != "" && party == compact.None {
+		return nil, nil
+	}
+	view, budget, start := l.journal.CaptureOperatorView(uint32(party)), pb.NewPageBudget(filter.Limit), position
+	hasRoom := func() bool {
+		if budget.IsSpent() || view.IsBudgetSpent() && position != start {
+			result.NextPageToken = encodePageToken(&position.Cursor, &position.SkippedCount)
+		}
+		return result.NextPageToken == nil
+	}
+	ledger := l.config.ID
+	return func(history machine.HistoryReader) error {
+		view.SetHistory(history)
+		afterCursor, err := view.FindCursor(filter.FromMs, filter.UntilMs)
+		if err != nil {
+			return err
+		}
+		if position.Cursor <= afterCursor {
+			position = journal.Position{Cursor: afterCursor + 1}
+		}
+		return view.VisitEvents(&position, hasRoom, func(event *pb.LedgerEvent) bool {
+			if filter.UntilMs != 0 && event.TimeMs >= filter.UntilMs {
+				return false
+			}
+			if action := buildOperatorAction(ledger, event); matchesActionFilter(filter, action) {
+				result.OperatorActions = append(result.OperatorActions, action)
+				budget.ChargeItem(action)
+			}
+			return true
+		})
+	}, nil
+}
+
+func matchesActionFilter(filter *pb.ListOperatorActionsRequest, action *pb.OperatorAction) bool {
+	return action.Kind != pb.ActionKind_ACTION_KIND_UNSPECIFIED && action.TimeMs >= filter.FromMs &&
+		(filter.Kind == pb.ActionKind_ACTION_KIND_UNSPECIFIED || filter.Kind == action.Kind) &&
+		(filter.Operator == "" || filter.Operator == action.Actor.Subject)
+}
+
+// buildOperatorAction leaves the kind unspecified if event is no action of its own.
+func buildOperatorAction(ledger uint32, event *pb.LedgerEvent) *pb.OperatorAction {
+	action := &pb.OperatorAction{Ledger: ledger, TimeMs: event.TimeMs, Actor: event.Actor}
+	action.Participant, action.Counterparty = event.GetParties()
+	switch kind := event.Kind.(type) {
+	case *pb.LedgerEvent_Obligation:
+		change := kind.Obligation
+		action.Kind, action.Obligation, action.Amount = obligationActionKinds[change.Action], change.Obligation, change.Paid
+		if change.Paid == 0 {
+			action.Amount = change.Obligation.Amount
+		}
+	case *pb.LedgerEvent_Transfer:
+		describeTransferAction(action, kind.Transfer)
+	case *pb.LedgerEvent_Leg:
+		terms := kind.Leg.Terms
+		action.Kind, action.Amount = legActionKinds[kind.Leg.Status.GetState()], terms.Amount
+		action.CycleId = swap.FormatCycleID(terms.Hashlock)
+	case *pb.LedgerEvent_Account:
+		action.Kind, action.Account = pb.ActionKind_ACTION_KIND_CONFIGURE, kind.Account
+	case *pb.LedgerEvent_Paused:
+		if action.Kind = pb.ActionKind_ACTION_KIND_RESUME; kind.Paused {
+			action.Kind = pb.ActionKind_ACTION_KIND_PAUSE
+		}
+	}
+	return action
+}
+
+func describeTransferAction(action *pb.OperatorAction, transfer *pb.TransferEvent) {
+	action.Amount, action.RequestId = transfer.Amount, transfer.RequestId
+	switch {
+	case transfer.ObligationId != "":
+		// The obligation's event stands for the payment.
+	case transfer.Payer == swap.Issuer:
+		action.Kind, action.Participant, action.Counterparty = pb.ActionKind_ACTION_KIND_DEPOSIT, transfer.Payee, ""
+	case transfer.Payee == swap.Issuer:
+		action.Kind, action.Counterparty = pb.ActionKind_ACTION_KIND_WITHDRAW, ""
+	default:
+		action.Kind = pb.ActionKind_ACTION_KIND_TRANSFER
+	}
+}
