@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -19,6 +21,9 @@ const (
 	// A message is closed at either limit. Small messages keep latency even.
 	pipelineBatchItems = 2000
 	pipelineBatchBytes = 1 << 20
+	encodingBlockBytes = 16 << 10
+	// itemsField is the number of WriteBatchRequest.writes and of SubmitCyclesRequest.submissions.
+	itemsField protowire.Number = 1
 	// itemRetryInterval is how often items with a retryable result are resent, if due.
 	itemRetryInterval = 200 * time.Millisecond
 	maxItemBackoff    = 3 * time.Second
@@ -48,7 +53,7 @@ type Writer = Pipeline[*pb.Write, *pb.WriteResult]
 // Submitter is a pipeline of cycle submissions.
 type Submitter = Pipeline[*pb.CycleSubmission, *pb.SubmitResult]
 
-type pipelineItem interface{ SizeVT() int }
+type pipelineItem = pb.SizedMarshaler
 
 type pipelineResult interface {
 	GetIndex() uint64
@@ -62,7 +67,7 @@ type pipelineResult interface {
 // in any order: wait for an item's result before sending one that depends on it.
 // A Pipeline is safe for concurrent use.
 type Pipeline[Item pipelineItem, Result pipelineResult] struct {
-	openStream func(context.Context) (*itemStream[Item, Result], error)
+	openStream func(context.Context) (*itemStream[Result], error)
 	newFailure func(*pb.Error) Result
 	// getLedger selects an item's overload queue.
 	getLedger      func(Item) uint32
@@ -78,54 +83,51 @@ type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 
 	mutex  sync.Mutex
 	closed bool
-	queued []*pipelineEntry[Item, Result]
+	// spareBytes is the unused capacity of the block that holds the last item's encoding.
+	spareBytes []byte
+	queued     []*pipelineEntry[Result]
 	// delayed holds the entries that wait for the next retry.
-	delayed        []*pipelineEntry[Item, Result]
-	overloadQueues map[uint32]*overloadQueue[Item, Result]
+	delayed        []*pipelineEntry[Result]
+	overloadQueues map[uint32]*overloadQueue[Result]
 	// activeCount is the number of items without a result.
 	activeCount int
 	// idle is closed when activeCount reaches zero, and space, if not nil, when it falls.
 	idle, space chan struct{}
 }
 
-type pipelineEntry[Item, Result any] struct {
-	item   Item
-	size   int
-	handle func(Result)
+type pipelineEntry[Result any] struct {
+	// encoded is the item as a field of its batch.
+	encoded []byte
+	ledger  uint32
+	handle  func(Result)
 	// retry is nil until the entry has failed or been held back.
-	retry *retryState[Item, Result]
+	retry *retryState[Result]
 }
 
-type retryState[Item, Result any] struct {
+type retryState[Result any] struct {
 	backoff           time.Duration
 	retryAt, deadline time.Time
 	// releasedBy is set while the entry counts in the window of that queue.
-	releasedBy *overloadQueue[Item, Result]
+	releasedBy *overloadQueue[Result]
 }
 
 // NewWriter starts a Writer. Close it after use.
 func (c *Client) NewWriter(options PipelineOptions) *Writer {
-	open := adaptStream(c.WriteStream,
-		func(writes []*pb.Write) *pb.WriteBatchRequest { return &pb.WriteBatchRequest{Writes: writes} },
-		(*pb.WriteBatchResponse).GetResults)
+	open := adaptStream(c.WriteStream, (*pb.WriteBatchResponse).GetResults)
 	newFailure := func(err *pb.Error) *pb.WriteResult { return &pb.WriteResult{Error: err} }
 	return startPipeline(c, options, open, newFailure, getWriteLedger)
 }
 
 // NewSubmitter starts a Submitter. Close it after use.
 func (c *Client) NewSubmitter(options PipelineOptions) *Submitter {
-	open := adaptStream(c.SubmitCycleStream,
-		func(submissions []*pb.CycleSubmission) *pb.SubmitCyclesRequest {
-			return &pb.SubmitCyclesRequest{Submissions: submissions}
-		},
-		(*pb.SubmitCyclesResponse).GetResults)
+	open := adaptStream(c.SubmitCycleStream, (*pb.SubmitCyclesResponse).GetResults)
 	newFailure := func(err *pb.Error) *pb.SubmitResult { return &pb.SubmitResult{Error: err} }
 	return startPipeline(c, options, open, newFailure, func(*pb.CycleSubmission) uint32 { return 0 })
 }
 
 func startPipeline[Item pipelineItem, Result pipelineResult](
 	c *Client, options PipelineOptions,
-	openStream func(context.Context) (*itemStream[Item, Result], error), newFailure func(*pb.Error) Result,
+	openStream func(context.Context) (*itemStream[Result], error), newFailure func(*pb.Error) Result,
 	getLedger func(Item) uint32,
 ) *Pipeline[Item, Result] {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -137,7 +139,7 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 		reportOverload: options.ReportOverload,
 		getLedger:      getLedger,
 		maxInFlight:    cmp.Or(max(options.MaxInFlight, 0), defaultMaxInFlight),
-		overloadQueues: map[uint32]*overloadQueue[Item, Result]{},
+		overloadQueues: map[uint32]*overloadQueue[Result]{},
 		wakeup:         make(chan struct{}, 1),
 		cancel:         cancel,
 		done:           make(chan struct{}),
@@ -148,13 +150,12 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 
 // Send queues item, and blocks only while MaxInFlight items have no result.
 // Unless Send fails, handle is called exactly once with the item's result.
-// Handlers run one at a time and must not block, nor call Send, Flush or Close. The
-// caller must not modify item until then.
+// Handlers run one at a time and must not block, nor call Send, Flush or Close.
 func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle func(Result)) error {
-	entry := &pipelineEntry[Item, Result]{item: item, size: item.SizeVT(), handle: handle}
-	if entry.size > pipelineBatchBytes {
+	size := item.SizeVT()
+	if size > pipelineBatchBytes {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
-			"item has size=%d bytes, expected at most %d", entry.size, pipelineBatchBytes)
+			"item has size=%d bytes, expected at most %d", size, pipelineBatchBytes)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -166,6 +167,7 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 	if p.closed {
 		return ErrClosed
 	}
+	entry := &pipelineEntry[Result]{encoded: p.encodeItemLocked(item, size), ledger: p.getLedger(item), handle: handle}
 	if p.activeCount++; p.activeCount == 1 {
 		p.idle = make(chan struct{})
 	}
@@ -173,6 +175,16 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 		p.wakeSender()
 	}
 	return nil
+}
+
+// encodeItemLocked runs while item is in the caller's cache, and puts a batch's items next to each other.
+func (p *Pipeline[Item, Result]) encodeItemLocked(item Item, size int) []byte {
+	if fieldSize := protowire.SizeTag(itemsField) + protowire.SizeBytes(size); fieldSize > cap(p.spareBytes) {
+		p.spareBytes = make([]byte, 0, max(fieldSize, encodingBlockBytes))
+	}
+	encoded, _ := pb.AppendField(p.spareBytes, itemsField, item)
+	p.spareBytes = encoded[len(encoded):]
+	return encoded
 }
 
 // waitForSpaceLocked releases the mutex while it waits.
@@ -227,11 +239,11 @@ func (p *Pipeline[Item, Result]) wakeSender() {
 }
 
 // takeQueued removes the queued entries and, unless dueAt is zero, the delayed ones that are due by then.
-func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelineEntry[Item, Result]) {
+func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelineEntry[Result]) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !dueAt.IsZero() {
-		p.delayed = slices.DeleteFunc(p.delayed, func(entry *pipelineEntry[Item, Result]) bool {
+		p.delayed = slices.DeleteFunc(p.delayed, func(entry *pipelineEntry[Result]) bool {
 			isDue := !entry.retry.retryAt.After(dueAt)
 			if isDue {
 				entries = append(entries, entry)
@@ -240,7 +252,7 @@ func (p *Pipeline[Item, Result]) takeQueued(dueAt time.Time) (entries []*pipelin
 		})
 	}
 	queued := p.queued
-	p.queued = make([]*pipelineEntry[Item, Result], 0, min(2*len(queued), pipelineBatchItems))
+	p.queued = make([]*pipelineEntry[Result], 0, min(2*len(queued), pipelineBatchItems))
 	if len(p.overloadQueues) > 0 {
 		queued = p.limitEntriesLocked(queued)
 	}
@@ -261,7 +273,7 @@ func (p *Pipeline[Item, Result]) abandonEntries() {
 }
 
 // deliverFailures makes err the final result of entries.
-func (p *Pipeline[Item, Result]) deliverFailures(entries []*pipelineEntry[Item, Result], err *pb.Error) {
+func (p *Pipeline[Item, Result]) deliverFailures(entries []*pipelineEntry[Result], err *pb.Error) {
 	for _, entry := range entries {
 		entry.handle(p.newFailure(err))
 	}
@@ -282,16 +294,16 @@ func (p *Pipeline[Item, Result]) countResults(resultCount int) {
 }
 
 // scheduleRetry reports whether an entry that ended with err is sent again.
-func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Item, Result], err *pb.Error, now time.Time) bool {
+func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], err *pb.Error, now time.Time) bool {
 	isOverloaded := err.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
 	if entry.retry == nil {
 		if !err.GetRetryable() || isOverloaded && p.reportOverload {
 			return false
 		}
-		entry.retry = &retryState[Item, Result]{deadline: now.Add(p.retryTimeout)}
+		entry.retry = &retryState[Result]{deadline: now.Add(p.retryTimeout)}
 	}
 	retry := entry.retry
-	var expired []*pipelineEntry[Item, Result]
+	var expired []*pipelineEntry[Result]
 	isRetried := err.GetRetryable() && now.Before(retry.deadline)
 	p.mutex.Lock()
 	if retry.releasedBy != nil {
@@ -318,7 +330,7 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Item, Result
 
 // completeEntries delivers each entry's result, or schedules its retry.
 func (p *Pipeline[Item, Result]) completeEntries(
-	entries []*pipelineEntry[Item, Result], getResult func(index int) Result,
+	entries []*pipelineEntry[Result], getResult func(index int) Result,
 ) {
 	now, resultCount := time.Now(), 0
 	for index, entry := range entries {
@@ -330,6 +342,6 @@ func (p *Pipeline[Item, Result]) completeEntries(
 	p.countResults(resultCount)
 }
 
-func (p *Pipeline[Item, Result]) failEntries(entries []*pipelineEntry[Item, Result], err *pb.Error) {
+func (p *Pipeline[Item, Result]) failEntries(entries []*pipelineEntry[Result], err *pb.Error) {
 	p.completeEntries(entries, func(int) Result { return p.newFailure(err) })
 }

@@ -17,26 +17,26 @@ const (
 // overloadQueue holds the items of one ledger, or all submissions, from a refusal with OVERLOADED until it is
 // empty. It releases the oldest first, within a window that halves on a refusal and grows with each other
 // result. A backoff for each item would let new items take the capacity; see journal/stream-scaling.md.
-type overloadQueue[Item, Result any] struct {
+type overloadQueue[Result any] struct {
 	// refused entries have been sent before. held ones have not, and their deadlines ascend.
-	refused, held []*pipelineEntry[Item, Result]
+	refused, held []*pipelineEntry[Result]
 	// inFlightCount is the number of released entries without a result.
 	window, inFlightCount int
 	resumeAt              time.Time
 }
 
 // countResult takes the result of an entry that the queue has released.
-func (q *overloadQueue[Item, Result]) countResult(err *pb.Error) {
+func (q *overloadQueue[Result]) countResult(err *pb.Error) {
 	if q.inFlightCount--; !err.GetRetryable() {
 		q.window++
 	}
 }
 
 // releaseEntries moves up to limit entries to the end of released.
-func (q *overloadQueue[Item, Result]) releaseEntries(
-	released []*pipelineEntry[Item, Result], limit int,
-) []*pipelineEntry[Item, Result] {
-	for _, list := range [...]*[]*pipelineEntry[Item, Result]{&q.refused, &q.held} {
+func (q *overloadQueue[Result]) releaseEntries(
+	released []*pipelineEntry[Result], limit int,
+) []*pipelineEntry[Result] {
+	for _, list := range [...]*[]*pipelineEntry[Result]{&q.refused, &q.held} {
 		count := min(max(limit, 0), len(*list))
 		for _, entry := range (*list)[:count] {
 			entry.retry.releasedBy = q
@@ -48,7 +48,7 @@ func (q *overloadQueue[Item, Result]) releaseEntries(
 }
 
 // takeExpired removes the held entries whose retry deadline has passed.
-func (q *overloadQueue[Item, Result]) takeExpired(now time.Time) (expired []*pipelineEntry[Item, Result]) {
+func (q *overloadQueue[Result]) takeExpired(now time.Time) (expired []*pipelineEntry[Result]) {
 	count := 0
 	for count < len(q.held) && !now.Before(q.held[count].retry.deadline) {
 		count++
@@ -59,13 +59,12 @@ func (q *overloadQueue[Item, Result]) takeExpired(now time.Time) (expired []*pip
 
 // handleRefusalLocked pauses the ledger of entry, and returns the held entries that have expired.
 func (p *Pipeline[Item, Result]) handleRefusalLocked(
-	entry *pipelineEntry[Item, Result], isRetried bool, now time.Time,
-) []*pipelineEntry[Item, Result] {
-	ledger := p.getLedger(entry.item)
-	queue := p.overloadQueues[ledger]
+	entry *pipelineEntry[Result], isRetried bool, now time.Time,
+) []*pipelineEntry[Result] {
+	queue := p.overloadQueues[entry.ledger]
 	if queue == nil {
-		queue = &overloadQueue[Item, Result]{window: 2 * initialWindow}
-		p.overloadQueues[ledger] = queue
+		queue = &overloadQueue[Result]{window: 2 * initialWindow}
+		p.overloadQueues[entry.ledger] = queue
 	}
 	if isRetried {
 		queue.refused = append(queue.refused, entry)
@@ -80,14 +79,14 @@ func (p *Pipeline[Item, Result]) handleRefusalLocked(
 // limitEntriesLocked returns the entries to send now: what the overload queues
 // release, and those of newEntries that need not wait in one.
 func (p *Pipeline[Item, Result]) limitEntriesLocked(
-	newEntries []*pipelineEntry[Item, Result],
-) (entries []*pipelineEntry[Item, Result]) {
+	newEntries []*pipelineEntry[Result],
+) (entries []*pipelineEntry[Result]) {
 	now := time.Now()
 	for _, entry := range newEntries {
-		if queue := p.overloadQueues[p.getLedger(entry.item)]; queue == nil || p.reportOverload {
+		if queue := p.overloadQueues[entry.ledger]; queue == nil || p.reportOverload {
 			entries = append(entries, entry)
 		} else {
-			entry.retry = &retryState[Item, Result]{deadline: now.Add(p.retryTimeout)}
+			entry.retry = &retryState[Result]{deadline: now.Add(p.retryTimeout)}
 			queue.held = append(queue.held, entry)
 		}
 	}

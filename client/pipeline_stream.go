@@ -11,28 +11,38 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 )
 
 // itemStream is a bidirectional stream of items and their results.
-type itemStream[Item, Result any] struct {
-	send                        func([]Item) error
+type itemStream[Result any] struct {
+	send                        func(encodedItems []byte) error
 	receive                     func() ([]Result, error)
 	closeRequest, closeResponse func() error
+	// buffer is reused by each batch.
+	buffer []byte
 }
 
 // adaptStream hides the message types of a streaming method.
-func adaptStream[Item, Result, Request, Response any](
+func adaptStream[Result, Request, Response any, RequestPointer interface {
+	*Request
+	proto.Message
+}](
 	open func(context.Context) (*connect.BidiStreamForClientSimple[Request, Response], error),
-	newRequest func([]Item) *Request,
 	getResults func(*Response) []Result,
-) func(context.Context) (*itemStream[Item, Result], error) {
-	return func(ctx context.Context) (*itemStream[Item, Result], error) {
+) func(context.Context) (*itemStream[Result], error) {
+	return func(ctx context.Context) (*itemStream[Result], error) {
 		stream, err := open(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return &itemStream[Item, Result]{
-			send: func(items []Item) error { return stream.Send(newRequest(items)) },
+		return &itemStream[Result]{
+			send: func(encodedItems []byte) error {
+				// The encoder copies unknown fields.
+				request := RequestPointer(new(Request))
+				request.ProtoReflect().SetUnknown(encodedItems)
+				return stream.Send(request)
+			},
 			receive: func() ([]Result, error) {
 				response, err := stream.Receive()
 				return getResults(response), err
@@ -47,25 +57,25 @@ func adaptStream[Item, Result, Request, Response any](
 const sentBlockSize = 128
 
 // sentEntries holds the entries of one stream that have no result, by their index in the stream.
-type sentEntries[Item, Result any] struct {
+type sentEntries[Result any] struct {
 	mutex sync.Mutex
 	// blocks is keyed by index / sentBlockSize.
-	blocks    map[uint64]*sentBlock[Item, Result]
+	blocks    map[uint64]*sentBlock[Result]
 	nextIndex uint64
 }
 
-type sentBlock[Item, Result any] struct {
-	entries       [sentBlockSize]*pipelineEntry[Item, Result]
+type sentBlock[Result any] struct {
+	entries       [sentBlockSize]*pipelineEntry[Result]
 	answeredCount int
 }
 
-func (s *sentEntries[Item, Result]) addEntries(entries []*pipelineEntry[Item, Result]) {
+func (s *sentEntries[Result]) addEntries(entries []*pipelineEntry[Result]) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(entries) > 0 {
 		key, offset := s.nextIndex/sentBlockSize, s.nextIndex%sentBlockSize
 		if offset == 0 {
-			s.blocks[key] = &sentBlock[Item, Result]{}
+			s.blocks[key] = &sentBlock[Result]{}
 		}
 		count := copy(s.blocks[key].entries[offset:], entries)
 		entries, s.nextIndex = entries[count:], s.nextIndex+uint64(count)
@@ -73,7 +83,7 @@ func (s *sentEntries[Item, Result]) addEntries(entries []*pipelineEntry[Item, Re
 }
 
 // takeEntryLocked returns nil unless the item at index is in flight.
-func (s *sentEntries[Item, Result]) takeEntryLocked(index uint64) *pipelineEntry[Item, Result] {
+func (s *sentEntries[Result]) takeEntryLocked(index uint64) *pipelineEntry[Result] {
 	block := s.blocks[index/sentBlockSize]
 	if block == nil || block.entries[index%sentBlockSize] == nil {
 		return nil
@@ -87,11 +97,11 @@ func (s *sentEntries[Item, Result]) takeEntryLocked(index uint64) *pipelineEntry
 }
 
 // listEntries returns the entries in the order in which they were sent. The stream must have ended.
-func (s *sentEntries[Item, Result]) listEntries() (entries []*pipelineEntry[Item, Result]) {
+func (s *sentEntries[Result]) listEntries() (entries []*pipelineEntry[Result]) {
 	for _, key := range slices.Sorted(maps.Keys(s.blocks)) {
 		entries = append(entries, s.blocks[key].entries[:]...)
 	}
-	return slices.DeleteFunc(entries, func(entry *pipelineEntry[Item, Result]) bool { return entry == nil })
+	return slices.DeleteFunc(entries, func(entry *pipelineEntry[Result]) bool { return entry == nil })
 }
 
 // runStreams opens a stream whenever there is work and none is open.
@@ -109,7 +119,7 @@ func (p *Pipeline[Item, Result]) runStreams(ctx context.Context) {
 }
 
 // waitForEntries returns the next entries to send, or nil when ctx ends.
-func (p *Pipeline[Item, Result]) waitForEntries(ctx context.Context, retryTicks <-chan time.Time) []*pipelineEntry[Item, Result] {
+func (p *Pipeline[Item, Result]) waitForEntries(ctx context.Context, retryTicks <-chan time.Time) []*pipelineEntry[Result] {
 	select {
 	case <-p.wakeup:
 		time.Sleep(p.batchInterval - time.Since(p.lastBatchAt))
@@ -123,7 +133,7 @@ func (p *Pipeline[Item, Result]) waitForEntries(ctx context.Context, retryTicks 
 }
 
 // runStream sends entries, and later ones, until the stream fails.
-func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipelineEntry[Item, Result], retryTicks <-chan time.Time) {
+func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipelineEntry[Result], retryTicks <-chan time.Time) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stream, err := p.openStream(ctx)
@@ -131,7 +141,7 @@ func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipel
 		p.failEntries(entries, classifyError(err))
 		return
 	}
-	sent := &sentEntries[Item, Result]{blocks: map[uint64]*sentBlock[Item, Result]{}}
+	sent := &sentEntries[Result]{blocks: map[uint64]*sentBlock[Result]{}}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { cancel(p.receiveResults(stream, sent)) })
 	for {
@@ -152,24 +162,24 @@ func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipel
 	p.failEntries(sent.listEntries(), classifyError(context.Cause(ctx)))
 }
 
-func sendEntries[Item, Result any](stream *itemStream[Item, Result], sent *sentEntries[Item, Result], entries []*pipelineEntry[Item, Result]) error {
+func sendEntries[Result any](stream *itemStream[Result], sent *sentEntries[Result], entries []*pipelineEntry[Result]) error {
 	sent.addEntries(entries)
-	items, size := make([]Item, 0, min(len(entries), pipelineBatchItems)), 0
+	itemCount := 0
 	for index, entry := range entries {
-		items, size = append(items, entry.item), size+entry.size
-		if len(items) == pipelineBatchItems || size >= pipelineBatchBytes || index == len(entries)-1 {
-			if err := stream.send(items); err != nil {
+		stream.buffer, itemCount = append(stream.buffer, entry.encoded...), itemCount+1
+		if itemCount == pipelineBatchItems || len(stream.buffer) >= pipelineBatchBytes || index == len(entries)-1 {
+			err := stream.send(stream.buffer)
+			if stream.buffer, itemCount = stream.buffer[:0], 0; err != nil {
 				return err
 			}
-			items, size = items[:0], 0
 		}
 	}
 	return nil
 }
 
 // receiveResults completes entries until the stream fails, and returns the cause.
-func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Item, Result], sent *sentEntries[Item, Result]) error {
-	var answered []*pipelineEntry[Item, Result]
+func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Result], sent *sentEntries[Result]) error {
+	var answered []*pipelineEntry[Result]
 	for {
 		results, err := stream.receive()
 		if err != nil {

@@ -33,7 +33,8 @@ type writer struct {
 	requestCount atomic.Int64
 	// unresolved counts each ledger's changes that may yet be sent again.
 	unresolved []sync.WaitGroup
-	// nextSampleMS is, by ledger, the at_ms from which the next posting is timed. It belongs to the caller of sendEvent.
+	// These belong to the caller of sendEvent. nextSampleMS is the at_ms from which a ledger's next posting is timed.
+	postBlocks   [audit.MaxLedgerCount]postBlock
 	nextSampleMS [audit.MaxLedgerCount]int64
 }
 
@@ -75,9 +76,7 @@ func (w *writer) sendEvent(ctx context.Context, event dayfile.Event) error {
 func (w *writer) createWrite(event dayfile.Event) *pb.Write {
 	switch event.Action {
 	case dayfile.ActionPost:
-		return &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{
-			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, Creditor: event.Counterparty, Amount: event.Amount,
-		}}}
+		return w.postBlocks[event.Ledger-1].createPost(event)
 	case dayfile.ActionAmend:
 		return &pb.Write{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{
 			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, Amount: event.Amount, RequestId: w.createRequestID(),
