@@ -36,6 +36,8 @@ func addNodes(t *testing.T, access *cluster.Access, addition cluster.Addition) {
 // postMutualDebts posts a cycle of two debts of 5 with the given ID, on two ledgers.
 func postMutualDebts(t *testing.T, api *client.Client, id string, ledgers [2]uint32) (legs []*pb.Leg) {
 	t.Helper()
+	_, err := api.AddMember(t.Context(), &pb.AddMemberRequest{Participant: "bob"})
+	requireNoError(t, err)
 	for index, names := range [][2]string{{"alice", "bob"}, {"bob", "alice"}} {
 		ledger, payer, payee := ledgers[index], names[0], names[1]
 		_, err := api.Deposit(t.Context(), &pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: 5, RequestId: id})
