@@ -80,26 +80,55 @@ func TestMergesKeepNewestVersionAtEveryLevel(t *testing.T) {
 	}
 }
 
+const largeRecordBytes = minTailBytes / 100
+
 func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
-	options := Options{MemtableBytes: 1 << 20, SegmentBytes: 2000, Synchronous: true}
-	history := createHistory(t, vfs.NewMem(), "/files", options)
-	const lastCursor, recordBytes = 600, minTailBytes / 100
-	for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
-		history.BeginEntry(cursor, 10*int64(cursor), 0)
-		history.Append(machine.StreamNotices, bytes.Repeat([]byte{byte(cursor)}, recordBytes))
-		requireNoError(t, history.EndEntry())
+	for name, options := range map[string]Options{
+		"synchronous writes": {Synchronous: true},
+		"background writes":  {},
+		// A write then runs only when an entry waits for it, so more than a tail of records is in no segment.
+		"stalled writes": {Schedule: func(func()) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options.MemtableBytes, options.SegmentBytes = 1<<20, 2000
+			history := createHistory(t, vfs.NewMem(), "/files", options)
+			const lastCursor = 600
+			for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
+				appendLargeRecord(t, history, cursor)
+				if cursor%150 == 0 {
+					requireRecordsWithoutGap(t, history, cursor)
+				}
+			}
+			// The tail keeps the records of a pending write, and the next record trims it.
+			source := &history.streams[machine.StreamNotices]
+			requireNoError(t, history.writeRecordBlock(&history.writers[machine.StreamNotices], source))
+			appendLargeRecord(t, history, lastCursor+2)
+			if len(source.tail) > 100 || len(source.segments) < 2 {
+				t.Fatalf("tail_size=%d and segment_count=%d, expected at most 100 and at least 2",
+					len(source.tail), len(source.segments))
+			}
+			requireRecordsWithoutGap(t, history, lastCursor+2)
+		})
 	}
-	if source := history.streams[machine.StreamNotices]; len(source.tail) > 100 || len(source.segments) < 2 {
-		t.Fatalf("tail_size=%d and segment_count=%d, expected at most 100 and at least 2", len(source.tail), len(source.segments))
-	}
+}
+
+func appendLargeRecord(t *testing.T, history *History, cursor uint64) {
+	history.BeginEntry(cursor, 10*int64(cursor), 0)
+	history.Append(machine.StreamNotices, bytes.Repeat([]byte{byte(cursor)}, largeRecordBytes))
+	requireNoError(t, history.EndEntry())
+}
+
+// requireRecordsWithoutGap expects a record of appendLargeRecord at each even cursor up to lastCursor.
+func requireRecordsWithoutGap(t *testing.T, history *History, lastCursor uint64) {
 	for afterCursor := uint64(0); afterCursor <= lastCursor; afterCursor += 25 {
 		previous := afterCursor &^ 1
-		requireNoError(t, history.GetReader().ReadRecords(machine.StreamNotices, afterCursor, func(cursor uint64, data []byte) bool {
-			if previous += 2; cursor != previous || bytes.Count(data, []byte{byte(cursor)}) != recordBytes {
+		checkRecord := func(cursor uint64, data []byte) bool {
+			if previous += 2; cursor != previous || bytes.Count(data, []byte{byte(cursor)}) != largeRecordBytes {
 				t.Fatalf("read cursor=%d with %d bytes, expected cursor=%d", cursor, len(data), previous)
 			}
 			return true
-		}))
+		}
+		requireNoError(t, history.GetReader().ReadRecords(machine.StreamNotices, afterCursor, checkRecord))
 		if previous != lastCursor {
 			t.Fatalf("read after %d ended at cursor=%d, expected %d", afterCursor, previous, lastCursor)
 		}
