@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"unsafe"
 )
 
 const minSlotCount = 64
@@ -98,10 +99,12 @@ func (h *HashIndex) FindFirst(hash uint64) int32 {
 	return None
 }
 
-// Prefetch queues the cache line that an operation with hash reads first.
+// Prefetch queues the first slots that an operation with hash reads.
 func (h *HashIndex) Prefetch(prefetcher *Prefetcher, hash uint64) {
 	if len(h.slots) > 0 {
-		Prefetch(prefetcher, &h.slots[int(uint32(hash))&(len(h.slots)-1)])
+		// A probe or a removal often reads the next few slots, which may lie in the next cache line.
+		first := uintptr(unsafe.Pointer(&h.slots[int(uint32(hash))&(len(h.slots)-1)]))
+		prefetcher.addresses = append(prefetcher.addresses, first, first+3*unsafe.Sizeof(hashSlot{}))
 	}
 }
 

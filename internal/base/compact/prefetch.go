@@ -2,37 +2,36 @@ package compact
 
 import "unsafe"
 
+const cacheLineBytes = 64
+
 // Prefetcher loads memory into the processor's cache ahead of its use. In a
 // table of a gigabyte, a load that depends on the previous one takes some 25
 // times as long as one of many independent loads; see journal/finder-throughput.md.
-// Go exposes no prefetch instruction, so Flush reads the queued addresses in a
-// loop that is tight enough for the loads to overlap. The zero value is ready.
+// Addresses are queued because a prefetch instruction waits for its address translation,
+// and only a tight loop lets many translations overlap. The zero value is ready.
 type Prefetcher struct {
-	addresses []*byte
-	// checksum keeps the compiler from removing the loads.
-	checksum byte
+	addresses []uintptr
 }
 
-// Prefetch queues the first byte of element, which must not be nil.
+// Prefetch queues the first byte of element.
 func Prefetch[T any](prefetcher *Prefetcher, element *T) {
-	prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Pointer(element)))
+	prefetcher.addresses = append(prefetcher.addresses, uintptr(unsafe.Pointer(element)))
 }
 
-// PrefetchWhole queues every cache line of element, which must not be nil or empty.
+// PrefetchWhole queues every cache line of element, which must not be empty.
 func PrefetchWhole[T any](prefetcher *Prefetcher, element *T) {
-	const lineBytes = 64
-	last := unsafe.Sizeof(*new(T)) - 1
-	for offset := uintptr(0); offset < last; offset += lineBytes {
-		prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Add(unsafe.Pointer(element), offset)))
+	first, size := uintptr(unsafe.Pointer(element)), unsafe.Sizeof(*element)
+	for offset := uintptr(cacheLineBytes); offset+1 < size; offset += cacheLineBytes {
+		prefetcher.addresses = append(prefetcher.addresses, first+offset)
 	}
-	prefetcher.addresses = append(prefetcher.addresses, (*byte)(unsafe.Add(unsafe.Pointer(element), last)))
+	prefetcher.addresses = append(prefetcher.addresses, first, first+size-1)
 }
 
 // PrefetchEnds queues the first and the last element of a slice, which may be empty.
 func PrefetchEnds[T any](prefetcher *Prefetcher, elements []T) {
 	if len(elements) > 0 {
-		Prefetch(prefetcher, &elements[0])
-		Prefetch(prefetcher, &elements[len(elements)-1])
+		prefetcher.addresses = append(prefetcher.addresses,
+			uintptr(unsafe.Pointer(&elements[0])), uintptr(unsafe.Pointer(&elements[len(elements)-1])))
 	}
 }
 
@@ -43,13 +42,8 @@ func (p *Prefetcher) PrefetchString(text string) {
 	}
 }
 
-// Flush loads the queued addresses. It discards the values, so other goroutines may write to them.
-//
-//go:norace
+// Flush starts to load the queued addresses, and returns before they arrive. Other goroutines may write to them.
 func (p *Prefetcher) Flush() {
-	checksum := p.checksum
-	for _, address := range p.addresses {
-		checksum += *address
-	}
-	p.checksum, p.addresses = checksum, p.addresses[:0]
+	issuePrefetches(p.addresses)
+	p.addresses = p.addresses[:0]
 }

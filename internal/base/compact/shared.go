@@ -22,19 +22,22 @@ const (
 type SharedArray[T any] struct {
 	chunks []sharedChunk[T]
 	length int32
-	// generation counts captures. No View has a chunk of this generation.
-	generation    uint64
-	openViewCount *atomic.Int32
+	// mayBeShared is true from a Capture until a modification finds that no View is open.
+	mayBeShared bool
+	// generation counts captures, and chunkGenerations is parallel to chunks. No View has a chunk of
+	// this generation. Separate slices halve the memory that each access reads.
+	generation       uint64
+	chunkGenerations []uint64
+	openViewCount    *atomic.Int32
 }
 
 type sharedChunk[T any] struct {
 	// first starts sharedChunkSize elements. Indexing through a pointer to an array
 	// would load its start as a nil check, which is one more cache miss.
-	first      *T
-	generation uint64
+	first *T
 }
 
-func (c *sharedChunk[T]) getElement(index int32) *T {
+func (c sharedChunk[T]) getElement(index int32) *T {
 	return (*T)(unsafe.Add(unsafe.Pointer(c.first), uintptr(index&(sharedChunkSize-1))*unsafe.Sizeof(*c.first)))
 }
 
@@ -48,23 +51,27 @@ func (a *SharedArray[T]) Get(index int32) *T {
 
 // Modify returns an element for reading and writing. The pointer is valid until the next Capture.
 func (a *SharedArray[T]) Modify(index int32) *T {
-	chunk := &a.chunks[index>>sharedChunkBits]
-	if chunk.generation != a.generation {
-		a.unshareChunk(chunk)
+	if a.mayBeShared {
+		a.unshareChunk(index >> sharedChunkBits)
 	}
-	return chunk.getElement(index)
+	return a.Get(index)
 }
 
-func (a *SharedArray[T]) unshareChunk(chunk *sharedChunk[T]) {
-	if a.openViewCount.Load() > 0 {
-		chunk.first = &slices.Clone(unsafe.Slice(chunk.first, sharedChunkSize))[0]
+func (a *SharedArray[T]) unshareChunk(chunkIndex int32) {
+	if a.chunkGenerations[chunkIndex] == a.generation {
+		return
 	}
-	chunk.generation = a.generation
+	if a.mayBeShared = a.openViewCount.Load() > 0; a.mayBeShared {
+		chunk := &a.chunks[chunkIndex]
+		chunk.first = &slices.Clone(unsafe.Slice(chunk.first, sharedChunkSize))[0]
+		a.chunkGenerations[chunkIndex] = a.generation
+	}
 }
 
 // appendChunk adds sharedChunkSize zero elements to an array whose chunks are full.
 func (a *SharedArray[T]) appendChunk() {
-	a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0], generation: a.generation})
+	a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0]})
+	a.chunkGenerations = append(a.chunkGenerations, a.generation)
 	a.length += sharedChunkSize
 }
 
@@ -83,7 +90,7 @@ func (a *SharedArray[T]) Append(element T) int32 {
 func (a *SharedArray[T]) Truncate(length int32) {
 	chunkCount := (length + sharedChunkSize - 1) >> sharedChunkBits
 	clear(a.chunks[chunkCount:])
-	a.chunks, a.length = a.chunks[:chunkCount], length
+	a.chunks, a.chunkGenerations, a.length = a.chunks[:chunkCount], a.chunkGenerations[:chunkCount], length
 }
 
 // Capture returns the present elements.
@@ -91,7 +98,7 @@ func (a *SharedArray[T]) Capture() *View[T] {
 	if a.openViewCount == nil {
 		a.openViewCount = new(atomic.Int32)
 	}
-	a.generation++
+	a.generation, a.mayBeShared = a.generation+1, true
 	a.openViewCount.Add(1)
 	return &View[T]{chunks: slices.Clone(a.chunks), length: a.length, openViewCount: a.openViewCount}
 }
@@ -146,23 +153,34 @@ func (s *SharedSlab[T]) GetSlotCount() int32 { return s.array.length }
 // GetCount returns the number of elements.
 func (s *SharedSlab[T]) GetCount() int { return int(s.array.length) - len(s.freeIndexes) }
 
+// Allocate adds a zero element, and returns it for writing, as Modify does.
+func (s *SharedSlab[T]) Allocate() (index int32, element *T) {
+	if last := len(s.freeIndexes) - 1; last >= 0 {
+		index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
+	} else {
+		index = s.array.Append(*new(T))
+	}
+	return index, s.array.Modify(index)
+}
+
 // Add stores element and returns its index.
 func (s *SharedSlab[T]) Add(element T) int32 {
-	last := len(s.freeIndexes) - 1
-	if last < 0 {
-		return s.array.Append(element)
-	}
-	index := s.freeIndexes[last]
-	s.freeIndexes = s.freeIndexes[:last]
-	*s.array.Modify(index) = element
+	index, added := s.Allocate()
+	*added = element
 	return index
 }
 
-// PrefetchFree queues the slots that the next count calls of Add will reuse.
+// PrefetchFree queues the slots that count calls of Add will reuse after the next count calls.
 func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
-	for _, index := range s.freeIndexes[max(len(s.freeIndexes)-count, 0):] {
+	for _, index := range getReused(s.freeIndexes, count) {
 		PrefetchWhole(prefetcher, s.array.Get(index))
 	}
+}
+
+// getReused returns the count elements of a stack that follow its top count.
+func getReused[T any](stack []T, count int) []T {
+	end := max(len(stack)-count, 0)
+	return stack[max(end-count, 0):end]
 }
 
 // Remove zeroes the element at index and frees the index.

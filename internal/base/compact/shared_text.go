@@ -79,11 +79,10 @@ func (s *SharedText) allocateBlock(cellCount uint32) (cell uint32) {
 	return s.nextCell - cellCount
 }
 
-// PrefetchFree queues the blocks that the next count texts of length bytes will reuse.
+// PrefetchFree is SharedSlab.PrefetchFree for texts of length bytes.
 func (s *SharedText) PrefetchFree(prefetcher *Prefetcher, length, count int) {
 	if length > 0 && length <= MaxTextBytes && s.freeCells != nil {
-		free := s.freeCells[newText(0, length).getCellCount()]
-		for _, cell := range free[max(len(free)-count, 0):] {
+		for _, cell := range getReused(s.freeCells[newText(0, length).getCellCount()], count) {
 			PrefetchEnds(prefetcher, s.Get(newText(cell, length)))
 		}
 	}

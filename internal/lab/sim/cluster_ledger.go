@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/watcher"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -64,6 +65,16 @@ func (l *Ledger) ExecuteAt(timeMS int64, caller machine.Role, commands ...*pb.Le
 	}
 	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: commands})}
 	return decodeMessage[pb.LedgerResponse](l.cluster.world, l.applyEntry(timeMS, request)[0]).Results
+}
+
+// ExecuteSwapCommand applies command as a shard sends it, and returns its result with the reported legs.
+func (l *Ledger) ExecuteSwapCommand(command *wire.Command) (wire.Result, []wire.LegStatus) {
+	var reader wire.ResultReader
+	request := machine.Request{Caller: machine.RoleCoordinator, Payload: wire.AppendCommand(nil, command)}
+	reader.Reset(l.applyEntry(l.readClockMS(), request)[0])
+	result, legs, _ := reader.ReadResult()
+	l.cluster.world.requireNoError(reader.GetError())
+	return result, legs
 }
 
 // Query answers a query, also while the ledger is down.

@@ -123,13 +123,29 @@ func (f *fixture) executeWrite(ledgerID uint32, subject string, command *pb.Ledg
 }
 
 func (f *fixture) executeRequest(ledgerID uint32, request machine.Request) *pb.LedgerResponse {
+	var response pb.LedgerResponse
+	f.decodeMessage(f.applyRequest(ledgerID, request), &response)
+	return &response
+}
+
+// executeSwapCommand sends command as a shard does.
+func (f *fixture) executeSwapCommand(ledgerID uint32, command *wire.Command) (wire.Result, []wire.LegStatus) {
+	var reader wire.ResultReader
+	request := machine.Request{Caller: machine.RoleCoordinator, Payload: wire.AppendCommand(nil, command)}
+	reader.Reset(f.applyRequest(ledgerID, request))
+	result, legs, isRead := reader.ReadResult()
+	if !isRead {
+		f.t.Fatalf("read the result of command=%+v: %v", command, reader.GetError())
+	}
+	return result, legs
+}
+
+func (f *fixture) applyRequest(ledgerID uint32, request machine.Request) []byte {
 	target := f.ledgers[ledgerID-1]
 	target.index++
 	entry := &machine.Entry{Version: machine.NewestVersion, Index: target.index, TimeMS: ledgerOffsetMS + f.nowMS,
 		Requests: []machine.Request{request}, NeedsResponses: true}
-	var response pb.LedgerResponse
-	f.decodeMessage(target.history.Apply(target.Ledger, entry)[0], &response)
-	return &response
+	return target.history.Apply(target.Ledger, entry)[0]
 }
 
 func (f *fixture) postObligation(ledgerID uint32, debtor, creditor string, amount int64) (id string) {
@@ -245,16 +261,21 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 	}
 	for index, leg := range submission.Legs {
 		legIndex := uint32(index)
-		result := f.executeCommand(leg.Ledger, machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{
-			Reserve: &pb.ReserveCommand{Terms: started.terms, LegIndex: legIndex, Leg: leg, Lock: true}}})
-		if result.Error != nil {
-			f.t.Fatalf("reserve leg %v: %v", leg, result.Error)
+		result, statuses := f.executeSwapCommand(leg.Ledger, &wire.Command{
+			Kind: wire.CommandReserve, Terms: wire.ConvertTerms(started.terms), LegIndex: uint8(index), Lock: true,
+			Payer: leg.Payer, Payee: leg.Payee, SetOff: leg.SetOff,
+			Allocations: wire.AppendAllocationMessages(nil, leg.Allocations),
+		})
+		if result.ErrorCode != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			f.t.Fatalf("reserve leg %v: %s", leg, result.ErrorCode)
 		}
-		if result.Legs[0].AwaitsPayer && f.approveLock != nil && f.approveLock(submission) {
-			result = f.executeCommand(leg.Ledger, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{
+		status := statuses[0]
+		if status.AwaitsPayer && f.approveLock != nil && f.approveLock(submission) {
+			locked := f.executeCommand(leg.Ledger, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{
 				Lock: &pb.LockCommand{Hashlock: hashlock[:], LegIndex: legIndex, Payer: leg.Payer}}})
+			status = wire.ConvertLegStatus(locked.Legs[0])
 		}
-		if status := result.Legs[0]; status.State != pb.LegState_LEG_STATE_LOCKED {
+		if status.State != pb.LegState_LEG_STATE_LOCKED {
 			if status.AwaitsPayer {
 				status.Reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 				f.abandoned = append(f.abandoned, submission)
@@ -282,9 +303,9 @@ func (f *fixture) cancelLegs(cancelled *attempt, isSuperseded bool) {
 
 func (f *fixture) cancelWithReason(cancelled *attempt, reason pb.RefusalReason, isSuperseded bool) {
 	for _, ledgerID := range cancelled.terms.Ledgers {
-		f.executeCommand(ledgerID, machine.RoleCoordinator,
-			&pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
-				Terms: cancelled.terms, Reason: reason, Superseded: isSuperseded}}})
+		f.executeSwapCommand(ledgerID, &wire.Command{
+			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(cancelled.terms), Reason: reason, Superseded: isSuperseded,
+		})
 	}
 }
 

@@ -3,26 +3,51 @@ package journal
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"unsafe"
 )
 
 // ErrMalformed reports bytes that no Encoder has written.
 var ErrMalformed = errors.New("journal data is malformed")
 
-// appendUint also takes negative values, at 10 bytes each.
+// appendUint is binary.AppendUvarint. It also takes negative values, at 10 bytes each.
 func appendUint[Integer ~int | ~int32 | ~int64 | ~uint32 | ~uint64](buffer []byte, value Integer) []byte {
-	return binary.AppendUvarint(buffer, uint64(value))
+	return appendVarint(buffer, uint64(value))
+}
+
+// appendSigned is binary.AppendVarint.
+func appendSigned(buffer []byte, value int64) []byte {
+	return appendVarint(buffer, uint64(value<<1^value>>63))
+}
+
+// appendVarint has no branch on the size, which the processor cannot predict for amounts.
+// It may overwrite 8 bytes of the spare capacity of buffer.
+func appendVarint(buffer []byte, value uint64) []byte {
+	length := len(buffer)
+	if value >= 1<<56 || cap(buffer)-length < 8 {
+		return binary.AppendUvarint(buffer, value)
+	}
+	// The product is a division by 7.
+	extraByteCount := uint(bits.Len64(value|1)-1) * 37 >> 8
+	// Move each group of 7 bits into a byte of its own.
+	value = value&0x0fffffff | value&0x00fffffff0000000<<4
+	value = value&0x00003fff00003fff | value&0x0fffc0000fffc000<<2
+	value = value&0x007f007f007f007f | value&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(buffer[length:length+8], value|0x8080808080808080&(1<<(8*extraByteCount&63)-1))
+	return buffer[:length+1+int(extraByteCount)]
 }
 
 func appendString(buffer []byte, text string) []byte {
-	return append(appendUint(buffer, len(text)), text...)
+	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
 func selectFlag(isSet bool, flag byte) byte {
+	var bit byte
 	if isSet {
-		return flag
+		bit = 1
 	}
-	return 0
+	// The compiler emits no branch for this form.
+	return -bit & flag
 }
 
 // finishSized sets the byte before buffer[start:] to the size of that part, which moves if the size needs more bytes.

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -73,7 +74,7 @@ func (e *Encoder) SetTime(timeMS int64) {
 
 // startRecord returns the buffer, to which the caller appends a body, and the offset of that body.
 func (e *Encoder) startRecord(kind Kind) (buffer []byte, start int) {
-	if string(e.pendingActor) != string(e.actor) {
+	if len(e.pendingActor)+len(e.actor) > 0 && string(e.pendingActor) != string(e.actor) {
 		e.actor = append(e.actor[:0], e.pendingActor...)
 		e.buffer = append(appendUint(append(e.buffer, byte(kindActor)), len(e.actor)), e.actor...)
 	}
@@ -127,7 +128,7 @@ func (e *Encoder) AddObligation(change *ObligationChange) {
 	obligation, hasExtra := &change.Obligation, change.Operator != "" || change.Paid != 0
 	buffer = appendUint(appendUint(buffer, change.Debtor), change.Creditor)
 	buffer = appendUint(append(buffer, byte(change.Action)|selectFlag(hasExtra, flagChangeExtra)), obligation.Amount)
-	buffer = binary.AppendVarint(buffer, change.NettableChange-obligation.Amount)
+	buffer = appendSigned(buffer, change.NettableChange-obligation.Amount)
 	if hasExtra {
 		buffer = appendUint(appendString(buffer, change.Operator), change.Paid)
 	}
@@ -136,13 +137,15 @@ func (e *Encoder) AddObligation(change *ObligationChange) {
 }
 
 func getAmountCode(amount, reference int64) byte {
-	switch amount {
-	case 0:
-		return codeZero
-	case reference:
-		return codeReference
+	return selectFlag(amount != 0, codeReference+selectFlag(amount != reference, codeExplicit-codeReference))
+}
+
+// appendExplicit adds amount if it has codeExplicit.
+func appendExplicit(buffer []byte, amount int64, code byte) []byte {
+	if code == codeExplicit {
+		return appendUint(buffer, amount)
 	}
-	return codeExplicit
+	return buffer
 }
 
 // appendObligation adds the fields that follow IsClosed only if isComplete.
@@ -154,18 +157,15 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 			selectFlag(o.IsHeldByDebtor, flagHeldByDebtor) | selectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
 			selectFlag(!o.IsEmpty(), flagAttributes)
 	}
-	amounts := [...]int64{o.Pending, o.Settled, o.Amount - o.Pending - o.Settled}
-	buffer = append(appendString(buffer, o.ID),
-		getAmountCode(amounts[0], reference)<<pendingShift|getAmountCode(amounts[1], reference)<<settledShift|
-			getAmountCode(amounts[2], reference)<<freeShift|
-			selectFlag(o.IsClosed, flagClosed)|selectFlag(extra != 0, flagObligationExtra))
-	for _, amount := range amounts {
-		if amount != 0 && amount != reference {
-			buffer = appendUint(buffer, amount)
-		}
-	}
+	free := o.Amount - o.Pending - o.Settled
+	pendingCode, settledCode := getAmountCode(o.Pending, reference), getAmountCode(o.Settled, reference)
+	freeCode := getAmountCode(free, reference)
+	buffer = append(appendString(buffer, o.ID), pendingCode<<pendingShift|settledCode<<settledShift|freeCode<<freeShift|
+		selectFlag(o.IsClosed, flagClosed)|selectFlag(extra != 0, flagObligationExtra))
+	buffer = appendExplicit(appendExplicit(buffer, o.Pending, pendingCode), o.Settled, settledCode)
+	buffer = appendExplicit(buffer, free, freeCode)
 	if isComplete {
-		buffer = binary.AppendVarint(buffer, int64(o.Sequence-e.Header.BaseSequence))
+		buffer = appendSigned(buffer, int64(o.Sequence-e.Header.BaseSequence))
 		buffer = appendUint(buffer, e.timeMS-o.PostedAtMS)
 	}
 	if extra == 0 {
@@ -183,6 +183,13 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 			o.CounterpartyID,
 		)
 	}
+	return buffer
+}
+
+// appendHash is append without a call of memmove.
+func appendHash(buffer []byte, hash *wire.Hash) []byte {
+	buffer = slices.Grow(buffer, len(hash))[:len(buffer)+len(hash)]
+	*(*wire.Hash)(buffer[len(buffer)-len(hash):]) = *hash
 	return buffer
 }
 
@@ -204,11 +211,11 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 	buffer = appendUint(appendUint(buffer, terms.Amount), leg.PayerBalance)
 	buffer = appendUint(appendUint(buffer, leg.PayerReserved), leg.PayeeBalance)
 	if isClaimed {
-		buffer = append(buffer, leg.Secret[:]...)
+		buffer = appendHash(buffer, &leg.Secret)
 	} else {
-		buffer = binary.AppendVarint(append(buffer, terms.Hashlock[:]...), leg.NettableChange+terms.Amount)
+		buffer = appendSigned(appendHash(buffer, &terms.Hashlock), leg.NettableChange+terms.Amount)
 	}
-	buffer = binary.AppendVarint(append(buffer, terms.GetLedgers()...), terms.FirstTimeoutMS-e.timeMS)
+	buffer = appendSigned(append(buffer, terms.GetLedgers()...), terms.FirstTimeoutMS-e.timeMS)
 	if leg.LockedAtMS != e.timeMS {
 		buffer = appendUint(buffer, e.timeMS-leg.LockedAtMS)
 	}

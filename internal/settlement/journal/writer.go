@@ -143,10 +143,10 @@ func (w *Writer) markActive(account uint32) {
 	for int(account/64) >= len(w.isActive) {
 		w.isActive = append(w.isActive, 0)
 	}
-	if word, bit := &w.isActive[account/64], uint64(1)<<(account%64); *word&bit == 0 {
-		*word |= bit
-		w.activeAccounts = append(w.activeAccounts, account)
-	}
+	// A branch on the bit would be unpredictable, so the account is appended and then cut off if it was active.
+	word, count := &w.isActive[account/64], len(w.activeAccounts)
+	w.activeAccounts = append(w.activeAccounts, account)[:count+int(^*word>>(account%64)&1)]
+	*word |= 1 << (account % 64)
 }
 
 func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - hashTermBits) }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -14,8 +16,6 @@ type account struct {
 	// firstPairs starts the list of the account's pairs on each side.
 	firstPairs    [sideCount]int32
 	openDebtCount uint32
-	nameOffset    uint32
-	nameLength    uint8
 	missCount     uint8
 
 	selfLocking, suspended        bool
@@ -26,31 +26,38 @@ type account struct {
 	allLedgerControls controlSet
 }
 
-// accountNames holds the names of all accounts. Its bytes never change, so a copy may be read concurrently.
-type accountNames []byte
-
-func (n accountNames) getName(source *account) string {
-	return compact.AliasString(n[source.nameOffset:][:source.nameLength])
+// accountNames numbers the names of all accounts.
+type accountNames struct {
+	// mutex guards set against a worker that prepares commands. The applying goroutine reads without it.
+	mutex sync.Mutex
+	set   compact.StringSet
 }
 
-func (n accountNames) fillAccount(source *account, ledger uint32, message *pb.Account) *pb.Account {
+// findNumbers is accountTable.findNumber for each of names. Any goroutine may call it.
+func (n *accountNames) findNumbers(prefetcher *compact.Prefetcher, names []string, numbers []int32) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.set.FindStrings(prefetcher, names, numbers)
+}
+
+func (a *account) fillMessage(message *pb.Account, ledger uint32, name string) *pb.Account {
 	*message = pb.Account{
 		Ledger:      ledger,
-		Participant: n.getName(source),
-		Balance:     source.balance,
-		Reserved:    source.reserved,
-		Escrowed:    source.escrowed,
-		SelfLocking: source.selfLocking,
-		Suspended:   source.suspended,
-		EscrowCap:   source.escrowCap,
+		Participant: name,
+		Balance:     a.balance,
+		Reserved:    a.reserved,
+		Escrowed:    a.escrowed,
+		SelfLocking: a.selfLocking,
+		Suspended:   a.suspended,
+		EscrowCap:   a.escrowCap,
 
-		SelfLockingOnAllLedgers: source.allLedgerControls&controlSelfLocking != 0,
-		SuspendedOnAllLedgers:   source.allLedgerControls&controlSuspended != 0,
-		EscrowCapOnAllLedgers:   source.allLedgerControls&controlEscrowCap != 0,
+		SelfLockingOnAllLedgers: a.allLedgerControls&controlSelfLocking != 0,
+		SuspendedOnAllLedgers:   a.allLedgerControls&controlSuspended != 0,
+		EscrowCapOnAllLedgers:   a.allLedgerControls&controlEscrowCap != 0,
 	}
-	if source.hasLockRecord {
+	if a.hasLockRecord {
 		message.LockRecord = &pb.LockRecord{
-			MissCount: uint32(source.missCount), MissedAtMs: source.missedAtMS, Unresponsive: source.isUnresponsive,
+			MissCount: uint32(a.missCount), MissedAtMs: a.missedAtMS, Unresponsive: a.isUnresponsive,
 		}
 	}
 	return message
@@ -59,50 +66,47 @@ func (n accountNames) fillAccount(source *account, ledger uint32, message *pb.Ac
 // accountTable holds every account, in opening order. Accounts are never removed.
 type accountTable struct {
 	records compact.SharedArray[account]
-	names   accountNames
-	index   compact.HashIndex
+	names   *accountNames
 }
 
 func (t *accountTable) getCount() int { return int(t.records.GetLength()) }
 
-func (t *accountTable) getName(number int32) string { return t.names.getName(t.records.Get(number)) }
+func (t *accountTable) getName(number int32) string { return t.names.set.GetView(number) }
 
 // findNumber returns the number of the account of name, or compact.None.
-func (t *accountTable) findNumber(name string) int32 {
-	for number := range t.index.Find(compact.HashString(name)) {
-		if t.getName(number) == name {
-			return number
-		}
+func (t *accountTable) findNumber(name string) int32 { return t.names.set.FindString(name) }
+
+// completeNumber is findNumber for a name whose earlier look-up has returned prepared.
+func (t *accountTable) completeNumber(prepared int32, name string) int32 {
+	if prepared != compact.None {
+		return prepared
 	}
-	return compact.None
+	return t.findNumber(name)
 }
 
 // addAccount opens the account of a valid name that has none, and returns its number.
 func (t *accountTable) addAccount(name string) int32 {
-	number := t.records.Append(account{
-		nameOffset: uint32(len(t.names)), nameLength: uint8(len(name)),
-		firstPairs: [sideCount]int32{compact.None, compact.None},
-	})
-	t.names = append(t.names, name...)
-	t.index.Insert(compact.HashString(name), number)
-	return number
+	t.names.mutex.Lock()
+	defer t.names.mutex.Unlock()
+	t.names.set.AddString(name)
+	return t.records.Append(account{firstPairs: [sideCount]int32{compact.None, compact.None}})
 }
 
 // getAccount returns an account for reading and writing, until the current entry ends.
 func (l *Ledger) getAccount(number int32) *account { return l.accounts.records.Modify(number) }
 
 func (l *Ledger) describeAccount(number int32) *pb.Account {
-	return l.accounts.names.fillAccount(l.accounts.records.Get(number), l.config.ID, &pb.Account{})
+	return l.accounts.records.Get(number).fillMessage(&pb.Account{}, l.config.ID, l.accounts.getName(number))
 }
 
 // accountView is an accountTable as it was between two entries.
 type accountView struct {
 	records *compact.View[account]
-	names   accountNames
+	names   *compact.StringList
 }
 
 func (t *accountTable) captureView() accountView {
-	return accountView{records: t.records.Capture(), names: t.names}
+	return accountView{records: t.records.Capture(), names: new(t.names.set.StringList)}
 }
 
-func (v accountView) getName(number int32) string { return v.names.getName(v.records.Get(number)) }
+func (v accountView) getName(number int32) string { return v.names.GetView(number) }

@@ -23,6 +23,8 @@ func (b *allocationBuffer) appendPart(index int32, amount int64) {
 	b.parts = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b.parts, uint32(index)), uint64(amount))
 }
 
+func (b *allocationBuffer) getLength() int { return len(b.parts) + len(b.encoded) }
+
 func (g *leg) getAllocations(text []byte) wire.Allocations {
 	return text[int(g.allocationCount)*partBytes:]
 }

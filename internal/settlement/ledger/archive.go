@@ -12,10 +12,8 @@ import (
 // archiveObligation records the ID of an obligation that has just closed. The
 // next journal record of the obligation holds its final state.
 func (l *Ledger) archiveObligation(closed *obligation) {
-	text := l.obligations.texts.Get(closed.text)
-	creditor := l.accounts.getName(closed.creditor)
-	digest := computeDebtDigest(creditor, closed.postedAmount, closed.getPostedAttributes(text))
-	l.history.PutID(machine.IDKey(text), buildClosedRecord(digest, closed.getClosedState(), l.cursor))
+	key := machine.IDKey(l.obligations.texts.Get(closed.text))
+	l.history.PutID(key, buildClosedRecord(closed.debtDigest, closed.getClosedState(), l.cursor))
 }
 
 // archiveClaimedSubmission records a submission with one attempt, no marker and

@@ -40,7 +40,7 @@ func (l *Ledger) claimSwap(command *wire.Command) swapResult {
 func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, cause pb.ReleaseCause) bool {
 	// These sets have a bit for each leg index.
 	var knownLegs, lockedSetOffLegs, claimedLegs uint8
-	for target := range l.swaps.listLegs(state) {
+	for _, target := range l.swaps.readLegs(state) {
 		bit := uint8(1) << target.legIndex
 		switch knownLegs |= bit; {
 		case target.getState() != pb.LegLocked:

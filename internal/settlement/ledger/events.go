@@ -30,7 +30,9 @@ func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *oblig
 
 // fillRecord overwrites target, whose strings then alias text.
 func (o *obligation) fillRecord(target *journal.Obligation, text []byte) {
-	target.ID, target.Attributes = o.getID(text), o.getAttributes(text)
+	if target.ID, target.Attributes = o.getID(text), (wire.Attributes{}); len(text) > idOffset+int(o.idLength) {
+		target.Attributes = o.getAttributes(text)
+	}
 	target.IsHeldByDebtor, target.IsHeldByCreditor = o.hasFlag(flagHeldByDebtor), o.hasFlag(flagHeldByCreditor)
 	target.PreviousPaymentCursor = o.lastPaymentCursor
 	target.Amount, target.Pending, target.Settled = o.amount, o.pending, o.settled
@@ -87,7 +89,7 @@ type legTransition struct {
 func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition) {
 	record, payer := &l.records.leg, l.accounts.records.Get(source.payer)
 	record.Payer, record.Payee = uint32(source.payer), uint32(source.payee)
-	record.Terms = state.buildTerms(l.swaps.getSubmissionID(state))
+	state.fillTerms(&record.Terms, l.swaps.getSubmissionID(state))
 	record.State, record.PreviousState, record.Cause = source.getState(), transition.previousState, transition.cause
 	record.Reason, record.LegIndex, record.SetOff = pb.RefusalReason(source.reason), source.legIndex, source.isSetOff
 	record.AwaitsPayer, record.AwaitedLedgers = source.awaitsPayer, source.awaitedLedgers
@@ -99,11 +101,11 @@ func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition
 		record.Secret = *transition.secret
 	}
 	for index, amount := range l.listParts(source) {
-		record.Allocations = append(record.Allocations, journal.Allocation{Amount: amount})
-		paid := l.getObligation(index)
-		l.fillJournalObligation(&record.Allocations[len(record.Allocations)-1].Obligation, paid)
+		allocation := extendList(&record.Allocations)
+		allocation.Amount = amount
+		l.fillJournalObligation(&allocation.Obligation, l.obligations.records.Get(index))
 		if transition.secret != nil {
-			paid.lastPaymentCursor = l.cursor
+			l.getObligation(index).lastPaymentCursor = l.cursor
 		}
 	}
 	l.journal.AddLeg(record)

@@ -11,6 +11,7 @@
 package ledger
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -70,20 +71,18 @@ type Ledger struct {
 	notices []byte
 	// changedQueues has account numbers, and touchedSubmissions indexes.
 	changedQueues, touchedSubmissions []int32
-	decoding                          decodingBuffers
+	chunks                            chunkSource
+	reveals                           []wire.Reveal
 	records                           recordBuffers
 	allocating                        allocationBuffer
-	prefetching                       prefetchState
+	prefetcher                        compact.Prefetcher
+	prefetching                       prefetchPipeline
 	key, value                        []byte
 }
 
-// decodingBuffers hold the items of a request that are prefetched together.
-type decodingBuffers struct {
-	commands [prefetchBatchSize]wire.Command
-	writes   [prefetchBatchSize]wire.Write
-	postKeys [prefetchBatchSize]machine.IDKey
-	reveals  []wire.Reveal
-}
+// commandsPerCleanup swap commands or reveals precede each call of finishBatch. Its
+// history writes are part of the digest, so this is one of the state machine's rules.
+const commandsPerCleanup = 32
 
 // totals are maintained incrementally, so that a status query takes constant time.
 type totals struct {
@@ -102,8 +101,11 @@ func New(config Config) *Ledger {
 }
 
 func newEmpty(config Config) *Ledger {
+	names := &accountNames{}
 	return &Ledger{
 		config:    config,
+		accounts:  accountTable{names: names},
+		chunks:    chunkSource{preparer: preparer{ledgerID: config.ID, accounts: names}},
 		journal:   journal.NewWriter(config.ID),
 		heldSwaps: map[int32]struct{}{},
 		queues:    map[int32]*waitQueue{},
@@ -124,8 +126,8 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.finishStep()
 
 	var responses [][]byte
-	for _, request := range entry.Requests {
-		if response := l.applyRequest(request, entry.NeedsResponses); entry.NeedsResponses {
+	for index, request := range entry.Requests {
+		if response := l.applyRequest(index, request, entry.NeedsResponses); entry.NeedsResponses {
 			responses = append(responses, response)
 		}
 		l.finishStep()
@@ -147,7 +149,7 @@ func (l *Ledger) finishStep() {
 	l.archiveSubmissions()
 }
 
-// finishBatch frees what a batch of prefetched commands has ended while that is still
+// finishBatch frees what a batch of commands has ended while that is still
 // in the processor's cache, unless a queue that awaits its recheck may refer to it.
 func (l *Ledger) finishBatch() {
 	if len(l.changedQueues) == 0 {
@@ -157,14 +159,14 @@ func (l *Ledger) finishBatch() {
 }
 
 // applyRequest returns the encoded response if needsResponse.
-func (l *Ledger) applyRequest(request machine.Request, needsResponse bool) []byte {
+func (l *Ledger) applyRequest(index int, request machine.Request, needsResponse bool) []byte {
 	l.notify = request.Caller != machine.RoleCoordinator
 	var response *pb.LedgerResponse
 	switch {
 	case wire.IsCommandBatch(request.Payload):
-		return l.applyCommandBatch(request, needsResponse)
+		return l.applyCommandBatch(index, request, needsResponse)
 	case wire.IsWriteBatch(request.Payload):
-		response = l.applyWriteBatch(request)
+		response = l.applyWriteBatch(index, request)
 	default:
 		response = &pb.LedgerResponse{Results: l.applyCommandMessages(request)}
 	}
@@ -192,8 +194,9 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	}
 	switch kind := command.Kind.(type) {
 	case *pb.LedgerCommand_Post:
-		post := wire.ConvertPost(kind.Post)
-		return l.postObligation(&post, computePostKey(&post), kind.Post.Rejection)
+		write := preparedWrite{Write: wire.Write{Post: wire.ConvertPost(kind.Post)}}
+		write.preparePost()
+		return l.postObligation(&write, kind.Post.Rejection)
 	case *pb.LedgerCommand_Amend:
 		return l.applyOnce(kind.Amend.Debtor, kind.Amend.RequestId, command,
 			func() *pb.LedgerResult { return l.amendObligation(kind.Amend) })
@@ -222,14 +225,10 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.revokeToken(kind.RevokeToken)
 	case *pb.LedgerCommand_Abandon:
 		return l.abandonSubmission(kind.Abandon)
-	case *pb.LedgerCommand_Reserve:
-		return l.describeResult(l.applyReserveMessage(kind.Reserve))
 	case *pb.LedgerCommand_Lock:
 		return l.describeResult(l.applyLockMessage(kind.Lock, caller == machine.RoleGateway))
 	case *pb.LedgerCommand_Claim:
 		return l.describeResult(l.applyClaimMessage(kind.Claim))
-	case *pb.LedgerCommand_CancelSwap:
-		return l.describeResult(l.applyCancelMessage(kind.CancelSwap))
 	case *pb.LedgerCommand_Day:
 		return l.applyDayCommand(command)
 	case *pb.LedgerCommand_Retain:
@@ -243,7 +242,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 
 func isAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
 	switch kind := command.Kind.(type) {
-	case *pb.LedgerCommand_Reserve, *pb.LedgerCommand_CancelSwap, *pb.LedgerCommand_Retain:
+	case *pb.LedgerCommand_Retain:
 		return caller == machine.RoleCoordinator
 	case *pb.LedgerCommand_Lock:
 		return caller == machine.RoleCoordinator || caller == machine.RoleGateway

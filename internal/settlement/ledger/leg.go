@@ -80,21 +80,19 @@ func (g *leg) buildStatus() *pb.LegStatus {
 	}
 }
 
-// getFlatStatus returns a status that is valid until the next change of the leg.
-func (l *Ledger) getFlatStatus(source *leg) wire.LegStatus {
-	status := wire.LegStatus{
-		State: source.getState(), Reason: source.getReason(), LegIndex: source.legIndex,
-		AwaitsPayer: source.awaitsPayer, AwaitedLedgers: source.awaitedLedgers,
-	}
+// fillFlatStatus overwrites status, which is valid until the next change of the leg.
+func (l *Ledger) fillFlatStatus(status *wire.LegStatus, source *leg) {
+	status.State, status.Reason, status.LegIndex = source.getState(), source.getReason(), source.legIndex
+	status.AwaitsPayer, status.AwaitedLedgers, status.Allocations = source.awaitsPayer, source.awaitedLedgers, nil
 	if source.isPairLeg && source.isGranted() {
 		status.Allocations = l.getAllocations(source)
 	}
-	return status
 }
 
-// setParties sets the accounts of a new leg from valid names.
-func (l *Ledger) setParties(target *leg, payer, payee string) {
-	target.payer, target.payee = l.accounts.findNumber(payer), l.accounts.findNumber(payee)
+// setParties sets the accounts of a new leg from valid names. prepared has their numbers, or compact.None.
+func (l *Ledger) setParties(target *leg, payer, payee string, prepared *[sideCount]int32) {
+	target.payer = l.accounts.completeNumber(prepared[sideDebtor], payer)
+	target.payee = l.accounts.completeNumber(prepared[sideCreditor], payee)
 	if target.payer == compact.None || target.payee == compact.None {
 		target.payer, target.payee = compact.None, compact.None
 		target.names = l.swaps.texts.AddString(payer + nameSeparator + payee)
@@ -173,6 +171,8 @@ func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReaso
 // emitNotice tells the coordinators of a transition that they did not ask for.
 func (l *Ledger) emitNotice(state *swapState, source *leg) {
 	if l.notify {
-		l.notices = wire.AppendNotice(l.notices, &wire.Notice{Hashlock: state.hashlock, Status: l.getFlatStatus(source)})
+		notice := wire.Notice{Hashlock: state.hashlock}
+		l.fillFlatStatus(&notice.Status, source)
+		l.notices = wire.AppendNotice(l.notices, &notice)
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,6 +17,9 @@ type loadedObligation struct {
 	obligation
 	id         string
 	attributes []byte
+	// addObligations sets the remaining fields.
+	debtorName, creditorName string
+	idHash                   uint64
 }
 
 // LoadObligation adds the next open obligation, which has no attributes and no hold.
@@ -36,19 +39,31 @@ func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64
 
 func (d *Loader) addObligations(obligations []loadedObligation) error {
 	l := d.loaded
-	for batch := range slices.Chunk(obligations, prefetchBatchSize) {
-		for index := range batch {
-			if err := d.checkNextObligation(&batch[index]); err != nil {
-				return err
-			}
-		}
-		l.prefetchLoaded(batch)
-		for index := range batch {
-			loaded := &batch[index]
-			key := machine.NewIDKey(idObligation, l.accounts.getName(loaded.debtor), loaded.id)
-			l.storeObligation(&loaded.obligation, key, loaded.id, loaded.attributes)
+	for index := range obligations {
+		if err := d.checkNextObligation(&obligations[index]); err != nil {
+			return err
 		}
 	}
+	startGroup := func(first, end int) {
+		for index := first; index < end; index++ {
+			loaded := &obligations[index]
+			loaded.idHash = compact.HashString(loaded.id)
+			l.startNewDebt([sideCount]int32{loaded.debtor, loaded.creditor}, loaded.idHash)
+		}
+	}
+	for index := range obligations {
+		loaded := &obligations[index]
+		loaded.debtorName, loaded.creditorName = l.accounts.getName(loaded.debtor), l.accounts.getName(loaded.creditor)
+		l.prefetcher.PrefetchString(loaded.debtorName)
+		l.prefetcher.PrefetchString(loaded.creditorName)
+	}
+	l.runPrefetched(len(obligations), startGroup, func(index int) {
+		loaded := &obligations[index]
+		key := machine.NewIDKey(idObligation, loaded.debtorName, loaded.id)
+		posted := wire.DecodePostedAttributes(loaded.attributes)
+		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
+		l.storeObligation(&loaded.obligation, key, loaded.id, loaded.idHash, loaded.attributes)
+	})
 	return nil
 }
 

@@ -78,13 +78,14 @@ func computePostKey(post *wire.Post) machine.IDKey {
 	return machine.NewIDKey(idObligation, post.Debtor, post.ID)
 }
 
-// postObligation takes the result of computePostKey, and pb.PostCommand.rejection.
-func (l *Ledger) postObligation(post *wire.Post, key machine.IDKey, gatewayRejection *pb.Error) *pb.LedgerResult {
-	if err := validatePost(post); err != nil {
-		return &pb.LedgerResult{Error: err}
+// postObligation takes a prepared post, and pb.PostCommand.rejection.
+func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error) *pb.LedgerResult {
+	if write.err != nil {
+		return &pb.LedgerResult{Error: write.err}
 	}
-	debtor := l.accounts.findNumber(post.Debtor)
-	if index := l.obligations.findIndex(debtor, post.ID); index != compact.None {
+	post, key := &write.Post, write.key
+	debtor := l.accounts.completeNumber(write.parties[sideDebtor], post.Debtor)
+	if index := l.obligations.findHashed(debtor, post.ID, write.idHash); index != compact.None {
 		return l.repeatOpenPost(post, l.obligations.records.Get(index))
 	}
 	if record, isUsed := l.history.GetID(key); isUsed {
@@ -95,7 +96,7 @@ func (l *Ledger) postObligation(post *wire.Post, key machine.IDKey, gatewayRejec
 	if gatewayRejection != nil {
 		return l.recordRejectedPost(key, post, &pb.LedgerResult{Error: gatewayRejection})
 	}
-	if rejection := l.addObligation(post, key, debtor); rejection != nil {
+	if rejection := l.addObligation(write, debtor); rejection != nil {
 		return l.recordRejectedPost(key, post, rejection)
 	}
 	return accepted
@@ -116,7 +117,8 @@ func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerRes
 
 // addObligation opens the obligation of a valid post with a new ID, or returns a rejection.
 // debtor is compact.None if it has no account.
-func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32) (rejection *pb.LedgerResult) {
+func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *pb.LedgerResult) {
+	post, creditor := &write.Post, write.parties[sideCreditor]
 	if l.obligations.openCount >= maxOpenObligations {
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxOpenObligations)
@@ -129,9 +131,10 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 	if rejection = l.rejectNewDebt(post.Debtor, debtor); rejection != nil {
 		return rejection
 	}
-	creditor, rejection := l.openAccount(post.Creditor)
-	if rejection != nil {
-		return rejection
+	if creditor == compact.None {
+		if creditor, rejection = l.openAccount(post.Creditor); rejection != nil {
+			return rejection
+		}
 	}
 	l.obligations.lastSequence++
 	added := obligation{
@@ -140,6 +143,7 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 		amount:       post.Amount,
 		postedAmount: post.Amount,
 		postedAtMS:   l.timeMS,
+		debtDigest:   write.debtDigest,
 		sequence:     l.obligations.lastSequence,
 	}
 	attributes := post.Attributes
@@ -148,7 +152,7 @@ func (l *Ledger) addObligation(post *wire.Post, key machine.IDKey, debtor int32)
 		added.flags = flagNotDue
 	}
 	l.value = attributes.AppendFields(l.value[:0])
-	index, nettableChange := l.storeObligation(&added, key, post.ID, l.value)
+	index, nettableChange := l.storeObligation(&added, write.key, post.ID, write.idHash, l.value)
 	l.emitObligation(index,
 		obligationChange{action: pb.ObligationAction_OBLIGATION_ACTION_POSTED, nettableChange: nettableChange})
 	return nil
@@ -185,7 +189,8 @@ func (l *Ledger) updateObligation(index, pairIndex int32, nettableBefore int64) 
 	target.flags |= flagClosed
 	l.getAccount(target.debtor).openDebtCount--
 	t.openCount--
-	t.closed = append(t.closed,
-		closedObligation{index: index, pair: pairIndex, hash: hashObligation(target.debtor, t.getID(target))})
+	hash := hashObligation(target.debtor, t.getID(target))
+	t.closed = append(t.closed, closedObligation{index: index, pair: pairIndex, hash: hash})
+	l.prefetchRemoval(hash, owner)
 	l.archiveObligation(target)
 }

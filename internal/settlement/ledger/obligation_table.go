@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -14,6 +12,9 @@ import (
 // that closes, so that no entry waits for a pass over all of them.
 const orderStepsPerClosing = 4
 
+// prefetchBatchSize records are loaded together by a scan. They fit the first-level cache.
+const prefetchBatchSize = 32
+
 // obligation mirrors pb.Obligation, which documents the fields.
 type obligation struct {
 	// sequence comes first, so that compactOrder reads one cache line.
@@ -22,7 +23,9 @@ type obligation struct {
 	postedAmount, postedAtMS            int64
 	// lastPaymentCursor is that of the last entry that paid a part, or 0.
 	lastPaymentCursor uint64
-	debtor, creditor  int32
+	// debtDigest is the result of computeDebtDigest.
+	debtDigest       uint64
+	debtor, creditor int32
 	// children are the subtrees of older and of newer obligations in a tree of the pair.
 	children [2]int32
 	// text is described at idOffset.
@@ -142,7 +145,11 @@ func (t *obligationTable) getID(source *obligation) string {
 
 // findIndex returns the index of an open obligation, or compact.None. debtor may be compact.None.
 func (t *obligationTable) findIndex(debtor int32, id string) int32 {
-	for index := range t.index.Find(hashObligation(debtor, id)) {
+	return t.findHashed(debtor, id, compact.HashString(id))
+}
+
+func (t *obligationTable) findHashed(debtor int32, id string, idHash uint64) int32 {
+	for index := range t.index.Find(combineObligationHash(debtor, idHash)) {
 		candidate := t.records.Get(index)
 		if candidate.debtor == debtor && !candidate.hasFlag(flagClosed) && t.getID(candidate) == id {
 			return index
@@ -157,7 +164,7 @@ func (l *Ledger) getObligation(index int32) *obligation { return l.obligations.r
 // storeObligation adds an open obligation, whose sequence must be the greatest so far.
 // It returns its index and the change of its pair's nettable amount.
 func (l *Ledger) storeObligation(
-	added *obligation, key machine.IDKey, id string, attributes []byte,
+	added *obligation, key machine.IDKey, id string, idHash uint64, attributes []byte,
 ) (index int32, nettableChange int64) {
 	t := &l.obligations
 	var text []byte
@@ -166,7 +173,6 @@ func (l *Ledger) storeObligation(
 	copy(text[idOffset+len(id):], attributes)
 	added.idLength = uint8(len(id))
 	index = t.records.Add(*added)
-	idHash := compact.HashString(id)
 	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
 	t.order.Append(
 		orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)},
@@ -185,17 +191,15 @@ func (l *Ledger) storeObligation(
 // removeClosedObligations frees the records that the current entry has closed, and their pairs if those are empty.
 func (l *Ledger) removeClosedObligations() {
 	t := &l.obligations
-	for batch := range slices.Chunk(t.closed, prefetchBatchSize) {
-		l.prefetchRemovals(batch)
-		for _, closed := range batch {
-			t.index.Remove(closed.hash, closed.index)
-			t.texts.Remove(t.records.Get(closed.index).text)
-			t.records.Remove(closed.index)
-			l.removePairIfEmpty(closed.pair)
-		}
+	l.prefetcher.Flush()
+	for _, closed := range t.closed {
+		t.index.Remove(closed.hash, closed.index)
+		t.texts.Remove(t.records.Get(closed.index).text)
+		t.records.Remove(closed.index)
+		l.removePairIfEmpty(closed.pair)
 	}
 	if t.gap.end > 0 || int(t.order.GetLength()) > 2*t.openCount {
-		t.compactOrder(int32(orderStepsPerClosing*len(t.closed)), &l.prefetching.prefetcher)
+		t.compactOrder(int32(orderStepsPerClosing*len(t.closed)), &l.prefetcher)
 	}
 	t.closed = t.closed[:0]
 }

@@ -71,7 +71,7 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	encoded := make([]byte, 0, encodedElementBytes*(int(accountCount)+s.openCount))
 	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
 	for number := range accountCount {
-		s.accounts.names.fillAccount(s.accounts.records.Get(number), s.ledger, accountMessage)
+		s.accounts.records.Get(number).fillMessage(accountMessage, s.ledger, s.accounts.getName(number))
 		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
 	}
 	for source := range s.obligations.listFrom(0, hintFilter{}) {

@@ -6,325 +6,308 @@ import (
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
 
-// prefetchBatchSize commands touch few enough cache lines to stay in the processor's private caches.
-const prefetchBatchSize = 32
+// The functions of this file load the records that later commands will use, and change no state. Those lie at
+// random addresses, so a command alone would spend most of its time in a chain of cache misses. Each step of the
+// pipeline follows one link of every chain and issues prefetch instructions, which complete while a group of earlier
+// commands executes. A step takes the first element with a matching hash without comparing keys, and may read a
+// record that has been freed meanwhile; either costs only a useless load. See journal/ledger-pipeline.md.
 
-// The functions of this file load the records that a batch of commands will use,
-// and change no state. Those lie at random addresses, so a command alone would
-// spend most of its time in a chain of cache misses. Each step here follows one
-// link of every chain at once. It takes the first element with a matching hash
-// without comparing keys, which is nearly always right. See journal/ledger-slabs.md.
+const (
+	// groupSize commands execute between two steps, which takes longer than a cache miss.
+	groupSize = 8
+	// pipelineDepth steps cover the longest usual chain: slot, swap, three legs, allocations, obligation and text.
+	pipelineDepth = 9
+)
 
-// prefetchState holds the lists of records to load.
-type prefetchState struct {
-	prefetcher compact.Prefetcher
-	parties    []prefetchedParties
-	// The lists of indexes may hold compact.None.
-	swaps, legs, accounts, pairs, obligations []int32
-	obligationHashes                          []uint64
+// prefetchPipeline holds, in each list, the items whose memory the previous step has begun to load.
+type prefetchPipeline struct {
+	// hashlocks and obligationHashes belong to index slots.
+	hashlocks        []*wire.Hash
+	obligationHashes []uint64
+	// pairSlots has hashes, pairs has pairs, and treeNodes has obligations.
+	pairSlots, pairs, treeNodes []treeDescent
+	// allocatedLegs has granted legs, whose allocations are loading.
+	swaps, submissions, legs, allocatedLegs, obligations []int32
+	postKeys                                             []machine.IDKey
 }
 
-// prefetchedParties is the debtor and the creditor of a post or of a new leg.
-type prefetchedParties struct {
-	hashes  [sideCount]uint64
-	numbers [sideCount]int32
-	// commandIndex is the position in the batch.
-	commandIndex int
+// treeDescent leads to the oldest or the newest nettable obligation of a pair.
+type treeDescent struct {
+	parties [sideCount]int32
+	index   int32
+	// side is childOlder or childNewer.
+	side int32
 }
 
-func (l *Ledger) startPrefetching() *prefetchState {
+// runPrefetched calls execute for each index below count, in order. It calls startGroup,
+// which adds the items from first to before end to the pipeline, pipelineDepth groups earlier.
+func (l *Ledger) runPrefetched(count int, startGroup func(first, end int), execute func(index int)) {
+	const distance = pipelineDepth * groupSize
+	for first := 0; first < count+distance; first += groupSize {
+		l.advancePipeline()
+		if first < count {
+			startGroup(first, min(first+groupSize, count))
+		}
+		l.prefetcher.Flush()
+		for index := first - distance; index >= 0 && index < min(first-distance+groupSize, count); index++ {
+			execute(index)
+		}
+	}
+	l.prefetcher.Flush()
+	// A chain through freed records may not end.
 	s := &l.prefetching
-	s.parties, s.swaps, s.legs, s.accounts = s.parties[:0], s.swaps[:0], s.legs[:0], s.accounts[:0]
-	s.pairs, s.obligations, s.obligationHashes = s.pairs[:0], s.obligations[:0], s.obligationHashes[:0]
-	return s
+	s.treeNodes, s.legs = s.treeNodes[:0], s.legs[:0]
+	s.allocatedLegs, s.obligations = s.allocatedLegs[:0], s.obligations[:0]
 }
 
-func (l *Ledger) prefetchWrites(writes []wire.Write, postKeys []machine.IDKey) {
-	s := l.startPrefetching()
-	for index := range writes {
-		if post := &writes[index].Post; writes[index].Command == nil {
-			l.addParties(index, post.Debtor, post.Creditor)
-		}
-	}
-	l.history.PrefetchIDs(postKeys)
-	l.prefetchParties()
-	for _, parties := range s.parties {
-		l.obligations.index.Prefetch(&s.prefetcher,
-			hashObligation(parties.numbers[sideDebtor], writes[parties.commandIndex].Post.ID))
-	}
-	if count := len(s.parties); count > 0 {
-		l.obligations.records.PrefetchFree(&s.prefetcher, count)
-		l.obligations.texts.PrefetchFree(&s.prefetcher, idOffset+len(writes[s.parties[0].commandIndex].Post.ID), count)
-		l.pairs.records.PrefetchFree(&s.prefetcher, count)
-	}
-	l.prefetchNewDebts()
-}
-
-// prefetchLoaded is prefetchWrites for a snapshot's obligations, whose accounts exist.
-func (l *Ledger) prefetchLoaded(batch []loadedObligation) {
-	s := l.startPrefetching()
-	for index := range batch {
-		source := &batch[index]
-		s.parties = append(s.parties, prefetchedParties{numbers: [sideCount]int32{source.debtor, source.creditor}})
-		compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.debtor))
-		compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.creditor))
-		l.pairs.index.Prefetch(&s.prefetcher, hashPair(source.debtor, source.creditor))
-		l.obligations.index.Prefetch(&s.prefetcher, hashObligation(source.debtor, source.id))
-	}
-	s.prefetcher.Flush()
-	for _, parties := range s.parties {
-		s.prefetcher.PrefetchString(l.accounts.getName(parties.numbers[sideDebtor]))
-	}
-	l.prefetchNewDebts()
-}
-
-// prefetchNewDebts loads what a new obligation of each of the parties is linked to.
-func (l *Ledger) prefetchNewDebts() {
+// advancePipeline visits the lists from the ends of the chains to their starts, so that each item moves one link.
+func (l *Ledger) advancePipeline() {
 	s := &l.prefetching
-	s.prefetcher.Flush()
-	for _, parties := range s.parties {
-		index := l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor]))
-		s.pairs = append(s.pairs, index)
-		for side, number := range parties.numbers {
-			// A new pair is linked to the first of each list.
-			if index == compact.None && number != compact.None {
-				l.prefetchPair(l.accounts.records.Get(number).firstPairs[side])
-			}
-		}
+	for _, index := range s.obligations {
+		l.prefetchText(l.obligations.records.Get(index))
 	}
-	l.prefetchPairs()
-	l.prefetchTreeEdges(childNewer)
-}
-
-func (l *Ledger) prefetchSwapCommands(commands []wire.Command) {
-	s := l.startPrefetching()
-	for index := range commands {
-		command := &commands[index]
-		l.swaps.hashlockIndex.Prefetch(&s.prefetcher, hashHashlock(&command.Terms.Hashlock))
-		if command.Kind == wire.CommandReserve {
-			l.swaps.submissionIndex.Prefetch(&s.prefetcher, compact.HashString(command.Terms.SubmissionID))
-			l.addParties(index, command.Payer, command.Payee)
-			l.tombstones.prefetchSlot(&s.prefetcher, command.Terms.FirstTimeoutMS, &command.Terms.Hashlock)
-		}
-	}
-	l.prefetchParties()
-	for index := range commands {
-		if command := &commands[index]; command.Kind != wire.CommandReserve {
-			found := l.swaps.hashlockIndex.FindFirst(hashHashlock(&command.Terms.Hashlock))
-			if s.swaps = append(s.swaps, found); found == compact.None {
-				l.tombstones.prefetchRecentSlots(&s.prefetcher, &command.Terms.Hashlock)
-			}
-		}
-	}
-	l.prefetchNewLegs(commands)
-	l.prefetchSwaps()
-}
-
-func (l *Ledger) prefetchReveals(reveals []wire.Reveal) {
-	s := l.startPrefetching()
-	for index := range reveals {
-		l.swaps.hashlockIndex.Prefetch(&s.prefetcher, uint64(reveals[index].HashlockPrefix))
-	}
-	s.prefetcher.Flush()
-	for index := range reveals {
-		s.swaps = append(s.swaps, l.swaps.hashlockIndex.FindFirst(uint64(reveals[index].HashlockPrefix)))
-	}
-	l.prefetchSwaps()
-}
-
-func (l *Ledger) addParties(commandIndex int, debtor, creditor string) {
-	s, hashes := &l.prefetching, [sideCount]uint64{compact.HashString(debtor), compact.HashString(creditor)}
-	s.parties = append(s.parties, prefetchedParties{hashes: hashes, commandIndex: commandIndex})
-	for _, hash := range hashes {
-		l.accounts.index.Prefetch(&s.prefetcher, hash)
-	}
-}
-
-// prefetchParties sets the parties' numbers, loads their accounts, and queues their names and their pair's slot.
-func (l *Ledger) prefetchParties() {
-	s := &l.prefetching
-	s.prefetcher.Flush()
-	for index := range s.parties {
-		parties := &s.parties[index]
-		for side, hash := range parties.hashes {
-			if parties.numbers[side] = l.accounts.index.FindFirst(hash); parties.numbers[side] != compact.None {
-				s.accounts = append(s.accounts, parties.numbers[side])
-				compact.Prefetch(&s.prefetcher, l.accounts.records.Get(parties.numbers[side]))
-			}
-		}
-		l.pairs.index.Prefetch(&s.prefetcher, hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor]))
-	}
-	s.prefetcher.Flush()
-	for _, number := range s.accounts {
-		s.prefetcher.PrefetchString(l.accounts.getName(number))
-	}
-}
-
-// prefetchNewLegs loads the pairs of Reserve commands, and the obligations that they will pay.
-func (l *Ledger) prefetchNewLegs(commands []wire.Command) {
-	s, t, count := &l.prefetching, &l.swaps, len(l.prefetching.parties)
-	if count == 0 {
-		return
-	}
-	t.submissions.PrefetchFree(&s.prefetcher, count)
-	t.records.PrefetchFree(&s.prefetcher, count)
-	t.legs.PrefetchFree(&s.prefetcher, count)
-	t.texts.PrefetchFree(&s.prefetcher, len(commands[s.parties[0].commandIndex].Terms.SubmissionID), count)
-	for _, parties := range s.parties {
-		s.pairs = append(
-			s.pairs,
-			l.pairs.index.FindFirst(hashPair(parties.numbers[sideDebtor], parties.numbers[sideCreditor])),
-		)
-		for id := range commands[parties.commandIndex].Allocations.Iterate() {
-			hash := hashObligation(parties.numbers[sideDebtor], id)
-			s.obligationHashes = append(s.obligationHashes, hash)
-			l.obligations.index.Prefetch(&s.prefetcher, hash)
-		}
-	}
-	l.prefetchPairs()
-	l.prefetchTreeEdges(childOlder)
+	s.obligations = s.obligations[:0]
 	for _, hash := range s.obligationHashes {
-		s.obligations = append(s.obligations, l.obligations.index.FindFirst(hash))
+		l.prefetchObligation(l.obligations.index.FindFirst(hash))
 	}
-	l.prefetchObligations()
+	s.obligationHashes = s.obligationHashes[:0]
+	if len(s.treeNodes)+len(s.pairs)+len(s.pairSlots) > 0 {
+		l.advanceTreeNodes()
+		l.advancePairs()
+	}
+	if len(s.allocatedLegs)+len(s.legs)+len(s.swaps)+len(s.submissions)+len(s.hashlocks) > 0 {
+		l.advanceLegs()
+		l.advanceSwaps()
+	}
+}
+
+func (l *Ledger) prefetchText(source *obligation) {
+	compact.PrefetchEnds(&l.prefetcher, l.obligations.texts.Get(source.text))
+}
+
+// prefetchRecord takes an obligation or compact.None, and prefetchObligation also loads its text in the next step.
+func (l *Ledger) prefetchRecord(index int32) {
+	if index != compact.None {
+		compact.PrefetchWhole(&l.prefetcher, l.obligations.records.Get(index))
+	}
+}
+
+func (l *Ledger) prefetchObligation(index int32) {
+	if index != compact.None {
+		compact.PrefetchWhole(&l.prefetcher, l.obligations.records.Get(index))
+		l.prefetching.obligations = append(l.prefetching.obligations, index)
+	}
 }
 
 func (l *Ledger) prefetchPair(index int32) {
 	if index != compact.None {
-		compact.PrefetchWhole(&l.prefetching.prefetcher, l.pairs.records.Get(index))
+		compact.Prefetch(&l.prefetcher, l.pairs.records.Get(index))
 	}
 }
 
-func (l *Ledger) prefetchPairs() {
-	s := &l.prefetching
-	for _, index := range s.pairs {
-		l.prefetchPair(index)
+// startPair begins the chain from the parties of a post or of a new leg to one end of their pair's nettable tree.
+func (l *Ledger) startPair(parties [sideCount]int32, side int32) {
+	if min(parties[sideDebtor], parties[sideCreditor]) == compact.None {
+		return
 	}
-	s.prefetcher.Flush()
+	compact.Prefetch(&l.prefetcher, l.accounts.records.Get(parties[sideDebtor]))
+	compact.Prefetch(&l.prefetcher, l.accounts.records.Get(parties[sideCreditor]))
+	l.pairs.index.Prefetch(&l.prefetcher, hashPair(parties[sideDebtor], parties[sideCreditor]))
+	l.prefetching.pairSlots = append(l.prefetching.pairSlots, treeDescent{parties: parties, side: side})
 }
 
-// prefetchTreeEdges loads the path from the root of each pair's nettable tree to
-// its oldest or newest obligation. It leaves the oldest ones in the list of obligations.
-func (l *Ledger) prefetchTreeEdges(side int) {
+func (l *Ledger) advancePairs() {
 	s := &l.prefetching
-	level := s.pairs[:0]
-	for _, index := range s.pairs {
-		if index != compact.None && l.pairs.records.Get(index).nettableRoot != compact.None {
-			level = append(level, l.pairs.records.Get(index).nettableRoot)
+	for _, descent := range s.pairs {
+		owner := l.pairs.records.Get(descent.index)
+		if l.prefetchRecord(owner.windowEnd); descent.side == childOlder {
+			l.prefetchRecord(owner.otherRoot)
 		}
-	}
-	for len(level) > 0 {
-		for _, index := range level {
-			compact.PrefetchWhole(&s.prefetcher, l.obligations.records.Get(index))
+		if descent.index = owner.nettableRoot; descent.index != compact.None {
+			l.prefetchRecord(descent.index)
+			s.treeNodes = append(s.treeNodes, descent)
 		}
-		s.prefetcher.Flush()
-		next := level[:0]
-		for _, index := range level {
-			children := &l.obligations.records.Get(index).children
-			if children[side] != compact.None {
-				next = append(next, children[side])
-			} else if side == childOlder {
-				// Once the oldest is reserved, its newer child takes its place, and is often paid too.
-				s.obligations = append(s.obligations, index, children[childNewer])
-			}
-		}
-		level = next
 	}
 	s.pairs = s.pairs[:0]
+	for _, descent := range s.pairSlots {
+		descent.index = l.pairs.index.FindFirst(hashPair(descent.parties[sideDebtor], descent.parties[sideCreditor]))
+		if descent.index != compact.None {
+			l.prefetchPair(descent.index)
+			s.pairs = append(s.pairs, descent)
+			continue
+		}
+		// A new pair is linked to the first of each list.
+		for side, number := range descent.parties {
+			l.prefetchPair(l.accounts.records.Get(number).firstPairs[side])
+		}
+	}
+	s.pairSlots = s.pairSlots[:0]
 }
 
-// prefetchObligations loads the listed obligations and their texts, and empties the list.
-func (l *Ledger) prefetchObligations() {
+func (l *Ledger) advanceTreeNodes() {
 	s := &l.prefetching
-	for _, index := range s.obligations {
-		if index != compact.None {
-			compact.PrefetchWhole(&s.prefetcher, l.obligations.records.Get(index))
+	next := s.treeNodes[:0]
+	for _, descent := range s.treeNodes {
+		node := l.obligations.records.Get(descent.index)
+		if descent.index = node.children[descent.side]; descent.index != compact.None {
+			l.prefetchRecord(descent.index)
+			next = append(next, descent)
+		} else if descent.side == childOlder {
+			l.prefetchText(node)
+			// Once the oldest is reserved, its newer child replaces it, and is often paid too.
+			l.prefetchObligation(node.children[childNewer])
 		}
 	}
-	s.prefetcher.Flush()
-	for _, index := range s.obligations {
-		if index != compact.None {
-			compact.PrefetchEnds(&s.prefetcher, l.obligations.texts.Get(l.obligations.records.Get(index).text))
-		}
-	}
-	s.prefetcher.Flush()
-	s.obligations = s.obligations[:0]
+	s.treeNodes = next
 }
 
-// prefetchSwaps loads the listed swaps, and what the end of their legs will change.
-func (l *Ledger) prefetchSwaps() {
+// startSwap begins the chain from a hashlock to everything that the end of its legs changes.
+func (l *Ledger) startSwap(hashlock *wire.Hash) {
+	l.swaps.hashlockIndex.Prefetch(&l.prefetcher, hashHashlock(hashlock))
+	l.prefetching.hashlocks = append(l.prefetching.hashlocks, hashlock)
+}
+
+func (l *Ledger) prefetchSwap(index int32) {
+	compact.PrefetchWhole(&l.prefetcher, l.swaps.records.Get(index))
+	l.prefetching.swaps = append(l.prefetching.swaps, index)
+}
+
+func (l *Ledger) advanceSwaps() {
 	s, t := &l.prefetching, &l.swaps
-	found := s.swaps[:0]
+	for _, index := range s.submissions {
+		owner := t.submissions.Get(index)
+		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(owner.id))
+		t.submissionIndex.Prefetch(&l.prefetcher, uint64(owner.idHash))
+	}
+	s.submissions = s.submissions[:0]
 	for _, index := range s.swaps {
-		if index != compact.None {
-			found = append(found, index)
-			compact.PrefetchWhole(&s.prefetcher, t.records.Get(index))
-		}
-	}
-	s.prefetcher.Flush()
-	for _, index := range found {
 		state := t.records.Get(index)
-		compact.Prefetch(&s.prefetcher, t.submissions.Get(state.submission))
-		l.tombstones.prefetchSlot(&s.prefetcher, state.firstTimeoutMS, &state.hashlock)
-		if state.firstLeg != compact.None {
+		compact.Prefetch(&l.prefetcher, t.submissions.Get(state.submission))
+		s.submissions = append(s.submissions, state.submission)
+		l.tombstones.prefetchSlot(&l.prefetcher, state.firstTimeoutMS, &state.hashlock)
+		if state.hopCount > 0 && state.firstLeg != compact.None {
+			compact.PrefetchWhole(&l.prefetcher, t.legs.Get(state.firstLeg))
 			s.legs = append(s.legs, state.firstLeg)
-			compact.PrefetchWhole(&s.prefetcher, t.legs.Get(state.firstLeg))
 		}
 	}
-	s.prefetcher.Flush()
-	for _, index := range found {
-		owner := t.submissions.Get(t.records.Get(index).submission)
-		compact.PrefetchEnds(&s.prefetcher, t.texts.Get(owner.id))
-		t.submissionIndex.Prefetch(&s.prefetcher, uint64(owner.idHash))
-	}
-	for start, end := 0, len(s.legs); start < end; start, end = end, len(s.legs) {
-		for _, index := range s.legs[start:end] {
-			if next := t.legs.Get(index).next; next != compact.None {
-				s.legs = append(s.legs, next)
-				compact.PrefetchWhole(&s.prefetcher, t.legs.Get(next))
-			}
+	s.swaps = s.swaps[:0]
+	for _, hashlock := range s.hashlocks {
+		if index := t.hashlockIndex.FindFirst(hashHashlock(hashlock)); index != compact.None {
+			l.prefetchSwap(index)
+		} else {
+			l.tombstones.prefetchRecentSlots(&l.prefetcher, hashlock)
 		}
-		s.prefetcher.Flush()
 	}
-	l.prefetchGrantedLegs()
+	s.hashlocks = s.hashlocks[:0]
 }
 
-func (l *Ledger) prefetchGrantedLegs() {
+func (l *Ledger) advanceLegs() {
 	s, t := &l.prefetching, &l.swaps
-	granted := s.legs[:0]
-	for _, index := range s.legs {
+	for _, index := range s.allocatedLegs {
 		if source := t.legs.Get(index); source.isGranted() {
-			granted, s.pairs = append(granted, index), append(s.pairs, source.pair)
-			compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.payer))
-			compact.Prefetch(&s.prefetcher, l.accounts.records.Get(source.payee))
-			compact.PrefetchEnds(&s.prefetcher, t.texts.Get(source.allocations))
+			for obligationIndex := range l.listParts(source) {
+				l.prefetchObligation(obligationIndex)
+			}
+			l.prefetchRecord(l.pairs.records.Get(source.pair).otherRoot)
 		}
 	}
-	l.prefetchPairs()
-	for _, index := range granted {
-		// The creditor's name is part of a closed obligation's digest.
-		s.prefetcher.PrefetchString(l.accounts.getName(t.legs.Get(index).payee))
-		for obligationIndex := range l.listParts(t.legs.Get(index)) {
-			s.obligations = append(s.obligations, obligationIndex)
+	s.allocatedLegs = s.allocatedLegs[:0]
+	next := s.legs[:0]
+	for _, index := range s.legs {
+		source := t.legs.Get(index)
+		if !source.isGranted() {
+			continue
+		}
+		compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payer))
+		compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payee))
+		compact.Prefetch(&l.prefetcher, l.pairs.records.Get(source.pair))
+		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(source.allocations))
+		if s.allocatedLegs = append(s.allocatedLegs, index); source.next != compact.None {
+			compact.PrefetchWhole(&l.prefetcher, t.legs.Get(source.next))
+			next = append(next, source.next)
 		}
 	}
-	l.prefetchObligations()
+	s.legs = next
 }
 
-// prefetchRemovals loads what removeClosedObligations will change.
-func (l *Ledger) prefetchRemovals(batch []closedObligation) {
-	prefetcher := &l.prefetching.prefetcher
-	for _, closed := range batch {
-		l.obligations.index.Prefetch(prefetcher, closed.hash)
-		if owner := l.pairs.records.Get(closed.pair); owner.isEmpty() {
-			l.pairs.index.Prefetch(prefetcher, hashPair(owner.accounts[sideDebtor], owner.accounts[sideCreditor]))
-			for _, links := range owner.links {
-				l.prefetchPair(links.previous)
-				l.prefetchPair(links.next)
-			}
+func (l *Ledger) startCommands(commands []preparedCommand) {
+	t, idLength := &l.swaps, 0
+	for index := range commands {
+		command := &commands[index]
+		if command.Kind != wire.CommandReserve {
+			l.startSwap(&command.Terms.Hashlock)
+			continue
+		}
+		if idLength = len(command.Terms.SubmissionID); !command.repeatsTerms {
+			t.hashlockIndex.Prefetch(&l.prefetcher, hashHashlock(&command.Terms.Hashlock))
+			t.submissionIndex.Prefetch(&l.prefetcher, command.idHash)
+			l.tombstones.prefetchSlot(&l.prefetcher, command.Terms.FirstTimeoutMS, &command.Terms.Hashlock)
+		}
+		l.startPair(command.parties, childOlder)
+		if len(command.Allocations) > 0 {
+			l.startAllocations(command)
 		}
 	}
-	prefetcher.Flush()
+	if idLength > 0 {
+		t.submissions.PrefetchFree(&l.prefetcher, groupSize)
+		t.records.PrefetchFree(&l.prefetcher, groupSize)
+		t.texts.PrefetchFree(&l.prefetcher, idLength, groupSize)
+		t.legs.PrefetchFree(&l.prefetcher, groupSize)
+		t.texts.PrefetchFree(&l.prefetcher, l.allocating.getLength(), groupSize)
+	}
+}
+
+func (l *Ledger) startAllocations(command *preparedCommand) {
+	for id := range command.Allocations.Iterate() {
+		hash := hashObligation(command.parties[sideDebtor], id)
+		l.obligations.index.Prefetch(&l.prefetcher, hash)
+		l.prefetching.obligationHashes = append(l.prefetching.obligationHashes, hash)
+	}
+}
+
+func (l *Ledger) startWrites(writes []preparedWrite) {
+	s, idLength := &l.prefetching, 0
+	s.postKeys = s.postKeys[:0]
+	for index := range writes {
+		if write := &writes[index]; write.Command == nil {
+			s.postKeys, idLength = append(s.postKeys, write.key), len(write.Post.ID)
+			l.startNewDebt(write.parties, write.idHash)
+		}
+	}
+	l.history.PrefetchIDs(s.postKeys)
+	l.obligations.records.PrefetchFree(&l.prefetcher, groupSize)
+	l.obligations.texts.PrefetchFree(&l.prefetcher, idOffset+idLength, groupSize)
+	l.pairs.records.PrefetchFree(&l.prefetcher, groupSize)
+}
+
+// startNewDebt loads what a new obligation is linked to.
+func (l *Ledger) startNewDebt(parties [sideCount]int32, idHash uint64) {
+	l.obligations.index.Prefetch(&l.prefetcher, combineObligationHash(parties[sideDebtor], idHash))
+	l.startPair(parties, childNewer)
+}
+
+// startReveals skips the hashlocks list, because most relayed secrets belong to no open swap.
+func (l *Ledger) startReveals(reveals []wire.Reveal, first, end int) {
+	index := &l.swaps.hashlockIndex
+	for position := first; position < end; position++ {
+		if ahead := position + 4*groupSize; ahead < len(reveals) {
+			index.Prefetch(&l.prefetcher, uint64(reveals[ahead].HashlockPrefix))
+		}
+		if found := index.FindFirst(uint64(reveals[position].HashlockPrefix)); found != compact.None {
+			l.prefetchSwap(found)
+		}
+	}
+}
+
+// prefetchRemoval loads what removeClosedObligations will change for an obligation of owner.
+func (l *Ledger) prefetchRemoval(hash uint64, owner *pair) {
+	if l.obligations.index.Prefetch(&l.prefetcher, hash); owner.isEmpty() {
+		l.pairs.index.Prefetch(&l.prefetcher, hashPair(owner.accounts[sideDebtor], owner.accounts[sideCreditor]))
+		for side := range owner.links {
+			l.prefetchPair(owner.links[side].previous)
+			l.prefetchPair(owner.links[side].next)
+		}
+	}
 }
 
 // prefetchRecentSlots covers a claim that a relay has preceded by a few seconds.

@@ -172,7 +172,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 	result.Submissions = make([]*pb.SubmissionRecord, len(ids))
 	reader := l.newSwapReader()
 	for index, id := range ids {
-		if open := l.swaps.findSubmission(id); open != nil {
+		if open := l.swaps.findSubmission(id, compact.HashString(id)); open != nil {
 			result.Submissions[index] = reader.buildRecord(open)
 		}
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"math/bits"
-	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -32,7 +31,7 @@ func (p *peer) findReveal(timeMS int64) int {
 
 // recordReveal keeps a secret for the watcher of each other ledger of its cycle.
 func (l *Ledger) recordReveal(state *swapState, secret *wire.Hash) {
-	l.queueForPeers(state, wire.Reveal{Secret: *secret, TimeMS: l.timeMS})
+	l.queueForPeers(state, secret, l.timeMS, false)
 }
 
 // reportLocks runs at a swap's first timeout. If every leg on this ledger is locked
@@ -44,7 +43,7 @@ func (l *Ledger) reportLocks(state *swapState) {
 		return
 	}
 	l.addLockReport(state, l.config.ID)
-	l.queueForPeers(state, wire.Reveal{Secret: state.hashlock, TimeMS: state.firstTimeoutMS - 1, IsLockReport: true})
+	l.queueForPeers(state, &state.hashlock, state.firstTimeoutMS-1, true)
 }
 
 func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
@@ -52,8 +51,7 @@ func (l *Ledger) addLockReport(state *swapState, reportingLedger uint32) {
 	l.swaps.getSubmission(state).isChanged = true
 }
 
-func (l *Ledger) queueForPeers(state *swapState, queued wire.Reveal) {
-	queued.HashlockPrefix = wire.GetHashlockPrefix(&state.hashlock)
+func (l *Ledger) queueForPeers(state *swapState, secret *wire.Hash, timeMS int64, isLockReport bool) {
 	ledgers := wire.NewLedgerSet(state.getLedgers()...) &^ wire.NewLedgerSet(l.config.ID)
 	for ; ledgers != 0; ledgers &= ledgers - 1 {
 		destination := &l.peers[bits.TrailingZeros64(uint64(ledgers))+1]
@@ -61,7 +59,9 @@ func (l *Ledger) queueForPeers(state *swapState, queued wire.Reveal) {
 			// Acknowledgements cut off the front, so append's smaller steps would copy each reveal several times.
 			destination.reveals = append(make([]wire.Reveal, 0, 3*count+1), destination.reveals...)
 		}
-		destination.reveals = append(destination.reveals, queued)
+		queued := extendList(&destination.reveals)
+		queued.Secret, queued.TimeMS, queued.IsLockReport = *secret, timeMS, isLockReport
+		queued.HashlockPrefix = wire.GetHashlockPrefix(&state.hashlock)
 	}
 }
 
@@ -109,17 +109,16 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 			"from_ms=%d leaves a gap after watermark_ms=%d of ledger=%d",
 			command.FromMs, source.watermarkMS, command.SourceLedger)
 	}
-	reveals, err := wire.DecodeReveals(l.decoding.reveals[:0], command.Reveals)
-	if l.decoding.reveals = reveals; err != nil {
+	reveals, err := wire.DecodeReveals(l.reveals[:0], command.Reveals)
+	if l.reveals = reveals; err != nil {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode reveals: %v", err)
 	}
-	for batch := range slices.Chunk(reveals, prefetchBatchSize) {
-		l.prefetchReveals(batch)
-		for index := range batch {
-			l.applyReveal(command.SourceLedger, &batch[index])
+	l.runPrefetched(len(reveals), func(first, end int) { l.startReveals(reveals, first, end) }, func(index int) {
+		l.applyReveal(command.SourceLedger, &reveals[index])
+		if (index+1)%commandsPerCleanup == 0 || index+1 == len(reveals) {
+			l.finishBatch()
 		}
-		l.finishBatch()
-	}
+	})
 	source.reveals = source.reveals[source.findReveal(command.AcknowledgedMs):]
 	if command.ToMs > source.watermarkMS {
 		source.watermarkMS = command.ToMs

@@ -10,11 +10,18 @@ import (
 
 // reserveLeg holds a leg's funds and obligations, queues the leg, or refuses it.
 // Every check that could fail a claim happens here.
-func (l *Ledger) reserveLeg(command *wire.Command) swapResult {
-	if err := l.validateReserve(command); err != nil {
-		return swapResult{err: err}
+//
+// previousLeg is that of the preceding command, or nil. A cycle's legs on one ledger usually arrive together.
+func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapResult {
+	command, err := &prepared.Command, prepared.err
+	var state *swapState
+	switch {
+	case err != nil:
+	case prepared.repeatsTerms && previousLeg != nil:
+		state = l.swaps.records.Modify(previousLeg.swap)
+	default:
+		state, err = l.openSwap(&command.Terms, prepared.idHash)
 	}
-	state, err := l.openSwap(&command.Terms)
 	if err != nil {
 		return swapResult{err: err}
 	}
@@ -23,12 +30,12 @@ func (l *Ledger) reserveLeg(command *wire.Command) swapResult {
 			return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
 				"leg_index=%d of cycle_id=%x is known with other fields", command.LegIndex, state.hashlock)
 		}
-		return swapResult{isDuplicate: true, leg: existing}
+		return swapResult{leg: existing, swapVerdict: swapVerdict{isDuplicate: true}}
 	}
 	added := l.swaps.addLeg(state, command.LegIndex)
 	added.isSetOff, added.isPairLeg, added.locksOnGrant = command.SetOff, len(command.Allocations) == 0, command.Lock
 	added.waitUntilMS = min(command.WaitUntilMS, state.leaseUntilMS)
-	l.setParties(added, command.Payer, command.Payee)
+	l.setParties(added, command.Payer, command.Payee, &prepared.parties)
 	isResolved := added.payer != compact.None
 	if !added.isPairLeg {
 		isResolved = l.resolveAllocations(added, command.Allocations)
@@ -202,7 +209,7 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
 	}
-	state, err := l.openSwap(&command.Terms)
+	state, err := l.openSwap(&command.Terms, compact.HashString(command.Terms.SubmissionID))
 	if err != nil {
 		return swapResult{err: err}
 	}
@@ -223,20 +230,18 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 	if !command.Superseded && l.timeMS < state.firstTimeoutMS {
 		owner.setRefusal(command.Reason)
 	}
-	return swapResult{isDuplicate: wasCancelled, swap: state, refusal: owner.refusal}
+	return swapResult{swap: state, swapVerdict: swapVerdict{isDuplicate: wasCancelled, refusal: owner.refusal}}
 }
 
-func (l *Ledger) validateReserve(command *wire.Command) *pb.Error {
+// validateReserve checks a Reserve command with valid terms.
+func validateReserve(command *wire.Command, ledgerID uint32) *pb.Error {
 	terms, legIndex := &command.Terms, command.LegIndex
-	if err := terms.Validate(); err != nil {
-		return err
-	}
 	if err := validateLeg(command.Payer, command.Payee, command.Allocations, terms.Amount); err != nil {
 		return err
 	}
-	if legIndex >= terms.HopCount || uint32(terms.Ledgers[legIndex]) != l.config.ID {
+	if legIndex >= terms.HopCount || uint32(terms.Ledgers[legIndex]) != ledgerID {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"leg_index=%d of ledgers=%v is not on ledger=%d", legIndex, bytes.Clone(terms.GetLedgers()), l.config.ID)
+			"leg_index=%d of ledgers=%v is not on ledger=%d", legIndex, bytes.Clone(terms.GetLedgers()), ledgerID)
 	}
 	if !command.SetOff {
 		return nil
@@ -246,10 +251,10 @@ func (l *Ledger) validateReserve(command *wire.Command) *pb.Error {
 	if legIndex > 0 {
 		funding = funding[legIndex-1 : legIndex]
 	}
-	if wire.NewLedgerSet(funding...) != wire.NewLedgerSet(l.config.ID) {
+	if wire.NewLedgerSet(funding...) != wire.NewLedgerSet(ledgerID) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"leg_index=%d of ledgers=%v has set_off, but no leg on ledger=%d funds it",
-			legIndex, bytes.Clone(terms.GetLedgers()), l.config.ID)
+			legIndex, bytes.Clone(terms.GetLedgers()), ledgerID)
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		writer.writeMessage(fieldSnapshotHeader, header)
 		message := &pb.Account{}
 		for number := range open.accounts.records.GetLength() {
-			open.accounts.names.fillAccount(open.accounts.records.Get(number), 0, message)
+			open.accounts.records.Get(number).fillMessage(message, 0, open.accounts.getName(number))
 			writer.writeMessage(fieldSnapshotAccounts, message)
 		}
 		writer.writeObligations(open)

@@ -13,7 +13,8 @@ var unstoredFields = []string{
 	"Ledger.config", "state.ledger", "termIndex.kind",
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
-	"Ledger.touchedSubmissions", "Ledger.decoding", "Ledger.records", "Ledger.allocating", "Ledger.prefetching",
+	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.allocating",
+	"Ledger.prefetching", "Ledger.prefetcher",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor",
@@ -21,9 +22,9 @@ var unstoredFields = []string{
 	// Positions in memory. The text that they refer to is stored.
 	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",
 	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",
-	"obligation.children", "account.firstPairs", "accountTable.names", "NameTable.text",
+	"obligation.children", "account.firstPairs", "accountTable.names",
 	// Indexes and sums that Restore rebuilds.
-	"Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue", "account.openDebtCount",
+	"obligation.debtDigest", "Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue", "account.openDebtCount",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.deadlineMS", "swapState.isHeld", "tombstoneBucket.hasEndedKey", "NameTable.checksums",
 	"totals.balance", "totals.escrow", "totals.reserved", "totals.overdueLegCount",
@@ -33,6 +34,8 @@ var unstoredFields = []string{
 
 func TestSnapshotHoldsEveryField(t *testing.T) {
 	f := newFundedFixture(t)
+	// A changed account number of bob's then names an account.
+	f.depositFunds("carol", 1)
 	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "closed", Creditor: "bob", Amount: 5})
 	f.requireAccepted(&pb.PayObligationCommand{RequestId: "pay", Debtor: "alice", Id: "closed", Amount: 5})
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "own", Participant: "alice", SelfLocking: new(true)})

@@ -23,9 +23,9 @@ const (
 	searchJournal
 )
 
-// findSubmission returns a submission from memory or history, or nil.
-func (l *Ledger) findSubmission(id string, depth searchDepth) *submission {
-	if found := l.swaps.findSubmission(id); found != nil || depth == searchMemory {
+// findSubmission returns a submission from memory or history, or nil. idHash is compact.HashString(id).
+func (l *Ledger) findSubmission(id string, idHash uint64, depth searchDepth) *submission {
+	if found := l.swaps.findSubmission(id, idHash); found != nil || depth == searchMemory {
 		return found
 	}
 	record := l.loadSubmission(id, depth)
@@ -42,10 +42,10 @@ func (l *Ledger) findSubmission(id string, depth searchDepth) *submission {
 }
 
 // openSubmission is findSubmission, but creates a submission that is unknown.
-func (l *Ledger) openSubmission(id string, depth searchDepth) *submission {
-	opened := l.findSubmission(id, depth)
+func (l *Ledger) openSubmission(id string, idHash uint64, depth searchDepth) *submission {
+	opened := l.findSubmission(id, idHash, depth)
 	if opened == nil {
-		opened = l.swaps.addSubmission(id)
+		opened = l.swaps.addSubmission(id, idHash)
 		l.markForArchiving(opened)
 	}
 	return opened
@@ -56,12 +56,12 @@ func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
 	if found := l.swaps.findSwap(hashlock); found != nil || submissionID == "" {
 		return found
 	}
-	l.findSubmission(submissionID, searchJournal)
+	l.findSubmission(submissionID, compact.HashString(submissionID), searchJournal)
 	return l.swaps.findSwap(hashlock)
 }
 
 // openSwap returns the swap of terms, and creates it if it is unknown.
-func (l *Ledger) openSwap(terms *wire.Terms) (*swapState, *pb.Error) {
+func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64) (*swapState, *pb.Error) {
 	depth := searchMemory
 	switch {
 	case l.timeMS >= terms.LeaseUntilMS || l.tombstones.mayContain(terms):
@@ -70,14 +70,14 @@ func (l *Ledger) openSwap(terms *wire.Terms) (*swapState, *pb.Error) {
 		// Tombstones cover a client's claimed swaps, but not its refusal markers or cancelled attempts.
 		depth = searchKeys
 	}
-	owner := l.openSubmission(terms.SubmissionID, depth)
+	owner := l.openSubmission(terms.SubmissionID, idHash, depth)
 	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil {
 		owner.isChanged = true
 		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMS-l.timeMS)
 		return l.swaps.addSwap(owner, terms), nil
 	}
-	if existing.submission != owner.index || existing.swapTerms != convertTerms(terms) {
+	if existing.submission != owner.index || !existing.equalsTerms(terms) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms", terms.Hashlock)
 	}
 	return existing, nil
@@ -133,7 +133,7 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"submission_id=%q is a finder's, expected the reason of its refusal", id)
 	}
-	target := l.openSubmission(id, searchJournal)
+	target := l.openSubmission(id, compact.HashString(id), searchJournal)
 	isUnseen := target.firstSwap == compact.None
 	if isUnseen && l.hasJoinedSubmission(id) {
 		// Its history has expired. The cycle may have settled, and only its shard still knows.

@@ -14,7 +14,7 @@ func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*submission, 
 	if err := swap.ValidateID("submission_id", record.SubmissionId); err != nil {
 		return nil, err
 	}
-	added := l.swaps.addSubmission(record.SubmissionId)
+	added := l.swaps.addSubmission(record.SubmissionId, compact.HashString(record.SubmissionId))
 	added.refusal = record.Refusal
 	for _, swapRecord := range record.Swaps {
 		terms, err := wire.ParseTerms(swapRecord.Terms)
@@ -49,7 +49,7 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	added.awaitedLedgers = wire.NewLedgerSet(status.AwaitedLedgers...)
 	added.isSetOff, added.isPairLeg, added.locksOnGrant = source.SetOff, record.IsPairLeg, record.LockOnGrant
 	added.waitUntilMS, added.queueSequence = record.WaitUntilMs, record.QueueSequence
-	l.setParties(added, source.Payer, source.Payee)
+	l.setParties(added, source.Payer, source.Payee, &unresolvedParties)
 	isResolved := added.payer != compact.None && !added.isGranted()
 	if len(allocations) > 0 {
 		isResolved = l.resolveAllocations(added, allocations)

@@ -12,10 +12,16 @@ import (
 )
 
 // swapResult is the answer to a swap command. It reports one leg, every leg of a swap, or none.
+//
+// It has at most four fields, so that the compiler keeps it in registers.
 type swapResult struct {
-	err         *pb.Error
-	leg         *leg
-	swap        *swapState
+	err  *pb.Error
+	leg  *leg
+	swap *swapState
+	swapVerdict
+}
+
+type swapVerdict struct {
 	refusal     pb.RefusalReason
 	isDuplicate bool
 }
@@ -25,62 +31,61 @@ func rejectSwapCommand(code pb.ErrorCode, format string, arguments ...any) swapR
 }
 
 // listReportedLegs appends the legs of result to legs.
-func (l *Ledger) listReportedLegs(result *swapResult, legs []*leg) []*leg {
+func (l *Ledger) listReportedLegs(result swapResult, legs []*leg) []*leg {
 	if result.leg != nil {
 		return append(legs, result.leg)
 	}
 	if result.swap != nil {
-		for reported := range l.swaps.listLegs(result.swap) {
+		for _, reported := range l.swaps.readLegs(result.swap) {
 			legs = append(legs, reported)
 		}
 	}
 	return legs
 }
 
-// applySwapCommand executes a shard's command. A Claim has the hashlock of its secret in its terms.
-func (l *Ledger) applySwapCommand(command *wire.Command) swapResult {
+// applySwapCommand executes a shard's command. previousLeg is the result of the preceding one, or nil.
+func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *leg) swapResult {
 	switch command.Kind {
 	case wire.CommandReserve:
-		return l.reserveLeg(command)
+		return l.reserveLeg(command, previousLeg)
 	case wire.CommandLock:
-		return l.applyLock(command, false)
+		return l.applyLock(&command.Command, false)
 	case wire.CommandClaim:
-		return l.claimSwap(command)
+		return l.claimSwap(&command.Command)
 	default:
-		return l.cancelSwap(command)
+		return l.cancelSwap(&command.Command)
 	}
 }
 
 // applyCommandBatch executes a shard's batch, and returns its results if needsResponse.
 // A malformed command ends the batch, so the shard gets fewer results than it expects.
-func (l *Ledger) applyCommandBatch(request machine.Request, needsResponse bool) (response []byte) {
+func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, needsResponse bool) (response []byte) {
 	if needsResponse {
 		response = wire.StartResults(make([]byte, 0, len(request.Payload)/4), l.timeMS)
 	}
 	if request.Caller != machine.RoleCoordinator {
 		return wire.AppendResult(response, wire.Result{ErrorCode: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
 	}
-	reader, buffer := wire.NewCommandReader(request.Payload), &l.decoding.commands
-	for count := len(buffer); count == len(buffer); {
-		for count = 0; count < len(buffer) && reader.ReadCommand(&buffer[count]); count++ {
-			if command := &buffer[count]; command.Kind == wire.CommandClaim {
-				command.Terms.Hashlock = sha256.Sum256(command.Secret[:])
-			}
-		}
-		l.prefetchSwapCommands(buffer[:count])
-		for index := range buffer[:count] {
-			command := &buffer[index]
-			if claimedLegs := l.findClaimedLegs(command); claimedLegs != 0 {
-				if needsResponse {
-					response = appendClaimedLegs(response, claimedLegs)
+	for reader := newChunkReader(requestIndex, request.Payload); !reader.isFinished; {
+		commands := l.chunks.readChunk(&reader).commands
+		var previousLeg *leg
+		l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands[first:end]) }, func(index int) {
+			command := &commands[index]
+			if claimedLegs := l.findClaimedLegs(&command.Command); claimedLegs == 0 {
+				result := l.applySwapCommand(command, previousLeg)
+				if previousLeg = result.leg; needsResponse {
+					response = l.appendResult(response, result)
 				}
-			} else if result := l.applySwapCommand(command); needsResponse {
-				response = l.appendResult(response, &result)
+			} else if previousLeg = nil; needsResponse {
+				response = appendClaimedLegs(response, claimedLegs)
 			}
-		}
-		l.finishBatch()
+			if (index+1)%commandsPerCleanup == 0 {
+				previousLeg = nil
+				l.finishBatch()
+			}
+		})
 	}
-	clear(buffer[:])
+	l.finishBatch()
 	return response
 }
 
@@ -105,13 +110,14 @@ func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
 	return response
 }
 
-func (l *Ledger) appendResult(response []byte, result *swapResult) []byte {
+func (l *Ledger) appendResult(response []byte, result swapResult) []byte {
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
 	response = wire.AppendResult(response, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate, LegCount: uint8(len(legs)),
 	})
+	var status wire.LegStatus
 	for _, reported := range legs {
-		status := l.getFlatStatus(reported)
+		l.fillFlatStatus(&status, reported)
 		response = wire.AppendLegStatus(response, &status)
 	}
 	return response
@@ -119,7 +125,7 @@ func (l *Ledger) appendResult(response []byte, result *swapResult) []byte {
 
 func (l *Ledger) describeResult(result swapResult) *pb.LedgerResult {
 	described := &pb.LedgerResult{Error: result.err, Duplicate: result.isDuplicate, Refusal: result.refusal}
-	for _, reported := range l.listReportedLegs(&result, nil) {
+	for _, reported := range l.listReportedLegs(result, nil) {
 		described.Legs = append(described.Legs, reported.buildStatus())
 	}
 	return described
@@ -144,25 +150,4 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 		Terms:  wire.Terms{Hashlock: sha256.Sum256(message.Secret), SubmissionID: message.SubmissionId},
 		Secret: wire.Hash(message.Secret), NotAfterMS: message.NotAfterMs, FollowUp: message.FollowUp,
 	})
-}
-
-func (l *Ledger) applyReserveMessage(message *pb.ReserveCommand) swapResult {
-	terms, err := wire.ParseTerms(message.Terms)
-	if err != nil {
-		return swapResult{err: err}
-	}
-	source := message.Leg
-	return l.reserveLeg(&wire.Command{
-		Terms: terms, LegIndex: convertLegIndex(message.LegIndex), Payer: source.GetPayer(), Payee: source.GetPayee(),
-		Allocations: wire.AppendAllocationMessages(nil, source.GetAllocations()), SetOff: source.GetSetOff(),
-		WaitUntilMS: message.WaitUntilMs, Lock: message.Lock,
-	})
-}
-
-func (l *Ledger) applyCancelMessage(message *pb.CancelSwapCommand) swapResult {
-	terms, err := wire.ParseTerms(message.Terms)
-	if err != nil {
-		return swapResult{err: err}
-	}
-	return l.cancelSwap(&wire.Command{Terms: terms, Reason: message.Reason, Superseded: message.Superseded})
 }

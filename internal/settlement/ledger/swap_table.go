@@ -39,20 +39,25 @@ type swapTerms struct {
 	refundGuard                                     bool
 }
 
-func convertTerms(terms *wire.Terms) swapTerms {
-	return swapTerms{
-		hashlock: terms.Hashlock, amount: terms.Amount, firstTimeoutMS: terms.FirstTimeoutMS, staggerMS: terms.StaggerMS,
-		leaseUntilMS: terms.LeaseUntilMS, businessDate: terms.BusinessDate, ledgers: terms.Ledgers,
-		hopCount: terms.HopCount, attempt: terms.Attempt, refundGuard: terms.RefundGuard,
-	}
+// setTerms and fillTerms assign single fields. A composite literal would be built on the stack and copied in
+// wider words, which stalls the processor until all earlier stores have completed.
+func (t *swapTerms) setTerms(terms *wire.Terms) {
+	t.hashlock, t.amount, t.firstTimeoutMS = terms.Hashlock, terms.Amount, terms.FirstTimeoutMS
+	t.staggerMS, t.leaseUntilMS, t.businessDate = terms.StaggerMS, terms.LeaseUntilMS, terms.BusinessDate
+	t.ledgers, t.hopCount, t.attempt, t.refundGuard = terms.Ledgers, terms.HopCount, terms.Attempt, terms.RefundGuard
 }
 
-func (t *swapTerms) buildTerms(submissionID string) wire.Terms {
-	return wire.Terms{
-		Hashlock: t.hashlock, SubmissionID: submissionID, Amount: t.amount, FirstTimeoutMS: t.firstTimeoutMS,
-		StaggerMS: t.staggerMS, LeaseUntilMS: t.leaseUntilMS, BusinessDate: t.businessDate, Ledgers: t.ledgers,
-		HopCount: t.hopCount, Attempt: t.attempt, RefundGuard: t.refundGuard,
-	}
+func (t *swapTerms) fillTerms(terms *wire.Terms, submissionID string) {
+	terms.Hashlock, terms.SubmissionID, terms.Amount = t.hashlock, submissionID, t.amount
+	terms.FirstTimeoutMS, terms.StaggerMS, terms.LeaseUntilMS = t.firstTimeoutMS, t.staggerMS, t.leaseUntilMS
+	terms.BusinessDate, terms.Ledgers, terms.HopCount = t.businessDate, t.ledgers, t.hopCount
+	terms.Attempt, terms.RefundGuard = t.attempt, t.refundGuard
+}
+
+func (t *swapTerms) equalsTerms(terms *wire.Terms) bool {
+	var other swapTerms
+	other.setTerms(terms)
+	return *t == other
 }
 
 func (t *swapTerms) getLedgers() []uint8 { return t.ledgers[:t.hopCount] }
@@ -111,9 +116,9 @@ func (t *swapTable) getSubmissionID(state *swapState) string {
 	return t.getID(t.submissions.Get(state.submission))
 }
 
-// findSubmission returns nil unless the submission is in memory.
-func (t *swapTable) findSubmission(id string) *submission {
-	for index := range t.submissionIndex.Find(compact.HashString(id)) {
+// findSubmission returns nil unless the submission is in memory. hash is compact.HashString(id).
+func (t *swapTable) findSubmission(id string, hash uint64) *submission {
+	for index := range t.submissionIndex.Find(hash) {
 		if t.getID(t.submissions.Get(index)) == id {
 			return t.submissions.Modify(index)
 		}
@@ -131,28 +136,24 @@ func (t *swapTable) findSwap(hashlock *wire.Hash) *swapState {
 	return nil
 }
 
-func (t *swapTable) addSubmission(id string) *submission {
-	hash := compact.HashString(id)
-	index := t.submissions.Add(submission{id: t.texts.AddString(id), idHash: uint32(hash), firstSwap: compact.None})
+func (t *swapTable) addSubmission(id string, hash uint64) *submission {
+	index, added := t.submissions.Allocate()
+	added.index, added.id, added.idHash, added.firstSwap = index, t.texts.AddString(id), uint32(hash), compact.None
 	t.submissionIndex.Insert(hash, index)
-	added := t.submissions.Modify(index)
-	added.index = index
 	return added
 }
 
 func (t *swapTable) addSwap(owner *submission, terms *wire.Terms) *swapState {
-	index := t.records.Add(swapState{
-		swapTerms: convertTerms(terms), submission: owner.index,
-		deadlineMS: noDeadline, next: compact.None, firstLeg: compact.None,
-	})
+	index, added := t.records.Allocate()
+	added.setTerms(terms)
+	added.index, added.submission, added.deadlineMS = index, owner.index, noDeadline
+	added.next, added.firstLeg = compact.None, compact.None
 	t.hashlockIndex.Insert(hashHashlock(&terms.Hashlock), index)
 	link := &owner.firstSwap
 	for *link != compact.None {
 		link = &t.records.Modify(*link).next
 	}
 	*link = index
-	added := t.records.Modify(index)
-	added.index = index
 	return added
 }
 
@@ -162,9 +163,10 @@ func (t *swapTable) addLeg(state *swapState, legIndex uint8) *leg {
 	for *link != compact.None && t.legs.Get(*link).legIndex < legIndex {
 		link = &t.legs.Modify(*link).next
 	}
-	*link = t.legs.Add(leg{swap: state.index, next: *link, legIndex: legIndex, pair: compact.None})
-	state.isClaimedAtOnce = false
-	return t.legs.Modify(*link)
+	index, added := t.legs.Allocate()
+	added.swap, added.next, added.legIndex, added.pair = state.index, *link, legIndex, compact.None
+	*link, state.isClaimedAtOnce = index, false
+	return added
 }
 
 func (t *swapTable) removeSubmission(removed *submission) {
@@ -210,11 +212,24 @@ func (t *swapTable) listLegs(state *swapState) iter.Seq[*leg] {
 	}
 }
 
+// readLegs is listLegs for a caller that modifies none, which saves the check for a shared chunk.
+func (t *swapTable) readLegs(state *swapState) iter.Seq2[int32, *leg] {
+	return func(yield func(int32, *leg) bool) {
+		for index := state.firstLeg; index != compact.None; {
+			member := t.legs.Get(index)
+			if !yield(index, member) {
+				return
+			}
+			index = member.next
+		}
+	}
+}
+
 // findLeg returns nil unless this ledger has seen the leg.
 func (t *swapTable) findLeg(state *swapState, legIndex uint8) *leg {
-	for candidate := range t.listLegs(state) {
+	for index, candidate := range t.readLegs(state) {
 		if candidate.legIndex == legIndex {
-			return candidate
+			return t.legs.Modify(index)
 		}
 	}
 	return nil
@@ -222,7 +237,7 @@ func (t *swapTable) findLeg(state *swapState, legIndex uint8) *leg {
 
 // selectLegs returns a bit for the index of each leg of state that is in legState.
 func (t *swapTable) selectLegs(state *swapState, legState pb.LegState) (selected uint8) {
-	for candidate := range t.listLegs(state) {
+	for _, candidate := range t.readLegs(state) {
 		if candidate.getState() == legState {
 			selected |= 1 << candidate.legIndex
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -47,7 +48,8 @@ func (r *swapReader) buildRecord(source *submission) *pb.SubmissionRecord {
 	record := &pb.SubmissionRecord{SubmissionId: strings.Clone(r.getID(source)), Refusal: source.refusal}
 	for swapIndex := source.firstSwap; swapIndex != compact.None; swapIndex = r.records.Get(swapIndex).next {
 		state := r.records.Get(swapIndex)
-		terms := state.buildTerms(record.SubmissionId)
+		var terms wire.Terms
+		state.fillTerms(&terms, record.SubmissionId)
 		swapRecord := &pb.SwapRecord{
 			Terms: terms.BuildMessage(), Cancelled: state.isCancelled,
 			LockedLegs: uint32(state.lockedLegs), HasAllLockReports: state.hasAllLockReports,

@@ -88,7 +88,7 @@ func (l *Ledger) refundHeldSwaps() {
 // updateTimer schedules the next deadline of state, and tracks whether the guard holds it.
 func (l *Ledger) updateTimer(state *swapState) {
 	deadlineMS, isHeld := int64(noDeadline), false
-	for target := range l.swaps.listLegs(state) {
+	for _, target := range l.swaps.readLegs(state) {
 		switch legState := target.getState(); {
 		case legState == pb.LegQueued:
 			deadlineMS = min(deadlineMS, target.waitUntilMS)

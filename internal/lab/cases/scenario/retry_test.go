@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -80,10 +81,11 @@ func TestCycleIsNotSettledWhileAnyClaimIsUncommitted(t *testing.T) {
 
 func TestReservationThatArrivesAfterItsAbortIsRefused(t *testing.T) {
 	cluster := sim.NewCluster(t, "reservation=optimistic")
-	var lateCommands []*pb.LedgerCommand
+	var lateCommand wire.Command
 	cluster.Intercept = func(message *sim.Message) {
 		if message.Ledger == 2 && message.IsNewWork {
-			message.IsLost, lateCommands = true, message.GetCommands()
+			reader := wire.NewCommandReader(slices.Clone(message.Payload))
+			message.IsLost = reader.ReadCommand(&lateCommand)
 		}
 	}
 	hops, ledger := sim.NewTriangle(), cluster.GetLedger(2)
@@ -93,7 +95,8 @@ func TestReservationThatArrivesAfterItsAbortIsRefused(t *testing.T) {
 	cluster.RunFor(time.Second)
 	requireRefusedLeg := func(expected pb.RefusalReason) {
 		t.Helper()
-		leg := ledger.Execute(machine.RoleCoordinator, lateCommands...)[0].Legs[0]
+		_, legs := ledger.ExecuteSwapCommand(&lateCommand)
+		leg := legs[0]
 		if leg.State != pb.LegState_LEG_STATE_REFUSED || leg.Reason != expected || cluster.CountOpenLegs() != 0 {
 			t.Fatalf("the late reservation has status=%v, expected it to be refused with reason=%s", leg, expected)
 		}
@@ -173,9 +176,12 @@ func TestAbortOfADeposedLeaderChangesNothing(t *testing.T) {
 		cluster.RequireOutcome(triangleID, time.Second, settled)
 		runUntilReleaseBound(cluster, record.Terms)
 		cluster.Shard.Execute(machine.RoleSelf, abort)
-		cancel := &pb.CancelSwapCommand{Terms: record.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED}
+		cancel := &wire.Command{
+			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(record.Terms),
+			Reason: pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED,
+		}
 		for _, ledger := range record.Terms.Ledgers {
-			cluster.GetLedger(ledger).Execute(machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: cancel}})
+			cluster.GetLedger(ledger).ExecuteSwapCommand(cancel)
 		}
 		cluster.RequireOutcome(triangleID, 0, settled)
 		requireTriangleResult(t, cluster, settled)

@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -19,13 +20,16 @@ func TestLedgerRefusesReversedAndEqualTimeouts(t *testing.T) {
 	legs := cluster.PostCycle(triangleID, triangleAmount, hops...).Legs
 	for _, staggerMS := range []int64{-30_000, 0} {
 		timeoutMS := cluster.GetNowMS() + 100_000
-		reserve := &pb.ReserveCommand{LegIndex: 1, Leg: legs[1], Lock: true, Terms: &pb.SwapTerms{
+		terms := wire.ConvertTerms(&pb.SwapTerms{
 			Hashlock: bytes.Repeat([]byte{1}, swap.SecretSize), SubmissionId: triangleID, Amount: triangleAmount,
 			Ledgers: []uint32{3, 2, 1}, FirstTimeoutMs: timeoutMS, LeaseUntilMs: timeoutMS, StaggerMs: staggerMS,
-		}}
-		result := cluster.GetLedger(2).Execute(machine.RoleCoordinator, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{Reserve: reserve}})[0]
-		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || cluster.CountOpenLegs() != 0 {
-			t.Errorf("stagger_ms=%d gave result=%v, expected INVALID_ARGUMENT and no open leg", staggerMS, result)
+		})
+		result, _ := cluster.GetLedger(2).ExecuteSwapCommand(&wire.Command{
+			Kind: wire.CommandReserve, Terms: terms, LegIndex: 1, Payer: legs[1].Payer, Payee: legs[1].Payee, Lock: true,
+			Allocations: wire.AppendAllocationMessages(nil, legs[1].Allocations),
+		})
+		if result.ErrorCode != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || cluster.CountOpenLegs() != 0 {
+			t.Errorf("stagger_ms=%d gave result=%+v, expected INVALID_ARGUMENT and no open leg", staggerMS, result)
 		}
 	}
 }

@@ -1,0 +1,18 @@
+#include "textflag.h"
+
+// func issuePrefetches(addresses []uintptr)
+TEXT ·issuePrefetches(SB), NOSPLIT, $0-24
+	MOVQ  addresses_base+0(FP), AX
+	MOVQ  addresses_len+8(FP), BX
+	TESTQ BX, BX
+	JEQ   done
+
+loop:
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+	DECQ       BX
+	JNE        loop
+
+done:
+	RET

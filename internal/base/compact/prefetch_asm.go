@@ -1,0 +1,8 @@
+//go:build amd64 || arm64
+
+package compact
+
+// issuePrefetches executes a prefetch instruction, which never faults, for each address.
+//
+//go:noescape
+func issuePrefetches(addresses []uintptr)

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"crypto/sha256"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// Preparation is the part of a command's work that needs no state but the names of the accounts: decoding,
+// validation and hashing. Its results do not depend on when or on which goroutine it runs, except that
+// an account that was opened meanwhile has the number compact.None, which execution looks up again.
+
+// chunkSize is the number of commands that are prepared together. The prefetch pipeline fills once for each
+// chunk. It is a multiple of commandsPerCleanup.
+const chunkSize = 256
+
+var unresolvedParties = [sideCount]int32{compact.None, compact.None}
+
+// preparedCommand is a swap command. A Claim has the hashlock of its secret in its terms.
+type preparedCommand struct {
+	wire.Command
+	// The remaining fields belong to a Reserve. err is the result of validateReserve.
+	err     *pb.Error
+	parties [sideCount]int32
+	// idHash is the hash of the submission ID.
+	idHash uint64
+	// repeatsTerms is true if the preceding command of the chunk is a valid Reserve with the same terms.
+	repeatsTerms bool
+}
+
+// preparedWrite is a gateway's write. The fields after Write are set only for a post.
+type preparedWrite struct {
+	wire.Write
+	// err is the result of validatePost.
+	err     *pb.Error
+	parties [sideCount]int32
+	key     machine.IDKey
+	// idHash is the hash of the obligation's ID, and debtDigest the result of computeDebtDigest.
+	idHash, debtDigest uint64
+}
+
+// chunkPosition orders the chunks of an entry.
+type chunkPosition struct{ requestIndex, chunkIndex int }
+
+// chunkReader is the start of a chunk in a batch of commands or of writes.
+type chunkReader struct {
+	position     chunkPosition
+	isWriteBatch bool
+	commands     wire.CommandReader
+	writes       wire.WriteReader
+	// isFinished is true after the last item, and after a malformed one.
+	isFinished bool
+}
+
+// newChunkReader returns a finished reader unless payload is a batch of commands or of writes.
+func newChunkReader(requestIndex int, payload []byte) chunkReader {
+	reader := chunkReader{position: chunkPosition{requestIndex: requestIndex}, isWriteBatch: wire.IsWriteBatch(payload)}
+	switch {
+	case reader.isWriteBatch:
+		reader.writes = wire.NewWriteReader(payload)
+	case wire.IsCommandBatch(payload):
+		reader.commands = wire.NewCommandReader(payload)
+	default:
+		reader.isFinished = true
+	}
+	return reader
+}
+
+// preparedChunk holds up to chunkSize consecutive commands or writes of one request. Their strings alias its payload.
+type preparedChunk struct {
+	position chunkPosition
+	// next is the start of the following chunk.
+	next     chunkReader
+	commands []preparedCommand
+	writes   []preparedWrite
+}
+
+// preparer prepares chunks on one goroutine.
+type preparer struct {
+	ledgerID   uint32
+	accounts   *accountNames
+	prefetcher compact.Prefetcher
+	// names lists the parties of the current chunk, and numbers their accounts.
+	names   []string
+	numbers [sideCount * chunkSize]int32
+}
+
+// prepareChunk overwrites chunk with the items at reader, which it advances.
+func (p *preparer) prepareChunk(reader *chunkReader, chunk *preparedChunk) {
+	chunk.position, chunk.commands, chunk.writes = reader.position, chunk.commands[:0], chunk.writes[:0]
+	if p.names = p.names[:0]; reader.isWriteBatch {
+		p.prepareWrites(&reader.writes, chunk)
+	} else {
+		p.prepareCommands(&reader.commands, chunk)
+	}
+	reader.position.chunkIndex++
+	reader.isFinished = len(chunk.commands)+len(chunk.writes) < chunkSize
+	chunk.next = *reader
+}
+
+// extendList adds an element with arbitrary content to list.
+func extendList[T any](list *[]T) *T {
+	length := len(*list)
+	if length == cap(*list) {
+		*list = append(*list, make([]T, 1)...)
+	}
+	*list = (*list)[:length+1]
+	return &(*list)[length]
+}
+
+func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedChunk) {
+	var validTerms *wire.Terms
+	for len(chunk.commands) < chunkSize {
+		command := extendList(&chunk.commands)
+		if !reader.ReadCommand(&command.Command) {
+			chunk.commands = chunk.commands[:len(chunk.commands)-1]
+			break
+		}
+		previousTerms := validTerms
+		switch validTerms = nil; command.Kind {
+		case wire.CommandReserve:
+			if p.prepareReserve(command, previousTerms); command.err == nil {
+				validTerms = &command.Terms
+			}
+		case wire.CommandClaim:
+			command.Terms.Hashlock = sha256.Sum256(command.Secret[:])
+		default:
+		}
+	}
+	numbers := p.resolveNames()
+	for index := range chunk.commands {
+		if command := &chunk.commands[index]; command.Kind == wire.CommandReserve {
+			command.parties, numbers = [sideCount]int32(numbers), numbers[sideCount:]
+		}
+	}
+}
+
+// prepareReserve takes the terms of the preceding command if that is a valid Reserve, or nil.
+func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms) {
+	terms := &command.Terms
+	command.repeatsTerms = previousTerms != nil && *previousTerms == *terms
+	if command.err = nil; !command.repeatsTerms {
+		command.err = terms.Validate()
+	}
+	if command.err == nil {
+		command.err = validateReserve(&command.Command, p.ledgerID)
+	}
+	command.idHash = compact.HashString(terms.SubmissionID)
+	p.names = append(p.names, command.Payer, command.Payee)
+}
+
+func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk) {
+	for len(chunk.writes) < chunkSize {
+		write := extendList(&chunk.writes)
+		if !reader.ReadWrite(&write.Write) {
+			chunk.writes = chunk.writes[:len(chunk.writes)-1]
+			break
+		}
+		if write.Command == nil {
+			write.preparePost()
+			p.names = append(p.names, write.Post.Debtor, write.Post.Creditor)
+		}
+	}
+	numbers := p.resolveNames()
+	for index := range chunk.writes {
+		if write := &chunk.writes[index]; write.Command == nil {
+			write.parties, numbers = [sideCount]int32(numbers), numbers[sideCount:]
+		}
+	}
+}
+
+// preparePost leaves the parties unresolved.
+func (w *preparedWrite) preparePost() {
+	post := &w.Post
+	w.err, w.parties = validatePost(post), unresolvedParties
+	w.key, w.idHash = computePostKey(post), compact.HashString(post.ID)
+	w.debtDigest = computeDebtDigest(post.Creditor, post.Amount, post.Attributes)
+}
+
+func (p *preparer) resolveNames() []int32 {
+	p.accounts.findNumbers(&p.prefetcher, p.names, p.numbers[:])
+	return p.numbers[:len(p.names)]
+}
