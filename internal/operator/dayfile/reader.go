@@ -107,11 +107,13 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 		}
 		records, current := input.newRecordReader(), row{source: source, table: input}
 		for err == nil {
+			startOffset := records.reader.InputOffset()
 			if current.cells, current.number, err = records.readRecord(); err != nil {
 				break
 			}
-			current.err = nil
+			current.text, current.err = input.body[startOffset:records.reader.InputOffset()], nil
 			current.checkCellCount()
+			current.checkSplitName()
 			value := parse(&current)
 			if current.err == nil {
 				if !yield(value, nil) {

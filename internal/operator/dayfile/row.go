@@ -16,6 +16,8 @@ type row struct {
 	source *Reader
 	table  *table
 	cells  []string
+	// text is the record as the file has it, after any empty rows that precede it.
+	text   []byte
 	number int
 	err    *RowError
 }

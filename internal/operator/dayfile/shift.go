@@ -35,16 +35,22 @@ func (r *row) checkCellCount() {
 // hasNumericNeighbor reports whether the file shows that the cell after the number cell is a number of its own.
 func (t *table) hasNumericNeighbor(cells []string) bool {
 	survey, shape, index := t.getSurvey(), t.getNeighborShape(cells), t.numberIndex+1
-	isIntegerColumn := index == t.getCellIndex("at_ms") || index == t.getCellIndex("ledger")
+	// Only a replay needs at_ms, so an import's row may have left it out.
+	isIntegerColumn := index == t.getCellIndex("ledger") ||
+		index == t.getCellIndex("at_ms") && !t.options.HasAttributes && !shape.neighborIsZeroPadded
 	return !survey.hasShortRows && ((isIntegerColumn && !shape.neighborHasPoint) ||
 		(!survey.neighbor.hasText && slices.Contains(survey.neighbor.separateShapes, shape)))
 }
 
 // neighborShape describes the number cell and the next one.
-type neighborShape struct{ numberHasPoint, neighborHasPoint bool }
+type neighborShape struct{ numberHasPoint, neighborHasPoint, neighborIsZeroPadded bool }
 
 func (t *table) getNeighborShape(cells []string) neighborShape {
-	return neighborShape{strings.Contains(cells[t.numberIndex], "."), strings.Contains(cells[t.numberIndex+1], ".")}
+	whole, _, neighborHasPoint := strings.Cut(cells[t.numberIndex+1], ".")
+	return neighborShape{
+		numberHasPoint: strings.Contains(cells[t.numberIndex], "."), neighborHasPoint: neighborHasPoint,
+		neighborIsZeroPadded: len(whole) > 1 && whole[0] == '0',
+	}
 }
 
 // isSplitNumber reports whether the number cell, the separator and the next cell form one amount with mark.

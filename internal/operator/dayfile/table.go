@@ -61,6 +61,10 @@ type table struct {
 	// lastRequiredIndex is the greatest index of that column and the required ones.
 	numberIndex, lastRequiredIndex int
 	maxDecimalPlaces               int
+	// minCellCount cells cover the required columns. splittableIndexes is the result of listSplittableIndexes.
+	minCellCount      int
+	splittableIndexes []int
+	isHeaderPadded    bool
 	// headerCurrency is the code in a header name such as "Amount (JPY)", or "".
 	headerCurrency     string
 	isCurrencyInferred bool
@@ -102,7 +106,9 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 	input.lastRequiredIndex = input.numberIndex
 	for _, column := range layout.requiredColumns {
 		input.lastRequiredIndex = max(input.lastRequiredIndex, input.getCellIndex(column))
+		input.minCellCount = max(input.minCellCount, input.getCellIndex(column)+1)
 	}
+	input.splittableIndexes = input.listSplittableIndexes()
 	return input, errors.Join(input.inferCurrency(), input.checkDefaultDebtor(), input.checkUnusedDates())
 }
 
@@ -123,6 +129,7 @@ func (t *table) findHeader(text []byte) error {
 			missing := t.matchHeader(line, separator)
 			if len(missing) == 0 {
 				t.body, t.separator = text[headerEnd:], separator
+				t.isHeaderPadded = bytes.Contains(line, []byte(", "))
 				return t.checkHeader()
 			}
 			if len(missing) < len(fewestMissing) {
