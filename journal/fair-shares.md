@@ -56,8 +56,9 @@ At `participant_rate_limit`, a member could store 1.7 billion IDs a day, in a st
 
 The gateway has two quotas for each participant. It charges a write when it sends it, so that concurrent batches cannot
 all pass, and refunds one that stored nothing, so that retries in an outage and a repeated import are free. At the default,
-a member that does nothing but write stores 162 million IDs in 400 days through each gateway, where it could store
-691 billion. A gateway's restart renews the quotas; a member cannot cause one.
+a member that does nothing but write stores 482 million IDs in 400 days through each gateway, where it could store
+691 billion. Both quotas were first 200,000 a day, but the busiest dealer of the tiered shape posts 4.4% of all debts, which
+is 133,000 of 3 million before any payment or cancellation; that quota is now five times as large. A gateway's restart renews the quotas; a member cannot cause one.
 
 ## Expired tokens
 

@@ -24,12 +24,17 @@ const idLimitPeriod = 24 * time.Hour
 
 var idClasses = [idClassCount]struct {
 	description string
+	// limitFactor times participant_id_limit is the class's limit.
+	limitFactor int
 	// burst is how much of its limit a participant can spend at once.
 	burst time.Duration
 }{
-	idClassRequest: {description: "writes other than posts, payments and cancellations", burst: idLimitPeriod},
-	// By default, this covers posting and cancelling a debtor's maximum of open obligations on a ledger.
-	idClassDebt: {description: "posts, payments and cancellations", burst: 10 * idLimitPeriod},
+	idClassRequest: {
+		description: "writes other than posts, payments and cancellations", limitFactor: 1, burst: idLimitPeriod,
+	},
+	// By default, one firm can post a third of the network's 3,000,000 daily obligations. The burst
+	// covers posting and cancelling a debtor's maximum of open obligations on a ledger.
+	idClassDebt: {description: "posts, payments and cancellations", limitFactor: 5, burst: 2 * idLimitPeriod},
 }
 
 // idCounts is indexed by idClass.
@@ -49,8 +54,8 @@ func hasStoredID(result *pb.LedgerResult) bool {
 		result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT
 }
 
-func (t *quotaTable) computeIDCost(idCount int) time.Duration {
-	return time.Duration(idCount) * (idLimitPeriod / time.Duration(t.idLimit))
+func (t *quotaTable) computeIDCost(class, idCount int) time.Duration {
+	return time.Duration(idCount) * (idLimitPeriod / time.Duration(t.idLimit*idClasses[class].limitFactor))
 }
 
 // chargeIDs spends all of counts or none. Like chargeLocked, it lets the last batch overdraw.
@@ -63,11 +68,13 @@ func (t *quotaTable) chargeIDs(used *quota, counts idCounts) *pb.Error {
 	now, paidUntil := time.Now(), used.idsPaidUntil
 	for class, count := range counts {
 		debt := max(paidUntil[class].Sub(now), 0)
-		if excess := debt + t.computeIDCost(1) - idClasses[class].burst; count > 0 && excess > 0 {
-			return pb.NewError(codeRateLimited, "participant %q exceeds participant_id_limit=%d a day for %s; retry in %s",
-				used.participant, t.idLimit, idClasses[class].description, excess.Round(time.Millisecond))
+		if excess := debt + t.computeIDCost(class, 1) - idClasses[class].burst; count > 0 && excess > 0 {
+			return pb.NewError(codeRateLimited,
+				"participant %q exceeds %d %s a day (participant_id_limit=%d); retry in %s",
+				used.participant, t.idLimit*idClasses[class].limitFactor, idClasses[class].description,
+				t.idLimit, excess.Round(time.Millisecond))
 		}
-		paidUntil[class] = now.Add(debt + t.computeIDCost(count))
+		paidUntil[class] = now.Add(debt + t.computeIDCost(class, count))
 	}
 	used.idsPaidUntil = paidUntil
 	return nil
@@ -80,7 +87,7 @@ func (t *quotaTable) refundIDs(used *quota, counts idCounts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for class, count := range counts {
-		used.idsPaidUntil[class] = used.idsPaidUntil[class].Add(-t.computeIDCost(count))
+		used.idsPaidUntil[class] = used.idsPaidUntil[class].Add(-t.computeIDCost(class, count))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// testIDLimit refills by one ID in 4 hours, which no test lasts.
+// testIDLimit refills by one ID in 48 minutes or more, which no test lasts.
 const testIDLimit = 6
 
 // TestEveryKindOfWriteSpendsIDQuota fails for a new kind of write until it has a case here.
