@@ -35,6 +35,7 @@ of about a million, by 0.1 to 10 s. The black-box check excused only a single si
 found that `GetCycle` had in time all 13 outcomes that it saw streamed late, so the check was wrong, not the system.
 
 It now polls `GetCycle` from each found cycle's final timeout. Accepting any timely poll would no longer have caught a healthy
-shard that is late, so the stream's silences since the submission must also add up to the delay. The excuse for one long
+shard that is late, so the stream's silences since the submission must also add up to the delay. That still passed a shard
+that was silent for 5 s and then healthy for 35 s, so one silence must also end at most 15 s before the outcome. The excuse for one long
 silence stays: a cycle that a shard admitted just before its outage has no leg, so no client knows its ID. In one run with
 the shard down for 50 s, 84 outcomes were streamed late, and the polls had 75 of them in time.

@@ -46,9 +46,11 @@ func (v *verifier) checkFinderCycle(shard *shardProgress, cycle *pb.Cycle) {
 	isInTime := true
 	switch {
 	case delayMS <= 0:
-	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late.
+	// A shard that is down logs the outcome when it returns. It must have been silent for as long as it is late,
+	// and until shortly before the outcome: an earlier silence does not explain why a healthy shard waited.
 	case polledAt != 0 && polledAt.Milliseconds()+shard.clockOffsetMS <= deadlineMS &&
-		delayMS <= shard.sumSilencesMS(cycle.SubmittedAtMs, cycle.FinishedAtMs):
+		delayMS <= shard.sumSilencesMS(cycle.SubmittedAtMs, cycle.FinishedAtMs) &&
+		isExplainedByOutage(shard.silences.groupOutages, deadlineMS, cycle.FinishedAtMs):
 		v.Coverage["cycles: finder outcome streamed late, but given by GetCycle in time"]++
 	case isExplainedByOutage(shard.outages.groupOutages, deadlineMS, cycle.FinishedAtMs):
 		v.Coverage["cycles: finder outcome streamed late, while its shard was silent"]++

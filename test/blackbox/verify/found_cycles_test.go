@@ -31,6 +31,8 @@ func TestOutcomeBoundOfAFoundCycle(t *testing.T) {
 			expectedViolationCount: 1},
 		{name: "silence before the submission", silences: [][2]int{{1, 10}}, pollSecond: 40, polledStatus: refused,
 			expectedViolationCount: 1},
+		{name: "shard healthy for 35 s after its silence", silences: [][2]int{{10, 15}}, pollSecond: 40,
+			polledStatus: refused, expectedViolationCount: 1},
 		{name: "one silence of 30 s", silences: [][2]int{{20, 50}}},
 	}
 	for _, testCase := range testCases {
