@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,8 +33,9 @@ func GetLimit() int {
 
 // Scaler keeps GOMAXPROCS in proportion to the CPU usage of the process. With an
 // idle thread available, Go wakes it for each goroutine that becomes runnable.
-// It is not safe for concurrent use.
+// It is safe for concurrent use.
 type Scaler struct {
+	mutex                     sync.Mutex
 	minCount, maxCount, count int
 	// requiredAt is the time of the last sample that required count threads.
 	requiredAt time.Time
@@ -58,7 +60,19 @@ func NewScaler(maxCount int) *Scaler {
 }
 
 // Adjust samples the CPU usage since the previous call, and sets GOMAXPROCS.
-func (s *Scaler) Adjust() { runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime())) }
+func (s *Scaler) Adjust() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime()))
+}
+
+// AddAllThreads prepares for a sudden load, which Adjust would follow only over several samples.
+func (s *Scaler) AddAllThreads() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.count, s.requiredAt = s.maxCount, time.Now()
+	runtime.GOMAXPROCS(s.count)
+}
 
 func (s *Scaler) computeCount(now time.Time, cpuTime time.Duration) int {
 	busyCores := float64(cpuTime-s.cpuTime) / float64(max(now.Sub(s.sampledAt), 1))

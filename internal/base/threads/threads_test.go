@@ -59,3 +59,12 @@ func TestScalerRespectsConfiguredCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestAddedThreadsOutlastAnIdleSample(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	scaler := &Scaler{minCount: 1, maxCount: 4, count: 1, sampledAt: time.Now()}
+	scaler.AddAllThreads()
+	if count := scaler.computeCount(scaler.requiredAt.Add(time.Second), 0); count != 4 || runtime.GOMAXPROCS(0) != 4 {
+		t.Errorf("count=%d and GOMAXPROCS=%d, expected 4", count, runtime.GOMAXPROCS(0))
+	}
+}

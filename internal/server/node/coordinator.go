@@ -72,13 +72,8 @@ func (r *coordinatorRole) setLeadership(isLeader bool) {
 	}
 	term := &driverTerm{role: r, settings: r.environment.GetSettings()}
 	term.ctx, term.cancel = context.WithCancel(r.environment.ctx)
-	driverConfig := term.settings.BuildCoordinatorConfig()
-	term.driver = coordinator.NewDriver(driverConfig, r.state.BeginChanges(term.inspectCycle), r.getNowMS())
+	term.inherited = r.state.BeginChanges(term.inspectCycle)
 	r.term = term
-	for ledger := range uint32(len(driverConfig.Ledgers)) {
-		go term.followNotices(ledger + 1)
-		go term.probeQuorum(ledger + 1)
-	}
 	r.wakeDriver()
 }
 
@@ -94,13 +89,29 @@ func (r *coordinatorRole) runDriver(ctx context.Context) error {
 		case <-r.wake:
 		}
 		stepTime := time.Now()
-		var term *driverTerm
-		var changes coordinator.Changes
-		r.member.WithState(func() { term, changes = r.term, r.state.TakeChanges() })
-		if ticks = nil; term != nil {
+		if ticks = nil; r.stepDriver() {
 			ticks = leaderTicks
-			term.advanceDriver(changes)
 		}
 		time.Sleep(driverBatchWindow - time.Since(stepTime))
 	}
+}
+
+// stepDriver reports whether the replica leads.
+func (r *coordinatorRole) stepDriver() bool {
+	var term *driverTerm
+	var changes coordinator.Changes
+	r.member.WithState(func() {
+		if term = r.term; term != nil && term.driver != nil {
+			changes = r.state.TakeChanges()
+		}
+	})
+	switch {
+	case term == nil:
+		return false
+	case term.driver == nil:
+		term.startDriver()
+	default:
+		term.advanceDriver(changes)
+	}
+	return true
 }

@@ -26,10 +26,27 @@ type driverTerm struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// mutex guards driver and settings. It is never held together with the state lock.
-	mutex  sync.Mutex
-	driver *coordinator.Driver
+	mutex sync.Mutex
+	// driver is nil until startDriver has built it from inherited.
+	driver    *coordinator.Driver
+	inherited coordinator.Changes
 	// settings is the revision with which driver is configured.
 	settings *config.Settings
+}
+
+// startDriver resumes the inherited cycles before any newer one. Meanwhile the replica applies the
+// submissions that have waited for a leader, and the clients connect to the ledgers.
+func (t *driverTerm) startDriver() {
+	driverConfig := t.settings.BuildCoordinatorConfig()
+	t.mutex.Lock()
+	for ledger := range uint32(len(driverConfig.Ledgers)) {
+		go t.followNotices(ledger + 1)
+		go t.probeQuorum(ledger + 1)
+	}
+	t.driver, t.inherited = coordinator.NewDriver(driverConfig, t.inherited, t.role.getNowMS()), coordinator.Changes{}
+	output := t.driver.Advance(t.role.getNowMS())
+	t.mutex.Unlock()
+	t.sendOutput(output)
 }
 
 func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
@@ -42,7 +59,10 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)
 	t.mutex.Unlock()
+	t.sendOutput(output)
+}
 
+func (t *driverTerm) sendOutput(output coordinator.Output) {
 	for _, proposal := range output.Proposals {
 		// The driver repeats a proposal until it sees the effect.
 		t.role.member.Submit(proposal, replica.PriorityHigh, func([]byte, error) {})
@@ -93,7 +113,7 @@ func (t *driverTerm) deliverInput(handle func(nowMS int64) error) {
 func (t *driverTerm) followNotices(ledger uint32) {
 	client := t.role.environment.GetLedgerClient(ledger)
 	for t.ctx.Err() == nil {
-		err := client.Subscribe(t.ctx, machine.StreamNotices, replica.CursorTip, func(_ uint64, timeMS int64, record []byte) error {
+		handleRecord := func(_ uint64, timeMS int64, record []byte) error {
 			t.mutex.Lock()
 			t.driver.HandleStreamTime(ledger, timeMS, t.role.getNowMS())
 			t.mutex.Unlock()
@@ -101,7 +121,8 @@ func (t *driverTerm) followNotices(ledger uint32) {
 				t.deliverInput(func(nowMS int64) error { return t.driver.HandleNotices(record, nowMS) })
 			}
 			return nil
-		})
+		}
+		err := client.Subscribe(t.ctx, machine.StreamNotices, replica.CursorTip, handleRecord)
 		t.role.environment.Logger.Debug("notice stream ended", "ledger", ledger, "error", err)
 		time.Sleep(resubscribeDelay)
 	}
@@ -128,5 +149,7 @@ func (t *driverTerm) probeQuorum(ledger uint32) {
 func (t *driverTerm) inspectCycle(cycle *pb.Cycle) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.driver.Inspect(cycle)
+	if t.driver != nil {
+		t.driver.Inspect(cycle)
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cervane/cervane/internal/base/threads"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
@@ -34,15 +35,16 @@ type Environment struct {
 	Credentials          *auth.Credentials
 	CredentialsDirectory string
 
-	options   Options
-	file      *config.NodeFile
-	settings  *settingsTracker
-	node      config.Node
-	network   *transport.Network
-	startTime time.Time
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	tasks     sync.WaitGroup
+	options      Options
+	file         *config.NodeFile
+	settings     *settingsTracker
+	node         config.Node
+	network      *transport.Network
+	threadScaler *threads.Scaler
+	startTime    time.Time
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	tasks        sync.WaitGroup
 
 	// The role's start function sets these, before isStarted.
 	replica        *replica.Node

@@ -33,6 +33,14 @@ func (e *Environment) StartReplica(
 	if err := e.claimDataDirectory(); err != nil {
 		return nil, err
 	}
+	onLeadership := hooks.OnLeadership
+	hooks.OnLeadership = func(isLeader bool) {
+		if isLeader {
+			// A follower has few threads, and a new leader starts with a backlog.
+			e.threadScaler.AddAllThreads()
+		}
+		onLeadership(isLeader)
+	}
 	hooks.OnSettings = e.settings.observeStored
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
 	replicaConfig.Migration = migration

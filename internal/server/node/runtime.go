@@ -17,10 +17,11 @@ const tuningInterval = 250 * time.Millisecond
 func (e *Environment) startRuntimeTuning() {
 	// This allocates gigabytes of address space, which the pacer must not take for load.
 	heap.RequestHugePages()
-	scaler, pacer := threads.NewScaler(e.file.MaxProcs), heap.NewPacer()
+	e.threadScaler = threads.NewScaler(e.file.MaxProcs)
+	pacer := heap.NewPacer()
 	e.Go("tune the runtime", func(ctx context.Context) error {
 		for wait.SleepUnlessDone(ctx, tuningInterval) {
-			scaler.Adjust()
+			e.threadScaler.Adjust()
 			pacer.Adjust()
 		}
 		return nil

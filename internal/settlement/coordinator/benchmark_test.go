@@ -72,7 +72,8 @@ func grantCall(call *coordinator.Call, timeMS int64) []byte {
 
 // BenchmarkLeader measures the Machine and the Driver for found cycles, on one goroutine.
 func BenchmarkLeader(b *testing.B) {
-	settings, err := config.NewSettings(fmt.Sprint("ledger_count=", benchmarkLedgerCount))
+	settings, err := config.NewSettings(fmt.Sprint("ledger_count=", benchmarkLedgerCount),
+		"min_commit_delay=220ms", "max_commit_delay=220ms")
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -31,7 +30,7 @@ func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
 	defer view.Release()
 	m.isFollowed, m.inspect = true, inspect
 	m.changes, m.takenChanges = make([]Record, 0, m.records.slab.GetCount()), nil
-	for _, record := range slices.SortedFunc(view.iterateRecords(), compareSequences) {
+	for record := range view.iterateBySequence() {
 		m.publishChange(record)
 	}
 	return m.TakeChanges()

@@ -2,10 +2,14 @@ package coordinator_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/lab/sim"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/coordinator"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,5 +49,48 @@ func TestWatcherLagLimitsGuardedCyclesOnlyBeyondTheReleaseBound(t *testing.T) {
 			cluster.StartCycle(fmt.Sprint(index), 1, sim.Hop{Payer: "carol", Ledger: 2}, sim.Hop{Payer: "dave", Ledger: 1})
 		}
 		requireAdmission(t, cluster, "next", 1, 2, expectedReason)
+	}
+}
+
+func TestBacklogWaitsInTheDriverAndKeepsItsOrder(t *testing.T) {
+	const cycleCount, expectedWindow = 9_000, 16_384
+	config := coordinator.Config{
+		Ledgers: make([]coordinator.LedgerConfig, 1), FirstTimeout: time.Minute, MaxInFlight: cycleCount,
+		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
+	}
+	var batch []byte
+	for index := range cycleCount {
+		submission := wire.Submission{ID: fmt.Sprint("finder/", index), Amount: 1, HopCount: 2}
+		submission.Legs[0], submission.Legs[1] = wire.Leg{Ledger: 1, Payer: "a"}, wire.Leg{Ledger: 1, Payer: "b"}
+		batch = wire.AppendSubmission(batch, &submission)
+	}
+	shard := coordinator.NewMachine(1)
+	shard.Apply(&machine.Entry{Version: machine.NewestVersion, Index: 1, TimeMS: 1, Requests: []machine.Request{
+		{Caller: machine.RoleSelf, Payload: config.EncodePolicyUpdate()},
+		{Caller: machine.RoleFinder, Payload: pb.Encode(&pb.CoordinatorRequest{SubmissionBatch: batch})},
+	}}, discardedHistory{})
+	driver := coordinator.NewDriver(config, shard.BeginChanges(nil), 0)
+	takeReserves := func(nowMS int64) (calls []*coordinator.Call, submissionIDs []string) {
+		for _, call := range driver.Advance(nowMS).Calls {
+			if call.Kind != coordinator.CallNewWork {
+				continue
+			}
+			calls = append(calls, call)
+			var command wire.Command
+			for reader := wire.NewCommandReader(call.Payload); reader.ReadCommand(&command); {
+				submissionIDs = append(submissionIDs, command.Terms.SubmissionID)
+			}
+		}
+		return calls, submissionIDs
+	}
+	calls, submissionIDs := takeReserves(0)
+	if len(submissionIDs) != expectedWindow {
+		t.Fatalf("the driver sent %d Reserves, expected %d", len(submissionIDs), expectedWindow)
+	}
+	if err := driver.HandleResponse(calls[0], nil, 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, retriedIDs := takeReserves(200); !slices.Equal(retriedIDs, submissionIDs[:2048]) {
+		t.Errorf("the driver sent %d Reserves after a failed call, expected that call's 2048", len(retriedIDs))
 	}
 }

@@ -24,24 +24,23 @@ func (s legSet) findFirst() int8 {
 	return int8(s.getFirst())
 }
 
-// cycle is what the Driver knows about one record.
+// cycle is what the Driver knows about one record. Most answers of a ledger need only its first 64 bytes.
 type cycle struct {
+	// sequence, attempt, allLegs and pairLegs repeat parts of record.
+	sequence uint64
 	// taskCount is the number of tasks, of any attempt, that are queued or unanswered.
-	taskCount int32
-	// position is the index in Driver.cycles.
-	position  int32
-	recheckMS int64
+	taskCount         int32
+	attempt           uint8
+	allLegs, pairLegs legSet
 	// refusalMarker is the reason of the markers that ledgers have confirmed, if any.
 	refusalMarker pb.RefusalReason
+	// position is the index in Driver.cycles.
+	position int32
 	attemptProgress
-	record Record
-	// legs is decoded from record for each attempt. A pair leg's allocations alias its ledger's answer.
-	legs [swap.MaxHops]decodedLeg
-}
-
-type decodedLeg struct {
-	payer       string
-	allocations wire.Allocations
+	recheckMS int64
+	record    Record
+	// allocations has those that the ledgers chose for the pair legs. They alias the ledgers' answers.
+	allocations [swap.MaxHops]wire.Allocations
 }
 
 // attemptProgress is the part of a cycle that starts afresh with each attempt.
@@ -52,10 +51,10 @@ type attemptProgress struct {
 	awaitsPayer legSet
 	// requested and answered hold, for each kind of task, the legs that it covers.
 	requested, answered [taskKindCount]legSet
-	reasons             [swap.MaxHops]uint8
-	proposal            proposal
 	// The deadlines are set on first use.
 	pollDeadline, lockDeadline, overdueDeadline deadline
+	reasons                                     [swap.MaxHops]uint8
+	proposal                                    proposal
 	// awaitedLedgers collects the ledgers that OVERDUE legs name.
 	awaitedLedgers wire.LedgerSet
 	// views collects the answers from which an aborted cycle's outcome is derived.
@@ -76,10 +75,6 @@ func (d *deadline) hasPassed(nowMS, durationMS int64) bool {
 		*d = deadline{timeMS: nowMS + durationMS, isStarted: true}
 	}
 	return nowMS >= d.timeMS
-}
-
-func (c *cycle) getAllLegs() legSet {
-	return ^legSet(0) >> (swap.MaxHops - int(c.record.terms.HopCount))
 }
 
 // selectLegs returns the legs whose state is from first to last, in the order of pb.LegState.
@@ -109,25 +104,30 @@ func (c *cycle) selectLegsOnLedgers(ledgers wire.LedgerSet) (selected legSet) {
 // observeLeg merges a ledger's report about the current attempt. Reports arrive
 // in any order, but a leg's state only ascends, so the highest one is the latest.
 func (c *cycle) observeLeg(status *wire.LegStatus) {
-	if status.LegIndex >= c.record.terms.HopCount || status.State > pb.LegRefused {
+	leg := selectLeg(int(status.LegIndex))
+	if leg&c.allLegs == 0 || status.State > pb.LegRefused {
 		return
 	}
-	leg := selectLeg(int(status.LegIndex))
 	if state := c.getLegState(int(status.LegIndex)); state <= pb.LegLocked && state < status.State {
 		c.observed[state] &^= leg
 		c.observed[status.State] |= leg
 		if c.awaitsPayer &^= leg; status.AwaitsPayer && status.State == pb.LegReserved {
 			c.awaitsPayer |= leg
 		}
-		c.reasons[status.LegIndex], c.pollDeadline = uint8(status.Reason), deadline{}
+		// Only a leg that has ended has a reason.
+		if c.pollDeadline = (deadline{}); status.Reason != reasonNone {
+			c.reasons[status.LegIndex] = uint8(status.Reason)
+		}
 	}
-	if len(status.Allocations) > 0 && c.record.pairLegs&leg != 0 {
-		c.legs[status.LegIndex].allocations = status.Allocations
+	if len(status.Allocations) > 0 && c.pairLegs&leg != 0 {
+		c.allocations[status.LegIndex] = status.Allocations
 	}
 	if status.State == pb.LegRefused && status.Reason == swap.ReasonAbandoned {
 		c.refusalMarker = swap.ReasonAbandoned
 	}
-	c.awaitedLedgers |= status.AwaitedLedgers
+	if status.AwaitedLedgers != 0 {
+		c.awaitedLedgers |= status.AwaitedLedgers
+	}
 }
 
 // selectBlockingLegs returns the legs that the cycle waits for.

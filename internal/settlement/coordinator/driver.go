@@ -59,10 +59,12 @@ type Driver struct {
 	settingsRetryMS, lastTickMS int64
 	nextRetainMS                int64
 
+	// submission is decoded from the record with submissionSequence.
+	submission         wire.Submission
+	submissionSequence uint64
+
 	// The remaining fields are memory that calls reuse.
-	submission wire.Submission
 	results    wire.ResultReader
-	payload    []byte
 	prefetcher compact.Prefetcher
 }
 
@@ -99,7 +101,7 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 	// An ordered attempt would otherwise find its position one commit at a time.
 	for _, inherited := range d.cycles {
 		if inherited.record.phase == phaseUndecided && !inherited.isOptimistic() {
-			d.requestOnLedgers(inherited, taskQuery, inherited.getAllLegs())
+			d.requestOnLedgers(inherited, taskQuery, inherited.allLegs)
 		}
 	}
 	return d
@@ -125,12 +127,12 @@ func (d *Driver) handleRecord(record *Record) {
 	case record.phase == phaseRetired:
 		d.removeCycle(tracked)
 		return
-	case tracked.record.sequence == 0:
+	case tracked.sequence == 0:
 		tracked.position, d.cycles = int32(len(d.cycles)), append(d.cycles, tracked)
 		d.beginAttempt(tracked, record)
-	case tracked.record.terms.Attempt != record.terms.Attempt:
+	case tracked.attempt != record.terms.Attempt:
 		d.byHashlock.Remove(hashHashlock(&tracked.record.terms.Hashlock), record.slot)
-		tracked.attemptProgress = attemptProgress{}
+		tracked.attemptProgress, tracked.allocations = attemptProgress{}, [swap.MaxHops]wire.Allocations{}
 		d.beginAttempt(tracked, record)
 	case tracked.record.phase != record.phase:
 		tracked.proposal = proposal{}
@@ -141,12 +143,10 @@ func (d *Driver) handleRecord(record *Record) {
 
 // beginAttempt requires that tracked has no progress.
 func (d *Driver) beginAttempt(tracked *cycle, record *Record) {
-	tracked.observed[pb.LegUnknown] = ^legSet(0) >> (swap.MaxHops - record.terms.HopCount)
+	tracked.sequence, tracked.attempt, tracked.pairLegs = record.sequence, record.terms.Attempt, record.pairLegs
+	tracked.allLegs = ^legSet(0) >> (swap.MaxHops - record.terms.HopCount)
+	tracked.observed[pb.LegUnknown] = tracked.allLegs
 	d.byHashlock.Insert(hashHashlock(&record.terms.Hashlock), record.slot)
-	record.decodeSubmission(&d.submission)
-	for index := range record.terms.HopCount {
-		tracked.legs[index] = decodedLeg{d.submission.Legs[index].Payer, d.submission.Legs[index].Allocations}
-	}
 }
 
 func (d *Driver) removeCycle(tracked *cycle) {

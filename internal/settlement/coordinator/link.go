@@ -9,17 +9,6 @@ import (
 )
 
 const (
-	// maxCallTasks and maxCallBytes end a call. The latter is far below the replica's payload limit.
-	maxCallTasks = 2048
-	maxCallBytes = 256 << 10
-	// maxQueryTasks keeps the time for which a query holds a ledger's state lock short.
-	maxQueryTasks = 512
-	// maxUnansweredQueries keeps polls, which cost a ledger more than commands, from delaying its status.
-	maxUnansweredQueries = 4 * maxQueryTasks
-	// maxUnansweredTasks bounds each queue's tasks on their way to one ledger, so
-	// that a takeover or a ledger's return causes no burst. At a commit delay of
-	// 250 ms it allows 260,000 commands/s.
-	maxUnansweredTasks = 65_536
 	// CallTimeoutMS, plus the commit delay, is the time after which a call counts as lost.
 	CallTimeoutMS = 5_000
 	// retryDelayMS is the pause of a queue after a failed call.
@@ -61,13 +50,6 @@ type link struct {
 	calls []*Call
 }
 
-// taskQueue holds a few tasks at most for each cycle in flight.
-type taskQueue struct {
-	tasks           []task
-	unansweredCount int
-	pause           deadline
-}
-
 // appendCalls appends what may be sent to target now. An unavailable ledger
 // gets only status queries, and its tasks wait for its return.
 func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
@@ -77,68 +59,16 @@ func (d *Driver) appendCalls(calls []*Call, target *link) []*Call {
 	}
 	for kind := range callKindCount {
 		queue := &target.queues[kind]
-		if target.health.isUnavailable || !queue.pause.hasPassed(d.nowMS, 0) {
-			continue
-		}
-		limit := maxUnansweredTasks
-		if kind == CallQuery {
-			limit = maxUnansweredQueries
-		}
-		for len(queue.tasks) > 0 && queue.unansweredCount < limit {
-			call := d.takeCall(queue, kind)
-			if call == nil {
-				break
-			}
+		queue.retried = d.resumeTasks(target, kind, queue.retried)
+		queue.deferred = d.resumeTasks(target, kind, queue.deferred)
+		queue.closeCall()
+		for _, call := range queue.closedCalls {
 			call.Ledger, call.deadlineMS = target.ledger, d.nowMS+CallTimeoutMS+target.commitDelayMS
-			target.calls = append(target.calls, call)
-			calls = append(calls, call)
 		}
+		calls, target.calls = append(calls, queue.closedCalls...), append(target.calls, queue.closedCalls...)
+		queue.closedCalls = slices.Delete(queue.closedCalls, 0, len(queue.closedCalls))
 	}
 	return calls
-}
-
-// takeCall removes the tasks of the next call, and drops those that are no longer needed. It returns nil if none is.
-func (d *Driver) takeCall(q *taskQueue, kind CallKind) *Call {
-	maxTasks := maxCallTasks
-	if kind == CallQuery {
-		maxTasks = maxQueryTasks
-	}
-	// The result reuses the array of the tasks that it has passed.
-	taken, visitedCount, payload := q.tasks[:0], 0, d.payload[:0]
-	for ; visitedCount < len(q.tasks) && len(taken) < maxTasks && len(payload) < maxCallBytes; visitedCount++ {
-		if visitedCount%prefetchCount == 0 {
-			d.prefetchCommands(q.tasks[visitedCount:min(visitedCount+prefetchCount, len(q.tasks))])
-		}
-		switch next := q.tasks[visitedCount]; {
-		case !next.isNeeded():
-			next.finish()
-		case kind == CallQuery:
-			taken = append(taken, next)
-		default:
-			taken, payload = append(taken, next), d.appendCommand(payload, next)
-		}
-	}
-	d.payload, q.tasks = payload, q.tasks[visitedCount:]
-	q.unansweredCount += len(taken)
-	switch {
-	case len(taken) == 0:
-		return nil
-	case kind != CallQuery:
-		return &Call{Kind: kind, Payload: slices.Clone(payload), tasks: taken}
-	}
-	query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(taken))}
-	for index, next := range taken {
-		query.SubmissionIds[index] = next.cycle.record.terms.SubmissionID
-	}
-	payload = pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
-	return &Call{Kind: kind, Payload: payload, tasks: taken}
-}
-
-func (q *taskQueue) addTask(added task) {
-	if len(q.tasks) == cap(q.tasks) {
-		q.tasks = slices.Grow(q.tasks, max(len(q.tasks), maxCallTasks))
-	}
-	q.tasks = append(q.tasks, added)
 }
 
 func (l *link) finishCall(call *Call) {
@@ -150,7 +80,7 @@ func (l *link) finishCall(call *Call) {
 func (l *link) retryCall(call *Call, nowMS int64) {
 	l.finishCall(call)
 	queue := &l.queues[call.Kind]
-	queue.tasks = append(queue.tasks, call.tasks...)
+	queue.retried = append(queue.retried, call.tasks...)
 	queue.pause = deadline{timeMS: nowMS + retryDelayMS, isStarted: true}
 }
 

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math/bits"
+
 	"github.com/cervane/cervane/internal/base/compact"
 )
 
@@ -50,23 +52,12 @@ func (t *recordTable) prefetchNew(idHashes []uint32, lastSequence uint64) {
 	t.prefetcher.Flush()
 }
 
-// prefetchProgress queues what a decision about a cycle reads.
-func (d *Driver) prefetchProgress(c *cycle) {
-	compact.Prefetch(&d.prefetcher, &c.taskCount)
-	compact.Prefetch(&d.prefetcher, &c.pollDeadline)
-	compact.Prefetch(&d.prefetcher, &c.record.sequence)
-	compact.Prefetch(&d.prefetcher, &c.record.terms.HopCount)
-}
-
-// prefetchChanges loads the cycles that records replace.
+// prefetchChanges loads the cycles that records replace, and what their next commands contain.
 func (d *Driver) prefetchChanges(records []Record) {
 	for index := range records {
 		record := &records[index]
-		tracked := d.slots.Extend(record.slot)
-		compact.Prefetch(&d.prefetcher, &tracked.taskCount)
-		compact.Prefetch(&d.prefetcher, &tracked.pollDeadline)
-		prefetchRecord(&d.prefetcher, &tracked.record)
-		if record.phase == phaseUndecided {
+		compact.PrefetchWhole(&d.prefetcher, d.slots.Extend(record.slot))
+		if record.phase != phaseRetired {
 			compact.PrefetchEnds(&d.prefetcher, record.submission)
 		}
 		if record.phase != phaseRevealed {
@@ -76,20 +67,37 @@ func (d *Driver) prefetchChanges(records []Record) {
 	d.prefetcher.Flush()
 }
 
-// prefetchAnswered loads what the answers to tasks change.
+// prefetchAnswered loads what the answers to tasks change. Only the last answer of a step needs the whole cycle.
 func (d *Driver) prefetchAnswered(tasks []task) {
+	prefetcher := &d.prefetcher
 	for _, answered := range tasks {
-		if d.prefetchProgress(answered.cycle); answered.kind == taskReserve {
-			compact.Prefetch(&d.prefetcher, &answered.cycle.legs[answered.legs.getFirst()].allocations)
+		compact.Prefetch(prefetcher, answered.cycle)
+	}
+	prefetcher.Flush()
+	for _, answered := range tasks {
+		if c := answered.cycle; c.taskCount == 1 {
+			compact.PrefetchWhole(prefetcher, c)
+		} else if answered.kind == taskReserve && c.pairLegs != 0 {
+			compact.Prefetch(prefetcher, &c.allocations[answered.legs.getFirst()])
 		}
 	}
-	d.prefetcher.Flush()
+	prefetcher.Flush()
+	for _, answered := range tasks {
+		if c := answered.cycle; answered.kind == taskReveal {
+			prefetcher.PrefetchString(c.record.terms.SubmissionID)
+		} else if answered.kind == taskReserve && c.taskCount == 1 {
+			for index := range bits.Len8(uint8(c.pairLegs)) {
+				compact.PrefetchEnds(prefetcher, c.allocations[index])
+			}
+		}
+	}
+	prefetcher.Flush()
 }
 
 // prefetchCommands loads what the commands of tasks contain.
 func (d *Driver) prefetchCommands(tasks []task) {
 	for _, next := range tasks {
-		prefetchRecord(&d.prefetcher, &next.cycle.record)
+		compact.PrefetchWhole(&d.prefetcher, next.cycle)
 	}
 	d.prefetcher.Flush()
 	for _, next := range tasks {

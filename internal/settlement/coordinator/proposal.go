@@ -68,7 +68,7 @@ func (c *cycle) appendAllocations(encoded []byte) []byte {
 	legCount := bits.Len8(uint8(c.record.pairLegs))
 	encoded = append(encoded, byte(legCount))
 	for index := range legCount {
-		encoded = protowire.AppendBytes(encoded, c.legs[index].allocations)
+		encoded = protowire.AppendBytes(encoded, c.allocations[index])
 	}
 	return encoded
 }

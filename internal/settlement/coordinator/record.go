@@ -35,16 +35,16 @@ type Record struct {
 	noWait, isOrdered    bool
 	reason               pb.RefusalReason
 	// idHash is the hash of the submission ID in this process.
-	idHash uint32
-	terms  wire.Terms
-	secret wire.Hash
+	idHash         uint32
+	awaitedLedgers wire.LedgerSet
+	terms          wire.Terms
+	secret         wire.Hash
 	// submission is an encoded wire.Submission with the legs in leg index order.
 	submission []byte
 	// revealedAllocations is this cycle's part of pb.DriverUpdate.RevealAllocations, without the number of legs.
 	revealedAllocations []byte
 	supersededHashlocks []byte
 	submittedAtMS       int64
-	awaitedLedgers      wire.LedgerSet
 }
 
 func (r *Record) hasOutcome() bool { return r.phase >= phaseCancelling }

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 )
@@ -72,6 +74,26 @@ func (v recordView) iterateRecords() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		for slot := range v.GetLength() {
 			if record := v.Get(slot); record.sequence != 0 && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// iterateBySequence yields the oldest record first. It sorts copies of the sequences, which are dense in memory.
+func (v recordView) iterateBySequence() iter.Seq[*Record] {
+	type sortKey struct {
+		sequence uint64
+		record   *Record
+	}
+	return func(yield func(*Record) bool) {
+		keys := make([]sortKey, 0, v.GetLength())
+		for record := range v.iterateRecords() {
+			keys = append(keys, sortKey{record.sequence, record})
+		}
+		slices.SortFunc(keys, func(left, right sortKey) int { return cmp.Compare(left.sequence, right.sequence) })
+		for _, key := range keys {
+			if !yield(key.record) {
 				return
 			}
 		}

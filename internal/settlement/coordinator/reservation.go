@@ -40,7 +40,7 @@ func (d *Driver) advanceUndecided(c *cycle) {
 		d.proposeDecision(c, decision)
 		return
 	}
-	switch allLegs := c.getAllLegs(); {
+	switch allLegs := c.allLegs; {
 	case c.selectLegs(pb.LegLocked, pb.LegLocked) == allLegs:
 		d.proposeDecision(c, proposal{kind: proposalReveal})
 	case !d.cancelSupersededAttempt(c):
@@ -112,16 +112,16 @@ func (d *Driver) cancelSupersededAttempt(c *cycle) bool {
 	if c.record.terms.Attempt == 0 {
 		return true
 	}
-	d.requestOnLedgers(c, taskCancelSuperseded, c.getAllLegs())
-	return c.answered[taskCancelSuperseded] == c.getAllLegs()
+	d.requestOnLedgers(c, taskCancelSuperseded, c.allLegs)
+	return c.answered[taskCancelSuperseded] == c.allLegs
 }
 
 // reserveNextLeg requests the first leg, in bytewise order of payer, that the cycle
 // does not hold. Cycles that wait only in this order cannot deadlock (S1).
 func (d *Driver) reserveNextLeg(c *cycle) {
-	first := -1
+	first, legs := -1, &d.getSubmission(&c.record).Legs
 	for missing := c.selectLegs(pb.LegUnknown, pb.LegQueued); missing != 0; missing &= missing - 1 {
-		if index := missing.getFirst(); first < 0 || c.legs[index].payer < c.legs[first].payer {
+		if index := missing.getFirst(); first < 0 || legs[index].Payer < legs[first].Payer {
 			first = index
 		}
 	}

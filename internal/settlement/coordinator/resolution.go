@@ -17,7 +17,7 @@ const pollIntervalMS = 1_000
 func (d *Driver) advanceRevealed(c *cycle) {
 	open, claimed := c.selectLegs(pb.LegUnknown, pb.LegLocked), c.selectLegs(pb.LegClaimed, pb.LegClaimed)
 	switch {
-	case claimed == c.getAllLegs():
+	case claimed == c.allLegs:
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_SETTLED, reasonNone)
 		return
 	case claimed == 0 && (open == 0 || d.isRefundFinal(c, open)):
@@ -49,14 +49,14 @@ func (d *Driver) isRefundFinal(c *cycle, open legSet) bool {
 func (d *Driver) selectRevealLegs(c *cycle) legSet {
 	lastLeg := selectLeg(int(c.record.terms.HopCount) - 1)
 	if c.record.terms.RefundGuard && d.selectUnavailableLegs(c)&lastLeg != 0 {
-		return c.getAllLegs()
+		return c.allLegs
 	}
 	return lastLeg
 }
 
 // advanceAborted cancels the legs, reports the outcome and retires the cycle.
 func (d *Driver) advanceAborted(c *cycle) {
-	allLegs := c.getAllLegs()
+	allLegs := c.allLegs
 	d.requestOnLedgers(c, taskCancel, allLegs)
 	isReleased := d.cancelSupersededAttempt(c) && c.answered[taskCancel] == allLegs
 	switch {
@@ -105,8 +105,8 @@ func (d *Driver) deriveOutcome(c *cycle) {
 			return
 		}
 	}
-	d.pollLegs(c, c.getAllLegs())
-	if unresolved := c.getAllLegs() &^ c.answered[taskCancel]; unresolved != 0 {
+	d.pollLegs(c, c.allLegs)
+	if unresolved := c.allLegs &^ c.answered[taskCancel]; unresolved != 0 {
 		d.flagIfOverdue(c, unresolved)
 	}
 }

@@ -42,7 +42,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 	return func(writer io.Writer) error {
 		defer records.Release()
 		chunk, renderer := pb.Encode(header), &recordRenderer{}
-		for _, record := range slices.SortedFunc(records.iterateRecords(), compareSequences) {
+		for record := range records.iterateBySequence() {
 			if len(chunk) >= snapshotChunkBytes {
 				if _, err := writer.Write(chunk); err != nil {
 					return err

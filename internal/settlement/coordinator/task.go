@@ -63,19 +63,18 @@ func (d *Driver) requestOnLedgers(c *cycle, kind taskKind, legs legSet) {
 func (d *Driver) queueTask(c *cycle, kind taskKind, legs legSet) {
 	c.requested[kind] |= legs
 	c.taskCount++
-	terms := &c.record.terms
-	queue := &d.links[terms.Ledgers[legs.getFirst()]].queues[kind.getCallKind()]
-	queue.addTask(task{cycle: c, sequence: c.record.sequence, attempt: terms.Attempt, kind: kind, legs: legs})
+	d.addTask(&d.links[c.record.terms.Ledgers[legs.getFirst()]],
+		task{cycle: c, sequence: c.sequence, attempt: c.attempt, kind: kind, legs: legs})
 }
 
 // isCurrent is false once the task's attempt is superseded or its cycle is retired.
 func (t task) isCurrent() bool {
-	return t.cycle.record.sequence == t.sequence && t.cycle.record.terms.Attempt == t.attempt
+	return t.cycle.sequence == t.sequence && t.cycle.attempt == t.attempt
 }
 
 // finish follows the answer to the task, or the decision to drop it.
 func (t task) finish() {
-	if t.cycle.record.sequence == t.sequence {
+	if t.cycle.sequence == t.sequence {
 		t.cycle.taskCount--
 	}
 }
@@ -93,14 +92,9 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 	command := wire.Command{Terms: record.terms, LegIndex: uint8(legIndex)}
 	switch t.kind {
 	case taskReserve:
-		legs := t.cycle.legs[:record.terms.HopCount]
-		command.Kind, command.Payer, command.Payee = wire.CommandReserve, legs[legIndex].payer, legs[0].payer
-		if legIndex+1 < len(legs) {
-			command.Payee = legs[legIndex+1].payer
-		}
-		if record.pairLegs&t.legs == 0 {
-			command.Allocations = legs[legIndex].allocations
-		}
+		submission := d.getSubmission(record)
+		command.Kind, command.Allocations = wire.CommandReserve, submission.Legs[legIndex].Allocations
+		command.Payer, command.Payee = submission.Legs[legIndex].Payer, submission.GetPayee(legIndex)
 		command.SetOff, command.Lock = record.setOffLegs&t.legs != 0, t.cycle.isOptimistic()
 		command.WaitUntilMS = d.getWaitDeadlineMS(t.cycle, legIndex)
 	case taskReveal:
@@ -117,6 +111,16 @@ func (d *Driver) appendCommand(batch []byte, t task) []byte {
 		command.Terms.Hashlock = wire.Hash(record.supersededHashlocks[len(record.supersededHashlocks)-swap.SecretSize:])
 	}
 	return wire.AppendCommand(batch, &command)
+}
+
+// getSubmission returns the submission of an undecided record, which is valid until the next call.
+// The legs of a cycle are mostly requested together, and then share one decoding.
+func (d *Driver) getSubmission(record *Record) *wire.Submission {
+	if d.submissionSequence != record.sequence {
+		record.decodeSubmission(&d.submission)
+		d.submissionSequence = record.sequence
+	}
+	return &d.submission
 }
 
 // applyResult records the result of a command. Leg states, not error codes,
