@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
@@ -225,7 +225,7 @@ func (r *closingRun) findDate(payment observedPayment) string {
 }
 
 func (r *closingRun) compareStatements() {
-	report, err := audit.VerifyDays(context.Background(), r.readArchive, r.dates)
+	report, err := days.VerifyDays(context.Background(), r.readArchive, r.dates)
 	r.requireNoError(err)
 	r.statistics["cycles in statements"] += int(report.CycleCount)
 	counts := map[string]map[booking]int{}

@@ -41,6 +41,16 @@ type Report struct {
 	DeviationLosses []string `json:"deviation_losses,omitempty"`
 	// UnreadLedgers lists the ledgers whose final state was not available.
 	UnreadLedgers []uint32 `json:"unread_ledgers,omitempty"`
+	// ClosedDays is nil unless the closed days were checked too.
+	ClosedDays *DayReport `json:"closed_days,omitempty"`
+}
+
+// DayReport counts what package days has checked.
+type DayReport struct {
+	DayCount     int    `json:"day_count"`
+	AccountCount uint64 `json:"account_count"`
+	EntryCount   uint64 `json:"entry_count"`
+	CycleCount   uint64 `json:"cycle_count"`
 }
 
 // Verdict is the result for one promise.

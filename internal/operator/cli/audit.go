@@ -54,6 +54,8 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 			return err
 		}
 		report := result.Report
+		dayReport, dayError := verifyRecentDays(s, report)
+		report.ClosedDays, report.Passed = dayReport, report.Passed && dayError == nil
 		err = printResult(command, report, func(writer io.Writer) {
 			counts := report.Counts
 			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged, %d write-offs; ",
@@ -61,7 +63,13 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 			fmt.Fprintf(writer, "%d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
 				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"], report.InFlightCycleCount)
 			_ = audit.WriteReport(writer, report) // printResult reports the writer's error.
+			if dayReport != nil && dayError == nil {
+				writeDayReport(writer, *dayReport)
+			}
 		})
+		if err == nil && dayError != nil {
+			return fmt.Errorf("the audit of the closed days failed: %w", dayError)
+		}
 		if err == nil && !report.Passed {
 			return errors.New("the audit failed")
 		}

@@ -52,6 +52,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newAuditCommand(),
 		newClusterCommand(extension),
 		newCycleCommand(),
+		newDayCommand(),
 		newLedgerCommand(),
 		newObligationCommand(),
 		newParticipantCommand(),

@@ -164,7 +164,9 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}
-		if len(batch) == 0 || len(batch) < reapplyBatchSize && lineNumber < r.writeCount {
+		// A cut-off is the end of a log entry, so the next day's writes need another.
+		isFull := len(batch) == reapplyBatchSize || command.GetDay() != nil
+		if len(batch) == 0 || !isFull && lineNumber < r.writeCount {
 			return nil
 		}
 		err := r.submitBatch(ctx, batch)

@@ -33,7 +33,7 @@ func listWriteKinds() (kinds []string) {
 		}
 	}
 	for _, message := range []protoreflect.ProtoMessage{
-		&pb.Write{}, &pb.LedgerCommand{}, &pb.RegistryCommand{},
+		&pb.Write{}, &pb.LedgerCommand{}, &pb.RegistryCommand{}, &pb.DayCommand{},
 		// A restore rebuilds a post from its event, and these two requests hold several kinds of change.
 		&pb.PostCommand{}, &pb.AmendObligationRequest{}, &pb.ConfigureParticipantRequest{},
 	} {
@@ -224,6 +224,9 @@ func TestEveryWriteSurvivesExpiredHistory(t *testing.T) {
 	run := prepareRows(t, started)
 	run.executeWrites(started)
 	api := started.NewOperatorClient()
-	waitUntilExpired(t, api, depositFunds(t, api, "alice", "last")-1)
+	lastCursor := depositFunds(t, api, "alice", "last")
+	// A row has closed a day, after which only history that is in a closed day expires.
+	closeDay(t, api, addDays(closedDate, 1), false)
+	waitUntilExpired(t, api, lastCursor-1)
 	run.requireAppliedOnce(started)
 }

@@ -24,6 +24,8 @@ type writeRow struct {
 	write func(*writeSubject) error
 	// revert undoes a write whose second execution would otherwise be invisible. It may be nil.
 	revert func(*writeSubject) error
+	// describe, which may be nil, returns the last part of describeState.
+	describe func(*writeSubject) string
 	// expected is the result of describeState after the write.
 	expected string
 	// control is the result of describeControls on a ledger that is added later, or empty.
@@ -177,6 +179,23 @@ var writeRows = []writeRow{
 		},
 		expected: "1000 0 | debt 0/500",
 	},
+	{
+		name:  "close day",
+		kinds: []string{"CloseDay", "LedgerCommand.day", "DayCommand.advance", "DayCommand.store_blocks", "DayCommand.seal"},
+		write: func(s *writeSubject) error {
+			return dropResult(s.api.CloseDay(s.ctx, &pb.CloseDayRequest{Date: closedDate}))
+		},
+		describe: (*writeSubject).describeClosedDay,
+		expected: "1000 0 | debt 0/500 | closed with 1000 and 500 unpaid",
+	},
+	{
+		name:     "close schedule",
+		kinds:    []string{"SetCloseSchedule", "DayCommand.set_schedule"},
+		write:    func(s *writeSubject) error { return s.scheduleClose(writeID, "17:00") },
+		revert:   func(s *writeSubject) error { return s.scheduleClose("back", "18:00") },
+		describe: (*writeSubject).describeSchedule,
+		expected: "1000 0 | debt 0/500 | closes at 17:00",
+	},
 }
 
 // exemptKinds maps the reason for which a kind needs no row to those kinds.
@@ -185,7 +204,7 @@ var exemptKinds = map[string][]string{
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
 		"LedgerCommand.reserve", "LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.cancel_swap",
-		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.day",
+		"LedgerCommand.relay", "LedgerCommand.retain",
 	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
@@ -195,6 +214,7 @@ var exemptKinds = map[string][]string{
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
 	},
+	"it logs a pay_obligation for each payment; day_close_test.go restores them": {"DayCommand.pay_due"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 
@@ -309,6 +329,9 @@ func (s *writeSubject) describeState() string {
 		if requireNoError(s.t, err); member.Participant == s.thirdParty {
 			parts = append(parts, "member")
 		}
+	}
+	if s.row.describe != nil {
+		parts = append(parts, s.row.describe(s))
 	}
 	return strings.Join(parts, " | ")
 }

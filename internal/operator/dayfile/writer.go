@@ -6,8 +6,8 @@ import (
 	"io"
 	"os"
 	"strconv"
-	"strings"
 
+	"github.com/cervane/cervane/internal/base/csvcell"
 	"github.com/cervane/cervane/internal/base/money"
 )
 
@@ -33,22 +33,8 @@ func NewWriter(output io.Writer, columns ...string) *Writer {
 
 // AddText adds a cell. Text that a spreadsheet would run as a formula gets a leading apostrophe.
 func (w *Writer) AddText(text string) *Writer {
-	if isFormula(text) {
-		text = "'" + text
-	}
-	if strings.ContainsAny(text, "\"\r\n"+separators) {
-		text = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-	}
-	w.buffer = append(append(w.buffer, text...), ',')
+	w.buffer = csvcell.AppendText(w.buffer, text)
 	return w
-}
-
-func isFormula(text string) bool {
-	if text == "" || !strings.ContainsRune("=+-@\t\r", rune(text[0])) {
-		return false
-	}
-	isSignedNumber := (text[0] == '+' || text[0] == '-') && strings.Trim(text[1:], "0123456789") == ""
-	return !isSignedNumber
 }
 
 // AddInteger adds a cell.

@@ -22,6 +22,8 @@ import (
 
 // Config connects a gateway to its cluster.
 type Config struct {
+	// Name is that of the gateway's node.
+	Name string
 	// Cluster lists the nodes at the gateway's start, and GetCluster those of the latest cluster file.
 	Cluster    *config.Cluster
 	GetCluster func() *config.Cluster
@@ -61,6 +63,9 @@ type Gateway struct {
 	members    *memberDirectory
 	quotas     *quotaTable
 	metrics    *metrics
+	archive    *dayArchive
+	// closeRequests has capacity 1, and says that a close has begun.
+	closeRequests chan struct{}
 	// finderLimits admits the calls to any finder.
 	finderLimits readLimits
 
@@ -92,6 +97,7 @@ func New(config Config) (*Gateway, error) {
 		g.shards, g.trackers = append(g.shards, shard), append(g.trackers, newOutcomeTracker(g, shard))
 	}
 	g.members = newMemberDirectory(config, g.shards, g.ledgers)
+	g.archive, g.closeRequests = &dayArchive{environment: closingEnvironment{g}}, make(chan struct{}, 1)
 	return g, nil
 }
 
@@ -99,6 +105,7 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) runBackgroundTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.pollRevocations(ctx) })
+	tasks.Go(func() { g.advanceClosesPeriodically(ctx) })
 	tasks.Go(func() { g.members.pollMembers(ctx) })
 	tasks.Go(func() { g.openAddedLedgers(ctx) })
 	tasks.Go(func() { g.recordTokensPeriodically(ctx) })

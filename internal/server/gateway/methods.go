@@ -32,6 +32,7 @@ var participantMethods = map[string]bool{
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
 	"ListOpenLegs": true, "LockLeg": true, "ClaimLeg": true, "StreamParticipantEvents": true,
 	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true, "RenewToken": true, "ListTokens": true,
+	"ListDays": true, "GetDayStatement": true,
 }
 
 // isReadOnly reports whether an auditor's token may call method.
@@ -64,6 +65,8 @@ func classifyMethod(method string) callClass {
 		"CheckObligations":
 		return classBatch
 	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens", "ListPayments", "ListPositions":
+		return classSearch
+	case "ListDays", "GetDayStatement":
 		return classSearch
 	case "LockLeg", "ClaimLeg":
 		return classUrgent

@@ -20,6 +20,7 @@ type metrics struct {
 	awaitedSubmissions prometheus.Gauge
 	outcomeDurations   prometheus.Histogram
 	derivedOutcomes    prometheus.Counter
+	closedDate         prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -43,6 +44,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		outcomeDurations: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "outcome_duration_seconds", Help: "The time from a cycle's submission to its answer.", Buckets: buckets,
+		}),
+		closedDate: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",
 		}),
 		derivedOutcomes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "derived_outcomes_total", Help: "Outcomes derived from the ledgers because a shard was unreachable.",

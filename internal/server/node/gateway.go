@@ -12,6 +12,7 @@ import (
 func startGateway(e *Environment) error {
 	// The cluster file lists an added shard before the stored settings send submissions there.
 	gatewayConfig := gateway.Config{
+		Name:            e.ID.String(),
 		Cluster:         e.Cluster,
 		GetCluster:      e.network.GetCluster,
 		GetSettings:     e.GetSettings,

@@ -60,7 +60,9 @@ func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.
 			return true, c.cutOffDay(ctx, calendar, day)
 		}
 	}
-	if date := findScheduledDate(calendar.States[0], calendar.timeMS); date > calendar.getLastDate() {
+	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
+	date := findScheduledDate(calendar.States[0], calendar.timeMS)
+	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
 		return true, BeginClose(ctx, c.environment, date, calendar.States[0].Schedule.PayDue)
 	}
 	if cutOffDate == 0 {
@@ -97,6 +99,9 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 }
 
 func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
+	if day.IsReapplied && day.Phase < pb.DayCutOff && calendar.pausedCount > 0 {
+		return nil
+	}
 	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
 	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
 	if err == nil {

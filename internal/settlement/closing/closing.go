@@ -61,6 +61,7 @@ type Calendar struct {
 	// completeFromMS is the first timeout from which every ledger has all of a cycle's history.
 	completeFromMS int64
 	fromDate       uint32
+	pausedCount    int
 }
 
 // ReadCalendar needs every ledger.
@@ -78,6 +79,9 @@ func ReadCalendar(ctx context.Context, environment Environment, fromDate uint32)
 	for _, result := range results {
 		calendar.States = append(calendar.States, result.Day.GetState())
 		calendar.completeFromMS = max(calendar.completeFromMS, result.CompleteFromMs)
+		if result.Day.GetIsPaused() {
+			calendar.pausedCount++
+		}
 	}
 	return calendar, nil
 }
@@ -105,7 +109,7 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	merged := &pb.LedgerDay{Date: date, Phase: pb.DayClosed}
 	for _, state := range c.States {
 		day := state.FindDay(date)
-		merged.PayDue = merged.PayDue || day.GetPayDue()
+		merged.PayDue, merged.IsReapplied = merged.PayDue || day.GetPayDue(), merged.IsReapplied || day.GetIsReapplied()
 		merged.LedgerCount = max(merged.LedgerCount, day.GetLedgerCount())
 		merged.CompleteFromMs = max(merged.CompleteFromMs, day.GetCompleteFromMs())
 	}

@@ -32,7 +32,7 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 	case *pb.DayCommand_Seal:
 		return l.sealDay(kind.Seal)
 	case *pb.DayCommand_SetSchedule:
-		return l.applyOnce(swap.Issuer, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
+		return l.applyOnce(swap.CloseOperator, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
 			state := l.replaceDayState()
 			state.Schedule, state.ScheduleSetAtMs = kind.SetSchedule.Schedule, l.timeMS
 			return &pb.LedgerResult{}
@@ -82,8 +82,9 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.obligations.lastSequence
 		// A restore repeats the cut-off between the same writes.
-		cutOff := &pb.LedgerDay{Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount}
-		l.journal.AddRequest(pb.NewAdvanceCommand(cutOff))
+		l.journal.AddRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
+			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,
+		}))
 	}
 	if day.Phase >= pb.DayFenced {
 		l.days.MinBusinessDate = max(l.days.MinBusinessDate, day.Date+1)
@@ -105,7 +106,7 @@ func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 			"date=%s has yet to reach its cut-off on ledger=%d", swap.FormatDate(last.Date), l.config.ID)
 	}
 	state := l.replaceDayState()
-	state.Days = append(state.Days, &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue})
+	state.Days = append(state.Days, &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied})
 	return nil
 }
 

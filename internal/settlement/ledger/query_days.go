@@ -24,6 +24,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 		Days: l.days.GetDays()[max(index-1, 0):], RetainsHistory: l.days.GetRetainsHistory(),
 		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
 	}
+	result.Day.IsPaused = l.paused
 	maxLeadMS := l.retention.maxLeadMS
 	return func(history machine.HistoryReader) error {
 		result.CompleteFromMs = history.GetHorizonMS() + maxLeadMS

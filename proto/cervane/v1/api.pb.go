@@ -2472,6 +2472,463 @@ func (x *GetStatementResponse) GetUntilMs() int64 {
 	return 0
 }
 
+type CloseDayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// YYYY-MM-DD: after the latest close, and at most tomorrow in UTC.
+	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	// Before the cut-off, pay the due debts from their debtors' free funds, oldest first.
+	PayDue        bool `protobuf:"varint,2,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseDayRequest) Reset() {
+	*x = CloseDayRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseDayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseDayRequest) ProtoMessage() {}
+
+func (x *CloseDayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseDayRequest.ProtoReflect.Descriptor instead.
+func (*CloseDayRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *CloseDayRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *CloseDayRequest) GetPayDue() bool {
+	if x != nil {
+		return x.PayDue
+	}
+	return false
+}
+
+type SetCloseScheduleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Duplicate     bool                   `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCloseScheduleResponse) Reset() {
+	*x = SetCloseScheduleResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCloseScheduleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCloseScheduleResponse) ProtoMessage() {}
+
+func (x *SetCloseScheduleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCloseScheduleResponse.ProtoReflect.Descriptor instead.
+func (*SetCloseScheduleResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SetCloseScheduleResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+type ListDaysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty starts at the first close.
+	FromDate      string `protobuf:"bytes,1,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDaysRequest) Reset() {
+	*x = ListDaysRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDaysRequest) ProtoMessage() {}
+
+func (x *ListDaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDaysRequest.ProtoReflect.Descriptor instead.
+func (*ListDaysRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ListDaysRequest) GetFromDate() string {
+	if x != nil {
+		return x.FromDate
+	}
+	return ""
+}
+
+func (x *ListDaysRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListDaysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Days  []*BusinessDay         `protobuf:"bytes,1,rep,name=days,proto3" json:"days,omitempty"`
+	// The from_date of the next page, or empty.
+	NextFromDate  string         `protobuf:"bytes,2,opt,name=next_from_date,json=nextFromDate,proto3" json:"next_from_date,omitempty"`
+	Schedule      *CloseSchedule `protobuf:"bytes,3,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDaysResponse) Reset() {
+	*x = ListDaysResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDaysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDaysResponse) ProtoMessage() {}
+
+func (x *ListDaysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDaysResponse.ProtoReflect.Descriptor instead.
+func (*ListDaysResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListDaysResponse) GetDays() []*BusinessDay {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+func (x *ListDaysResponse) GetNextFromDate() string {
+	if x != nil {
+		return x.NextFromDate
+	}
+	return ""
+}
+
+func (x *ListDaysResponse) GetSchedule() *CloseSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+type GetDayStatementRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// Both are included. Either defaults to the other, and both to the latest closed day. A statement is final, so
+	// through_date may not follow that day.
+	FromDate      string          `protobuf:"bytes,2,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
+	ThroughDate   string          `protobuf:"bytes,3,opt,name=through_date,json=throughDate,proto3" json:"through_date,omitempty"`
+	Format        StatementFormat `protobuf:"varint,4,opt,name=format,proto3,enum=cervane.v1.StatementFormat" json:"format,omitempty"`
+	PageToken     string          `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDayStatementRequest) Reset() {
+	*x = GetDayStatementRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDayStatementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDayStatementRequest) ProtoMessage() {}
+
+func (x *GetDayStatementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDayStatementRequest.ProtoReflect.Descriptor instead.
+func (*GetDayStatementRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *GetDayStatementRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+func (x *GetDayStatementRequest) GetFromDate() string {
+	if x != nil {
+		return x.FromDate
+	}
+	return ""
+}
+
+func (x *GetDayStatementRequest) GetThroughDate() string {
+	if x != nil {
+		return x.ThroughDate
+	}
+	return ""
+}
+
+func (x *GetDayStatementRequest) GetFormat() StatementFormat {
+	if x != nil {
+		return x.Format
+	}
+	return StatementFormat_STATEMENT_FORMAT_UNSPECIFIED
+}
+
+func (x *GetDayStatementRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type GetDayStatementResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without a format: in order of date and ledger.
+	Accounts []*AccountStatement `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// With a format: the texts of all pages, joined, are the file.
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDayStatementResponse) Reset() {
+	*x = GetDayStatementResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDayStatementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDayStatementResponse) ProtoMessage() {}
+
+func (x *GetDayStatementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDayStatementResponse.ProtoReflect.Descriptor instead.
+func (*GetDayStatementResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *GetDayStatementResponse) GetAccounts() []*AccountStatement {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *GetDayStatementResponse) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *GetDayStatementResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GetArchiveBlockRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Date   string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	Ledger uint32                 `protobuf:"varint,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// An index into ArchiveIndex.blocks. Absent for the ArchiveIndex itself.
+	Block         *uint32 `protobuf:"varint,3,opt,name=block,proto3,oneof" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetArchiveBlockRequest) Reset() {
+	*x = GetArchiveBlockRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetArchiveBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetArchiveBlockRequest) ProtoMessage() {}
+
+func (x *GetArchiveBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetArchiveBlockRequest.ProtoReflect.Descriptor instead.
+func (*GetArchiveBlockRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *GetArchiveBlockRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *GetArchiveBlockRequest) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *GetArchiveBlockRequest) GetBlock() uint32 {
+	if x != nil && x.Block != nil {
+		return *x.Block
+	}
+	return 0
+}
+
+type GetArchiveBlockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetArchiveBlockResponse) Reset() {
+	*x = GetArchiveBlockResponse{}
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetArchiveBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetArchiveBlockResponse) ProtoMessage() {}
+
+func (x *GetArchiveBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetArchiveBlockResponse.ProtoReflect.Descriptor instead.
+func (*GetArchiveBlockResponse) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *GetArchiveBlockResponse) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 type ListOpenLegsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects every ledger.
@@ -2489,7 +2946,7 @@ type ListOpenLegsRequest struct {
 
 func (x *ListOpenLegsRequest) Reset() {
 	*x = ListOpenLegsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2958,7 @@ func (x *ListOpenLegsRequest) String() string {
 func (*ListOpenLegsRequest) ProtoMessage() {}
 
 func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[31]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2971,7 @@ func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListOpenLegsRequest) GetLedger() uint32 {
@@ -2572,7 +3029,7 @@ type OpenLeg struct {
 
 func (x *OpenLeg) Reset() {
 	*x = OpenLeg{}
-	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +3041,7 @@ func (x *OpenLeg) String() string {
 func (*OpenLeg) ProtoMessage() {}
 
 func (x *OpenLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[32]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +3054,7 @@ func (x *OpenLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
 func (*OpenLeg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OpenLeg) GetTerms() *SwapTerms {
@@ -2649,7 +3106,7 @@ type ListOpenLegsResponse struct {
 
 func (x *ListOpenLegsResponse) Reset() {
 	*x = ListOpenLegsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +3118,7 @@ func (x *ListOpenLegsResponse) String() string {
 func (*ListOpenLegsResponse) ProtoMessage() {}
 
 func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[33]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +3131,7 @@ func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListOpenLegsResponse) GetLegs() []*OpenLeg {
@@ -2719,7 +3176,7 @@ type LockLegRequest struct {
 
 func (x *LockLegRequest) Reset() {
 	*x = LockLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +3188,7 @@ func (x *LockLegRequest) String() string {
 func (*LockLegRequest) ProtoMessage() {}
 
 func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[34]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +3201,7 @@ func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLegRequest.ProtoReflect.Descriptor instead.
 func (*LockLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LockLegRequest) GetLedger() uint32 {
@@ -2796,7 +3253,7 @@ type ClaimLegRequest struct {
 
 func (x *ClaimLegRequest) Reset() {
 	*x = ClaimLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3265,7 @@ func (x *ClaimLegRequest) String() string {
 func (*ClaimLegRequest) ProtoMessage() {}
 
 func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[35]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3278,7 @@ func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimLegRequest.ProtoReflect.Descriptor instead.
 func (*ClaimLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClaimLegRequest) GetLedger() uint32 {
@@ -2861,7 +3318,7 @@ type LegResponse struct {
 
 func (x *LegResponse) Reset() {
 	*x = LegResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3330,7 @@ func (x *LegResponse) String() string {
 func (*LegResponse) ProtoMessage() {}
 
 func (x *LegResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[36]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3343,7 @@ func (x *LegResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegResponse.ProtoReflect.Descriptor instead.
 func (*LegResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LegResponse) GetLegs() []*LegStatus {
@@ -2914,7 +3371,7 @@ type StreamParticipantEventsRequest struct {
 
 func (x *StreamParticipantEventsRequest) Reset() {
 	*x = StreamParticipantEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3383,7 @@ func (x *StreamParticipantEventsRequest) String() string {
 func (*StreamParticipantEventsRequest) ProtoMessage() {}
 
 func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3396,7 @@ func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamParticipantEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamParticipantEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StreamParticipantEventsRequest) GetParticipant() string {
@@ -2990,7 +3447,7 @@ type StreamLedgerEventsRequest struct {
 
 func (x *StreamLedgerEventsRequest) Reset() {
 	*x = StreamLedgerEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3459,7 @@ func (x *StreamLedgerEventsRequest) String() string {
 func (*StreamLedgerEventsRequest) ProtoMessage() {}
 
 func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3472,7 @@ func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamLedgerEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamLedgerEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamLedgerEventsRequest) GetLedger() uint32 {
@@ -3051,7 +3508,7 @@ type StreamCyclesRequest struct {
 
 func (x *StreamCyclesRequest) Reset() {
 	*x = StreamCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3520,7 @@ func (x *StreamCyclesRequest) String() string {
 func (*StreamCyclesRequest) ProtoMessage() {}
 
 func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3533,7 @@ func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamCyclesRequest) GetShard() uint32 {
@@ -3113,7 +3570,7 @@ type StreamCyclesResponse struct {
 
 func (x *StreamCyclesResponse) Reset() {
 	*x = StreamCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3582,7 @@ func (x *StreamCyclesResponse) String() string {
 func (*StreamCyclesResponse) ProtoMessage() {}
 
 func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3595,7 @@ func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesResponse.ProtoReflect.Descriptor instead.
 func (*StreamCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamCyclesResponse) GetCycles() []*Cycle {
@@ -3177,7 +3634,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3646,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3659,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 type Identity struct {
@@ -3220,7 +3677,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3689,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3702,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Identity) GetRole() TokenRole {
@@ -3291,7 +3748,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3760,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3773,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type LedgerDescription struct {
@@ -3332,7 +3789,7 @@ type LedgerDescription struct {
 
 func (x *LedgerDescription) Reset() {
 	*x = LedgerDescription{}
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3801,7 @@ func (x *LedgerDescription) String() string {
 func (*LedgerDescription) ProtoMessage() {}
 
 func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3814,7 @@ func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDescription.ProtoReflect.Descriptor instead.
 func (*LedgerDescription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LedgerDescription) GetLedger() uint32 {
@@ -3405,7 +3862,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3874,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3887,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Network) GetLedgers() []*LedgerDescription {
@@ -3490,7 +3947,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3959,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3972,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 // ReplicaInfo is one member of a group. Only name and address are set if it is not reachable.
@@ -3537,7 +3994,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +4006,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +4019,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaInfo) GetName() string {
@@ -3642,7 +4099,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +4111,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +4124,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LedgerInfo) GetDescription() *LedgerDescription {
@@ -3710,7 +4167,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +4179,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +4192,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ShardInfo) GetShard() uint32 {
@@ -3771,7 +4228,7 @@ type FinderInfo struct {
 
 func (x *FinderInfo) Reset() {
 	*x = FinderInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +4240,7 @@ func (x *FinderInfo) String() string {
 func (*FinderInfo) ProtoMessage() {}
 
 func (x *FinderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +4253,7 @@ func (x *FinderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderInfo.ProtoReflect.Descriptor instead.
 func (*FinderInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *FinderInfo) GetName() string {
@@ -3833,7 +4290,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4302,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4315,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClusterStatus) GetTimeMs() int64 {
@@ -3898,7 +4355,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4367,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4380,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AddMemberRequest) GetParticipant() string {
@@ -3941,7 +4398,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4410,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4423,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 type AddMembersRequest struct {
@@ -3978,7 +4435,7 @@ type AddMembersRequest struct {
 
 func (x *AddMembersRequest) Reset() {
 	*x = AddMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4447,7 @@ func (x *AddMembersRequest) String() string {
 func (*AddMembersRequest) ProtoMessage() {}
 
 func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4460,7 @@ func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
 func (*AddMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddMembersRequest) GetParticipants() []string {
@@ -4023,7 +4480,7 @@ type MemberRejection struct {
 
 func (x *MemberRejection) Reset() {
 	*x = MemberRejection{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4492,7 @@ func (x *MemberRejection) String() string {
 func (*MemberRejection) ProtoMessage() {}
 
 func (x *MemberRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4505,7 @@ func (x *MemberRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
 func (*MemberRejection) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MemberRejection) GetIndex() uint32 {
@@ -4075,7 +4532,7 @@ type AddMembersResponse struct {
 
 func (x *AddMembersResponse) Reset() {
 	*x = AddMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4544,7 @@ func (x *AddMembersResponse) String() string {
 func (*AddMembersResponse) ProtoMessage() {}
 
 func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4557,7 @@ func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
 func (*AddMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddMembersResponse) GetRejections() []*MemberRejection {
@@ -4119,7 +4576,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4588,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4601,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RemoveMemberRequest) GetParticipant() string {
@@ -4162,7 +4619,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4631,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4644,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 type ListMembersRequest struct {
@@ -4202,7 +4659,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4671,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4684,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -4260,7 +4717,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4729,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4742,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Member) GetParticipant() string {
@@ -4306,7 +4763,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4775,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4788,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4376,7 +4833,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4845,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4858,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -4464,7 +4921,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4933,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4946,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -4522,7 +4979,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4991,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +5004,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -4595,7 +5052,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4607,7 +5064,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4620,7 +5077,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PauseLedgerResponse) GetDuplicate() bool {
@@ -4646,7 +5103,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +5115,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +5128,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -4712,7 +5169,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4724,7 +5181,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4737,7 +5194,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -4762,7 +5219,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +5231,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +5244,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 type ListTokensRequest struct {
@@ -4801,7 +5258,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4813,7 +5270,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4826,7 +5283,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -4861,7 +5318,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +5330,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +5343,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -4913,7 +5370,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +5382,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4938,7 +5395,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -4968,7 +5425,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5437,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5450,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -5030,7 +5487,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5499,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5512,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -5094,7 +5551,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5563,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,7 +5576,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -5165,7 +5622,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5177,7 +5634,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5647,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -5198,7 +5655,7 @@ var File_cervane_v1_api_proto protoreflect.FileDescriptor
 const file_cervane_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14cervane/v1/api.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x17cervane/v1/finder.proto\x1a\x17cervane/v1/ledger.proto\x1a\x16cervane/v1/types.proto\"\xa7\x02\n" +
 	"\x15PostObligationRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
@@ -5386,7 +5843,37 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x14GetStatementResponse\x123\n" +
 	"\tstatement\x18\x01 \x01(\v2\x15.cervane.v1.StatementR\tstatement\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xcc\x01\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\">\n" +
+	"\x0fCloseDayRequest\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\x12\x17\n" +
+	"\apay_due\x18\x02 \x01(\bR\x06payDue\"8\n" +
+	"\x18SetCloseScheduleResponse\x12\x1c\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"D\n" +
+	"\x0fListDaysRequest\x12\x1b\n" +
+	"\tfrom_date\x18\x01 \x01(\tR\bfromDate\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9c\x01\n" +
+	"\x10ListDaysResponse\x12+\n" +
+	"\x04days\x18\x01 \x03(\v2\x17.cervane.v1.BusinessDayR\x04days\x12$\n" +
+	"\x0enext_from_date\x18\x02 \x01(\tR\fnextFromDate\x125\n" +
+	"\bschedule\x18\x03 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\"\xce\x01\n" +
+	"\x16GetDayStatementRequest\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12\x1b\n" +
+	"\tfrom_date\x18\x02 \x01(\tR\bfromDate\x12!\n" +
+	"\fthrough_date\x18\x03 \x01(\tR\vthroughDate\x123\n" +
+	"\x06format\x18\x04 \x01(\x0e2\x1b.cervane.v1.StatementFormatR\x06format\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\x8f\x01\n" +
+	"\x17GetDayStatementResponse\x128\n" +
+	"\baccounts\x18\x01 \x03(\v2\x1c.cervane.v1.AccountStatementR\baccounts\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"i\n" +
+	"\x16GetArchiveBlockRequest\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x19\n" +
+	"\x05block\x18\x03 \x01(\rH\x00R\x05block\x88\x01\x01B\b\n" +
+	"\x06_block\"3\n" +
+	"\x17GetArchiveBlockResponse\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xcc\x01\n" +
 	"\x13ListOpenLegsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12!\n" +
@@ -5599,7 +6086,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xfa\x1f\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb3#\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -5633,7 +6120,12 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\fListAccounts\x12\x1f.cervane.v1.ListAccountsRequest\x1a .cervane.v1.ListAccountsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\fWatchAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account0\x01\x12V\n" +
 	"\fGetStatement\x12\x1f.cervane.v1.GetStatementRequest\x1a .cervane.v1.GetStatementResponse\"\x03\x90\x02\x01\x12k\n" +
-	"\x13ListOperatorActions\x12&.cervane.v1.ListOperatorActionsRequest\x1a'.cervane.v1.ListOperatorActionsResponse\"\x03\x90\x02\x01\x12V\n" +
+	"\x13ListOperatorActions\x12&.cervane.v1.ListOperatorActionsRequest\x1a'.cervane.v1.ListOperatorActionsResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\bCloseDay\x12\x1b.cervane.v1.CloseDayRequest\x1a\x17.cervane.v1.BusinessDay\"\x03\x90\x02\x02\x12b\n" +
+	"\x10SetCloseSchedule\x12#.cervane.v1.SetCloseScheduleRequest\x1a$.cervane.v1.SetCloseScheduleResponse\"\x03\x90\x02\x02\x12J\n" +
+	"\bListDays\x12\x1b.cervane.v1.ListDaysRequest\x1a\x1c.cervane.v1.ListDaysResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\x0fGetDayStatement\x12\".cervane.v1.GetDayStatementRequest\x1a#.cervane.v1.GetDayStatementResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\x0fGetArchiveBlock\x12\".cervane.v1.GetArchiveBlockRequest\x1a#.cervane.v1.GetArchiveBlockResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\fListOpenLegs\x12\x1f.cervane.v1.ListOpenLegsRequest\x1a .cervane.v1.ListOpenLegsResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aLockLeg\x12\x1a.cervane.v1.LockLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12E\n" +
 	"\bClaimLeg\x12\x1b.cervane.v1.ClaimLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12e\n" +
@@ -5676,7 +6168,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -5711,73 +6203,86 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ListAccountsResponse)(nil),           // 30: cervane.v1.ListAccountsResponse
 	(*GetStatementRequest)(nil),            // 31: cervane.v1.GetStatementRequest
 	(*GetStatementResponse)(nil),           // 32: cervane.v1.GetStatementResponse
-	(*ListOpenLegsRequest)(nil),            // 33: cervane.v1.ListOpenLegsRequest
-	(*OpenLeg)(nil),                        // 34: cervane.v1.OpenLeg
-	(*ListOpenLegsResponse)(nil),           // 35: cervane.v1.ListOpenLegsResponse
-	(*LockLegRequest)(nil),                 // 36: cervane.v1.LockLegRequest
-	(*ClaimLegRequest)(nil),                // 37: cervane.v1.ClaimLegRequest
-	(*LegResponse)(nil),                    // 38: cervane.v1.LegResponse
-	(*StreamParticipantEventsRequest)(nil), // 39: cervane.v1.StreamParticipantEventsRequest
-	(*StreamLedgerEventsRequest)(nil),      // 40: cervane.v1.StreamLedgerEventsRequest
-	(*StreamCyclesRequest)(nil),            // 41: cervane.v1.StreamCyclesRequest
-	(*StreamCyclesResponse)(nil),           // 42: cervane.v1.StreamCyclesResponse
-	(*GetIdentityRequest)(nil),             // 43: cervane.v1.GetIdentityRequest
-	(*Identity)(nil),                       // 44: cervane.v1.Identity
-	(*GetNetworkRequest)(nil),              // 45: cervane.v1.GetNetworkRequest
-	(*LedgerDescription)(nil),              // 46: cervane.v1.LedgerDescription
-	(*Network)(nil),                        // 47: cervane.v1.Network
-	(*GetClusterStatusRequest)(nil),        // 48: cervane.v1.GetClusterStatusRequest
-	(*ReplicaInfo)(nil),                    // 49: cervane.v1.ReplicaInfo
-	(*LedgerInfo)(nil),                     // 50: cervane.v1.LedgerInfo
-	(*ShardInfo)(nil),                      // 51: cervane.v1.ShardInfo
-	(*FinderInfo)(nil),                     // 52: cervane.v1.FinderInfo
-	(*ClusterStatus)(nil),                  // 53: cervane.v1.ClusterStatus
-	(*AddMemberRequest)(nil),               // 54: cervane.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 55: cervane.v1.AddMemberResponse
-	(*AddMembersRequest)(nil),              // 56: cervane.v1.AddMembersRequest
-	(*MemberRejection)(nil),                // 57: cervane.v1.MemberRejection
-	(*AddMembersResponse)(nil),             // 58: cervane.v1.AddMembersResponse
-	(*RemoveMemberRequest)(nil),            // 59: cervane.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),           // 60: cervane.v1.RemoveMemberResponse
-	(*ListMembersRequest)(nil),             // 61: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 62: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 63: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 64: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 65: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 66: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 67: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 68: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 69: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 70: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 71: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 72: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 73: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 74: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 75: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 76: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 77: cervane.v1.InjectFaultResponse
-	nil,                                    // 78: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 79: cervane.v1.Error
-	(*Obligation)(nil),                     // 80: cervane.v1.Obligation
-	(*Account)(nil),                        // 81: cervane.v1.Account
-	(ObligationState)(0),                   // 82: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 83: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 84: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 85: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 86: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 87: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 88: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 89: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 90: cervane.v1.Statement
-	(*SwapTerms)(nil),                      // 91: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 92: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 93: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 94: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 95: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 96: cervane.v1.FinderStatus
-	(*ListOperatorActionsRequest)(nil),     // 97: cervane.v1.ListOperatorActionsRequest
-	(*ListOperatorActionsResponse)(nil),    // 98: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 99: cervane.v1.LedgerEventBatch
+	(*CloseDayRequest)(nil),                // 33: cervane.v1.CloseDayRequest
+	(*SetCloseScheduleResponse)(nil),       // 34: cervane.v1.SetCloseScheduleResponse
+	(*ListDaysRequest)(nil),                // 35: cervane.v1.ListDaysRequest
+	(*ListDaysResponse)(nil),               // 36: cervane.v1.ListDaysResponse
+	(*GetDayStatementRequest)(nil),         // 37: cervane.v1.GetDayStatementRequest
+	(*GetDayStatementResponse)(nil),        // 38: cervane.v1.GetDayStatementResponse
+	(*GetArchiveBlockRequest)(nil),         // 39: cervane.v1.GetArchiveBlockRequest
+	(*GetArchiveBlockResponse)(nil),        // 40: cervane.v1.GetArchiveBlockResponse
+	(*ListOpenLegsRequest)(nil),            // 41: cervane.v1.ListOpenLegsRequest
+	(*OpenLeg)(nil),                        // 42: cervane.v1.OpenLeg
+	(*ListOpenLegsResponse)(nil),           // 43: cervane.v1.ListOpenLegsResponse
+	(*LockLegRequest)(nil),                 // 44: cervane.v1.LockLegRequest
+	(*ClaimLegRequest)(nil),                // 45: cervane.v1.ClaimLegRequest
+	(*LegResponse)(nil),                    // 46: cervane.v1.LegResponse
+	(*StreamParticipantEventsRequest)(nil), // 47: cervane.v1.StreamParticipantEventsRequest
+	(*StreamLedgerEventsRequest)(nil),      // 48: cervane.v1.StreamLedgerEventsRequest
+	(*StreamCyclesRequest)(nil),            // 49: cervane.v1.StreamCyclesRequest
+	(*StreamCyclesResponse)(nil),           // 50: cervane.v1.StreamCyclesResponse
+	(*GetIdentityRequest)(nil),             // 51: cervane.v1.GetIdentityRequest
+	(*Identity)(nil),                       // 52: cervane.v1.Identity
+	(*GetNetworkRequest)(nil),              // 53: cervane.v1.GetNetworkRequest
+	(*LedgerDescription)(nil),              // 54: cervane.v1.LedgerDescription
+	(*Network)(nil),                        // 55: cervane.v1.Network
+	(*GetClusterStatusRequest)(nil),        // 56: cervane.v1.GetClusterStatusRequest
+	(*ReplicaInfo)(nil),                    // 57: cervane.v1.ReplicaInfo
+	(*LedgerInfo)(nil),                     // 58: cervane.v1.LedgerInfo
+	(*ShardInfo)(nil),                      // 59: cervane.v1.ShardInfo
+	(*FinderInfo)(nil),                     // 60: cervane.v1.FinderInfo
+	(*ClusterStatus)(nil),                  // 61: cervane.v1.ClusterStatus
+	(*AddMemberRequest)(nil),               // 62: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 63: cervane.v1.AddMemberResponse
+	(*AddMembersRequest)(nil),              // 64: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 65: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 66: cervane.v1.AddMembersResponse
+	(*RemoveMemberRequest)(nil),            // 67: cervane.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 68: cervane.v1.RemoveMemberResponse
+	(*ListMembersRequest)(nil),             // 69: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 70: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 71: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 72: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 73: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 74: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 75: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 76: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 77: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 78: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 79: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 80: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 81: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 82: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 83: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 84: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 85: cervane.v1.InjectFaultResponse
+	nil,                                    // 86: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 87: cervane.v1.Error
+	(*Obligation)(nil),                     // 88: cervane.v1.Obligation
+	(*Account)(nil),                        // 89: cervane.v1.Account
+	(ObligationState)(0),                   // 90: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 91: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 92: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 93: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 94: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 95: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 96: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 97: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 98: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 99: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 100: cervane.v1.CloseSchedule
+	(StatementFormat)(0),                   // 101: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 102: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 103: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 104: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 105: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 106: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 107: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 108: cervane.v1.FinderStatus
+	(*ListOperatorActionsRequest)(nil),     // 109: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 110: cervane.v1.SetCloseScheduleRequest
+	(*ListOperatorActionsResponse)(nil),    // 111: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 112: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -5789,157 +6294,171 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	79,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	80,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	81,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	82,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	87,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	88,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	89,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	90,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	83,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	79,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	84,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	91,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	87,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	92,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	85,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	93,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	84,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	82,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	86,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	80,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	87,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	88,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	80,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	89,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	81,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	90,  // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	91,  // 31: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	92,  // 32: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	93,  // 33: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	34,  // 34: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	93,  // 35: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	78,  // 36: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	84,  // 37: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	1,   // 38: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	46,  // 39: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	46,  // 40: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	49,  // 41: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	94,  // 42: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	49,  // 43: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	95,  // 44: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	96,  // 45: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	50,  // 46: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	51,  // 47: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	52,  // 48: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	79,  // 49: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	57,  // 50: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	62,  // 51: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	81,  // 52: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
-	1,   // 53: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	44,  // 54: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	44,  // 55: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	72,  // 56: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
-	2,   // 57: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
-	3,   // 58: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
-	3,   // 59: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
-	4,   // 60: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
-	5,   // 61: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
-	6,   // 62: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
-	7,   // 63: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
-	8,   // 64: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
-	9,   // 65: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
-	9,   // 66: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
-	12,  // 67: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
-	12,  // 68: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	83,  // 69: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
-	14,  // 70: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
-	14,  // 71: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
-	17,  // 72: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
-	18,  // 73: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
-	17,  // 74: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
-	20,  // 75: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
-	21,  // 76: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
-	20,  // 77: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
-	23,  // 78: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
-	25,  // 79: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	20,  // 80: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 81: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 82: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 83: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 84: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	97,  // 85: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 86: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	36,  // 87: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	37,  // 88: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	39,  // 89: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	40,  // 90: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	41,  // 91: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	43,  // 92: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	45,  // 93: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	48,  // 94: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	54,  // 95: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	56,  // 96: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	59,  // 97: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	61,  // 98: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	64,  // 99: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	66,  // 100: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	68,  // 101: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	70,  // 102: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	71,  // 103: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	74,  // 104: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	76,  // 105: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 106: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 107: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 108: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 109: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 110: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 111: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 112: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 113: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 114: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 115: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 116: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 117: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	84,  // 118: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 119: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 120: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	84,  // 121: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 122: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	84,  // 123: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	80,  // 124: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 125: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	80,  // 126: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 127: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 128: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	27,  // 129: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	81,  // 130: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 131: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	81,  // 132: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 133: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	98,  // 134: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	35,  // 135: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	38,  // 136: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	38,  // 137: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	99,  // 138: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	99,  // 139: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	42,  // 140: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	44,  // 141: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	47,  // 142: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	53,  // 143: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	55,  // 144: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	58,  // 145: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	60,  // 146: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	63,  // 147: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	65,  // 148: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	67,  // 149: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	69,  // 150: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	69,  // 151: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	73,  // 152: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	75,  // 153: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	77,  // 154: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	106, // [106:155] is the sub-list for method output_type
-	57,  // [57:106] is the sub-list for method input_type
-	57,  // [57:57] is the sub-list for extension type_name
-	57,  // [57:57] is the sub-list for extension extendee
-	0,   // [0:57] is the sub-list for field type_name
+	92,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	90,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	94,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	88,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	95,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	96,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	88,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	97,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	89,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	98,  // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	99,  // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	100, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	101, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	102, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	103, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	104, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	105, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	42,  // 38: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	105, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	86,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	92,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	1,   // 42: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
+	54,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	54,  // 44: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	57,  // 45: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	106, // 46: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	57,  // 47: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	107, // 48: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	108, // 49: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	58,  // 50: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	59,  // 51: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	60,  // 52: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	87,  // 53: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	65,  // 54: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	70,  // 55: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	89,  // 56: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	1,   // 57: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
+	52,  // 58: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	52,  // 59: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	80,  // 60: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	2,   // 61: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
+	3,   // 62: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
+	3,   // 63: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
+	4,   // 64: cervane.v1.ClearingService.AmendObligation:input_type -> cervane.v1.AmendObligationRequest
+	5,   // 65: cervane.v1.ClearingService.CancelObligation:input_type -> cervane.v1.CancelObligationRequest
+	6,   // 66: cervane.v1.ClearingService.PayObligation:input_type -> cervane.v1.PayObligationRequest
+	7,   // 67: cervane.v1.ClearingService.HoldObligation:input_type -> cervane.v1.HoldObligationRequest
+	8,   // 68: cervane.v1.ClearingService.Transfer:input_type -> cervane.v1.TransferRequest
+	9,   // 69: cervane.v1.ClearingService.Deposit:input_type -> cervane.v1.FundsRequest
+	9,   // 70: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
+	12,  // 71: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
+	12,  // 72: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
+	91,  // 73: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	14,  // 74: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
+	14,  // 75: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
+	17,  // 76: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
+	18,  // 77: cervane.v1.ClearingService.ListCycles:input_type -> cervane.v1.ListCyclesRequest
+	17,  // 78: cervane.v1.ClearingService.WatchCycle:input_type -> cervane.v1.GetCycleRequest
+	20,  // 79: cervane.v1.ClearingService.GetObligation:input_type -> cervane.v1.GetObligationRequest
+	21,  // 80: cervane.v1.ClearingService.ListObligations:input_type -> cervane.v1.ListObligationsRequest
+	20,  // 81: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
+	23,  // 82: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
+	25,  // 83: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
+	20,  // 84: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 85: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 86: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 87: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 88: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	109, // 89: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 90: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	110, // 91: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	35,  // 92: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	37,  // 93: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	39,  // 94: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	41,  // 95: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	44,  // 96: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	45,  // 97: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	47,  // 98: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	48,  // 99: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	49,  // 100: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	51,  // 101: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	53,  // 102: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	56,  // 103: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	62,  // 104: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	64,  // 105: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	67,  // 106: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	69,  // 107: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	72,  // 108: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	74,  // 109: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	76,  // 110: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	78,  // 111: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	79,  // 112: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	82,  // 113: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	84,  // 114: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 115: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 116: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 117: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 118: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 119: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 120: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 121: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 122: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 123: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 124: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 125: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 126: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	92,  // 127: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 128: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 129: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	92,  // 130: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 131: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	92,  // 132: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	88,  // 133: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 134: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	88,  // 135: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 136: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 137: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	27,  // 138: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	89,  // 139: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 140: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	89,  // 141: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 142: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	111, // 143: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	99,  // 144: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 145: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	36,  // 146: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	38,  // 147: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	40,  // 148: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	43,  // 149: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	46,  // 150: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	46,  // 151: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	112, // 152: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	112, // 153: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	50,  // 154: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	52,  // 155: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	55,  // 156: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	61,  // 157: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	63,  // 158: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	66,  // 159: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	68,  // 160: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	71,  // 161: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	73,  // 162: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	75,  // 163: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	77,  // 164: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	77,  // 165: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	81,  // 166: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	83,  // 167: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	85,  // 168: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	115, // [115:169] is the sub-list for method output_type
+	61,  // [61:115] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_api_proto_init() }
@@ -5949,6 +6468,7 @@ func file_cervane_v1_api_proto_init() {
 	}
 	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_coordinator_proto_init()
+	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_finder_proto_init()
 	file_cervane_v1_ledger_proto_init()
@@ -5963,16 +6483,17 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[62].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[64].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[66].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   77,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1113,9 +1113,11 @@ type LedgerDay struct {
 	// The sequence of the last obligation before the cut-off.
 	PostedCount uint64 `protobuf:"varint,8,opt,name=posted_count,json=postedCount,proto3" json:"posted_count,omitempty"`
 	// The gateway that writes the statements. The lease only avoids repeated work.
-	LeaseHolder   string   `protobuf:"bytes,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
-	LeaseUntilMs  int64    `protobuf:"varint,10,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
-	Seal          *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	LeaseHolder  string   `protobuf:"bytes,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseUntilMs int64    `protobuf:"varint,10,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
+	Seal         *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	// True if the cut-off was repeated after a restore. Each paused ledger may still repeat its own.
+	IsReapplied   bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1227,13 @@ func (x *LedgerDay) GetSeal() *DaySeal {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *LedgerDay) GetIsReapplied() bool {
+	if x != nil {
+		return x.IsReapplied
+	}
+	return false
 }
 
 // DaySeal makes one version of a day's statements the final one.
@@ -1415,8 +1424,8 @@ type isDayCommand_Kind interface {
 }
 
 type DayCommand_Advance struct {
-	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms, and
-	// lease_holder. With date 0, it only makes the ledger retain its history.
+	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
+	// lease_holder and is_reapplied. With date 0, it only makes the ledger retain its history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -1790,7 +1799,9 @@ type DayResult struct {
 	Cursors      []uint64  `protobuf:"varint,6,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
 	Content      []byte    `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`
 	// For pay_due.
-	PaidCount     uint32 `protobuf:"varint,8,opt,name=paid_count,json=paidCount,proto3" json:"paid_count,omitempty"`
+	PaidCount uint32 `protobuf:"varint,8,opt,name=paid_count,json=paidCount,proto3" json:"paid_count,omitempty"`
+	// With state.
+	IsPaused      bool `protobuf:"varint,9,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1890,13 @@ func (x *DayResult) GetPaidCount() uint32 {
 		return x.PaidCount
 	}
 	return 0
+}
+
+func (x *DayResult) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
 }
 
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
@@ -2036,7 +2054,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0earchive_cursor\x18\x03 \x01(\x04R\rarchiveCursor\x125\n" +
 	"\bschedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12+\n" +
 	"\x12schedule_set_at_ms\x18\x05 \x01(\x03R\x0fscheduleSetAtMs\x12'\n" +
-	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\"\x8f\x03\n" +
+	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\"\xb2\x03\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2050,7 +2068,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\flease_holder\x18\t \x01(\tR\vleaseHolder\x12$\n" +
 	"\x0elease_until_ms\x18\n" +
 	" \x01(\x03R\fleaseUntilMs\x12'\n" +
-	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\"\xf0\x01\n" +
+	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
+	"\fis_reapplied\x18\f \x01(\bR\visReapplied\"\xf0\x01\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2086,7 +2105,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\x96\x02\n" +
+	"lastCursor\"\xb3\x02\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2096,7 +2115,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\acursors\x18\x06 \x03(\x04R\acursors\x12\x18\n" +
 	"\acontent\x18\a \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +
-	"paid_count\x18\b \x01(\rR\tpaidCount\"\x8a\x01\n" +
+	"paid_count\x18\b \x01(\rR\tpaidCount\x12\x1b\n" +
+	"\tis_paused\x18\t \x01(\bR\bisPaused\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +

@@ -122,6 +122,21 @@ const (
 	// ClearingServiceListOperatorActionsProcedure is the fully-qualified name of the ClearingService's
 	// ListOperatorActions RPC.
 	ClearingServiceListOperatorActionsProcedure = "/cervane.v1.ClearingService/ListOperatorActions"
+	// ClearingServiceCloseDayProcedure is the fully-qualified name of the ClearingService's CloseDay
+	// RPC.
+	ClearingServiceCloseDayProcedure = "/cervane.v1.ClearingService/CloseDay"
+	// ClearingServiceSetCloseScheduleProcedure is the fully-qualified name of the ClearingService's
+	// SetCloseSchedule RPC.
+	ClearingServiceSetCloseScheduleProcedure = "/cervane.v1.ClearingService/SetCloseSchedule"
+	// ClearingServiceListDaysProcedure is the fully-qualified name of the ClearingService's ListDays
+	// RPC.
+	ClearingServiceListDaysProcedure = "/cervane.v1.ClearingService/ListDays"
+	// ClearingServiceGetDayStatementProcedure is the fully-qualified name of the ClearingService's
+	// GetDayStatement RPC.
+	ClearingServiceGetDayStatementProcedure = "/cervane.v1.ClearingService/GetDayStatement"
+	// ClearingServiceGetArchiveBlockProcedure is the fully-qualified name of the ClearingService's
+	// GetArchiveBlock RPC.
+	ClearingServiceGetArchiveBlockProcedure = "/cervane.v1.ClearingService/GetArchiveBlock"
 	// ClearingServiceListOpenLegsProcedure is the fully-qualified name of the ClearingService's
 	// ListOpenLegs RPC.
 	ClearingServiceListOpenLegsProcedure = "/cervane.v1.ClearingService/ListOpenLegs"
@@ -245,6 +260,16 @@ type ClearingServiceClient interface {
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// Lists what operators have done, ledger by ledger and oldest first. A participant gets what concerns it.
 	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
+	// Begins the close of a business date, unless that has been done, and returns its progress. Operators only.
+	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
+	// Sets or removes the time at which each date is closed. Operators only.
+	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
+	// Lists the business days whose close has begun, oldest first, and returns the schedule.
+	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
+	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
+	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
+	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
+	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
 	// Moves a reserved leg into escrow, for a payer without a mandate.
@@ -496,6 +521,41 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		closeDay: connect.NewClient[v1.CloseDayRequest, v1.BusinessDay](
+			httpClient,
+			baseURL+ClearingServiceCloseDayProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("CloseDay")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		setCloseSchedule: connect.NewClient[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse](
+			httpClient,
+			baseURL+ClearingServiceSetCloseScheduleProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("SetCloseSchedule")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listDays: connect.NewClient[v1.ListDaysRequest, v1.ListDaysResponse](
+			httpClient,
+			baseURL+ClearingServiceListDaysProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("ListDays")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getDayStatement: connect.NewClient[v1.GetDayStatementRequest, v1.GetDayStatementResponse](
+			httpClient,
+			baseURL+ClearingServiceGetDayStatementProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetDayStatement")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getArchiveBlock: connect.NewClient[v1.GetArchiveBlockRequest, v1.GetArchiveBlockResponse](
+			httpClient,
+			baseURL+ClearingServiceGetArchiveBlockProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetArchiveBlock")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listOpenLegs: connect.NewClient[v1.ListOpenLegsRequest, v1.ListOpenLegsResponse](
 			httpClient,
 			baseURL+ClearingServiceListOpenLegsProcedure,
@@ -665,6 +725,11 @@ type clearingServiceClient struct {
 	watchAccount            *connect.Client[v1.GetAccountRequest, v1.Account]
 	getStatement            *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOperatorActions     *connect.Client[v1.ListOperatorActionsRequest, v1.ListOperatorActionsResponse]
+	closeDay                *connect.Client[v1.CloseDayRequest, v1.BusinessDay]
+	setCloseSchedule        *connect.Client[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse]
+	listDays                *connect.Client[v1.ListDaysRequest, v1.ListDaysResponse]
+	getDayStatement         *connect.Client[v1.GetDayStatementRequest, v1.GetDayStatementResponse]
+	getArchiveBlock         *connect.Client[v1.GetArchiveBlockRequest, v1.GetArchiveBlockResponse]
 	listOpenLegs            *connect.Client[v1.ListOpenLegsRequest, v1.ListOpenLegsResponse]
 	lockLeg                 *connect.Client[v1.LockLegRequest, v1.LegResponse]
 	claimLeg                *connect.Client[v1.ClaimLegRequest, v1.LegResponse]
@@ -928,6 +993,51 @@ func (c *clearingServiceClient) ListOperatorActions(ctx context.Context, req *v1
 	return nil, err
 }
 
+// CloseDay calls cervane.v1.ClearingService.CloseDay.
+func (c *clearingServiceClient) CloseDay(ctx context.Context, req *v1.CloseDayRequest) (*v1.BusinessDay, error) {
+	response, err := c.closeDay.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetCloseSchedule calls cervane.v1.ClearingService.SetCloseSchedule.
+func (c *clearingServiceClient) SetCloseSchedule(ctx context.Context, req *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error) {
+	response, err := c.setCloseSchedule.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListDays calls cervane.v1.ClearingService.ListDays.
+func (c *clearingServiceClient) ListDays(ctx context.Context, req *v1.ListDaysRequest) (*v1.ListDaysResponse, error) {
+	response, err := c.listDays.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetDayStatement calls cervane.v1.ClearingService.GetDayStatement.
+func (c *clearingServiceClient) GetDayStatement(ctx context.Context, req *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error) {
+	response, err := c.getDayStatement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetArchiveBlock calls cervane.v1.ClearingService.GetArchiveBlock.
+func (c *clearingServiceClient) GetArchiveBlock(ctx context.Context, req *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error) {
+	response, err := c.getArchiveBlock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListOpenLegs calls cervane.v1.ClearingService.ListOpenLegs.
 func (c *clearingServiceClient) ListOpenLegs(ctx context.Context, req *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error) {
 	response, err := c.listOpenLegs.CallUnary(ctx, connect.NewRequest(req))
@@ -1158,6 +1268,16 @@ type ClearingServiceHandler interface {
 	GetStatement(context.Context, *v1.GetStatementRequest) (*v1.GetStatementResponse, error)
 	// Lists what operators have done, ledger by ledger and oldest first. A participant gets what concerns it.
 	ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error)
+	// Begins the close of a business date, unless that has been done, and returns its progress. Operators only.
+	CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error)
+	// Sets or removes the time at which each date is closed. Operators only.
+	SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error)
+	// Lists the business days whose close has begun, oldest first, and returns the schedule.
+	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
+	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
+	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
+	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
+	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
 	ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error)
 	// Moves a reserved leg into escrow, for a payer without a mandate.
@@ -1405,6 +1525,41 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceCloseDayHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceCloseDayProcedure,
+		svc.CloseDay,
+		connect.WithSchema(clearingServiceMethods.ByName("CloseDay")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceSetCloseScheduleHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceSetCloseScheduleProcedure,
+		svc.SetCloseSchedule,
+		connect.WithSchema(clearingServiceMethods.ByName("SetCloseSchedule")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceListDaysHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceListDaysProcedure,
+		svc.ListDays,
+		connect.WithSchema(clearingServiceMethods.ByName("ListDays")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetDayStatementHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetDayStatementProcedure,
+		svc.GetDayStatement,
+		connect.WithSchema(clearingServiceMethods.ByName("GetDayStatement")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetArchiveBlockHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetArchiveBlockProcedure,
+		svc.GetArchiveBlock,
+		connect.WithSchema(clearingServiceMethods.ByName("GetArchiveBlock")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceListOpenLegsHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceListOpenLegsProcedure,
 		svc.ListOpenLegs,
@@ -1600,6 +1755,16 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceGetStatementHandler.ServeHTTP(w, r)
 		case ClearingServiceListOperatorActionsProcedure:
 			clearingServiceListOperatorActionsHandler.ServeHTTP(w, r)
+		case ClearingServiceCloseDayProcedure:
+			clearingServiceCloseDayHandler.ServeHTTP(w, r)
+		case ClearingServiceSetCloseScheduleProcedure:
+			clearingServiceSetCloseScheduleHandler.ServeHTTP(w, r)
+		case ClearingServiceListDaysProcedure:
+			clearingServiceListDaysHandler.ServeHTTP(w, r)
+		case ClearingServiceGetDayStatementProcedure:
+			clearingServiceGetDayStatementHandler.ServeHTTP(w, r)
+		case ClearingServiceGetArchiveBlockProcedure:
+			clearingServiceGetArchiveBlockHandler.ServeHTTP(w, r)
 		case ClearingServiceListOpenLegsProcedure:
 			clearingServiceListOpenLegsHandler.ServeHTTP(w, r)
 		case ClearingServiceLockLegProcedure:
@@ -1763,6 +1928,26 @@ func (UnimplementedClearingServiceHandler) GetStatement(context.Context, *v1.Get
 
 func (UnimplementedClearingServiceHandler) ListOperatorActions(context.Context, *v1.ListOperatorActionsRequest) (*v1.ListOperatorActionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListOperatorActions is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) CloseDay(context.Context, *v1.CloseDayRequest) (*v1.BusinessDay, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.CloseDay is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) SetCloseSchedule(context.Context, *v1.SetCloseScheduleRequest) (*v1.SetCloseScheduleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.SetCloseSchedule is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListDays is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetDayStatement is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetArchiveBlock is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ListOpenLegs(context.Context, *v1.ListOpenLegsRequest) (*v1.ListOpenLegsResponse, error) {

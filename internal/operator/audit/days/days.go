@@ -1,4 +1,5 @@
-package audit
+// Package days checks the statements of closed days. It shares only their encoding with the code that builds them.
+package days
 
 import (
 	"bytes"
@@ -7,18 +8,11 @@ import (
 	"fmt"
 	"hash/maphash"
 
+	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
-
-// DayReport counts what VerifyDays has checked.
-type DayReport struct {
-	DayCount     int    `json:"day_count"`
-	AccountCount uint64 `json:"account_count"`
-	EntryCount   uint64 `json:"entry_count"`
-	CycleCount   uint64 `json:"cycle_count"`
-}
 
 // closedLedger is what the next day of a ledger must continue.
 type closedLedger struct {
@@ -33,7 +27,7 @@ type dayVerifier struct {
 	previous map[uint32]*closedLedger
 	// cycleSums is keyed by the hash of a cycle ID. A sum is 0 if each participant has received what it has paid.
 	cycleSums map[uint64]uint64
-	report    DayReport
+	report    audit.DayReport
 }
 
 // ledgerDay accumulates one ledger's day.
@@ -54,7 +48,7 @@ type ledgerDay struct {
 //   - An account opens with its previous closing balance, and its entries lead to its closing balance.
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
-func VerifyDays(ctx context.Context, source archive.Source, dates []string) (DayReport, error) {
+func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
 	v := &dayVerifier{source: source, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
 	for _, date := range dates {
 		if err := v.verifyDay(ctx, date); err != nil {

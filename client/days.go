@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const closePollInterval = 200 * time.Millisecond
+
+// CloseDayAndWait begins the close of a day, unless that has been done, and returns once its statements are final.
+// The close continues if ctx ends.
+func (c *Client) CloseDayAndWait(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
+	for {
+		day, err := c.CloseDay(ctx, request)
+		if err != nil || day.Phase == pb.DayClosed {
+			return day, err
+		}
+		if !wait.SleepUnlessDone(ctx, closePollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// IterateDays yields the business days from fromDate on, which may be empty. An error is the last element.
+func (c *Client) IterateDays(ctx context.Context, fromDate string) iter.Seq2[*pb.BusinessDay, error] {
+	return func(yield func(*pb.BusinessDay, error) bool) {
+		for request := (&pb.ListDaysRequest{FromDate: fromDate, Limit: MaxBatchItems}); ; {
+			page, err := c.ListDays(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, day := range page.Days {
+				if !yield(day, nil) {
+					return
+				}
+			}
+			if request.FromDate = page.NextFromDate; request.FromDate == "" {
+				return
+			}
+		}
+	}
+}
+
+// IterateDayStatement yields the parts of every page of a request without a format. An error is the last element.
+func (c *Client) IterateDayStatement(
+	ctx context.Context, request *pb.GetDayStatementRequest,
+) iter.Seq2[*pb.AccountStatement, error] {
+	return iterateList(ctx, request, c.GetDayStatement, (*pb.GetDayStatementResponse).GetAccounts)
+}
+
+// WriteDayStatement writes the file of a request that has a format. After an error, the file is incomplete.
+func (c *Client) WriteDayStatement(ctx context.Context, request *pb.GetDayStatementRequest, writer io.Writer) error {
+	if request.Format == pb.StatementFormat_STATEMENT_FORMAT_UNSPECIFIED {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "format is unspecified, expected CSV or CAMT053")
+	}
+	getText := func(page *pb.GetDayStatementResponse) []*string { return []*string{&page.Text} }
+	for text, err := range iterateList(ctx, request, c.GetDayStatement, getText) {
+		if err == nil {
+			_, err = io.WriteString(writer, *text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadArchive returns the stored bytes of one block of a ledger's closed day, or of its index if blockNumber is -1.
+func (c *Client) ReadArchive(ctx context.Context, date string, ledger uint32, blockNumber int) ([]byte, error) {
+	request := &pb.GetArchiveBlockRequest{Date: date, Ledger: ledger}
+	if blockNumber >= 0 {
+		request.Block = new(uint32(blockNumber))
+	}
+	response, err := c.GetArchiveBlock(ctx, request)
+	return response.GetContent(), err
+}

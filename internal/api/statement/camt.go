@@ -1,0 +1,136 @@
+package statement
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/xml"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cervane/cervane/internal/base/money"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The limits of the schema's types.
+const (
+	maxAccountIDLength = 34
+	maxReferenceLength = 35
+	maxFractionDigits  = 5
+	maxTotalDigits     = 18
+	// noCurrency is the ISO 4217 code that stands in for a ledger's own. The account's name has that.
+	noCurrency = "XXX"
+)
+
+var currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
+
+// camtRenderer writes one Stmt for each account and day. Unpaid debts are no bookings, and are left out.
+type camtRenderer struct{}
+
+// camtPart renders one part. Its methods keep the first error.
+type camtPart struct {
+	*pb.AccountStatement
+	output       *bytes.Buffer
+	currencyCode string
+	err          *pb.Error
+}
+
+func escapeText(text string) string {
+	var escaped strings.Builder
+	_ = xml.EscapeText(&escaped, []byte(text)) // A strings.Builder does not fail.
+	return escaped.String()
+}
+
+// AppendHeader derives the ID and the time from the content, so that every download of a file is the same.
+func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, lastDate string) []byte {
+	digest := sha256.Sum256(fmt.Append(nil, first.Participant, first.Date, lastDate, first.CutOffAtMs))
+	return fmt.Appendf(buffer, xml.Header+
+		`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>`+"\n"+
+		"<GrpHdr><MsgId>%s-%x</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", lastDate, digest[:12], formatTime(first.CutOffAtMs))
+}
+
+func (camtRenderer) AppendFooter(buffer []byte) []byte {
+	return append(buffer, "</BkToCstmrStmt></Document>\n"...)
+}
+
+func (camtRenderer) AppendPart(buffer []byte, account *pb.AccountStatement) ([]byte, *pb.Error) {
+	part := &camtPart{AccountStatement: account, output: bytes.NewBuffer(buffer), currencyCode: account.Currency}
+	if !currencyPattern.MatchString(account.Currency) {
+		part.currencyCode = noCurrency
+	}
+	if account.PartIndex == 0 {
+		part.writeAccount()
+		part.writeBalance("OPBD", account.OpeningBalance)
+		part.writeBalance("CLBD", account.ClosingBalance)
+	}
+	for index, entry := range account.Entries {
+		part.writeEntry(index, entry)
+	}
+	if !account.HasNextPart {
+		part.output.WriteString("</Stmt>\n")
+	}
+	return part.output.Bytes(), part.err
+}
+
+func (p *camtPart) writeAccount() {
+	id := fmt.Sprintf("%d/%s", p.Ledger, p.Participant)
+	if utf8.RuneCountInString(id) > maxAccountIDLength {
+		digest := sha256.Sum256([]byte(p.Participant))
+		id = fmt.Sprintf("%d-%x", p.Ledger, digest[:15])
+	}
+	fmt.Fprintf(p.output, "<Stmt><Id>%s-%d</Id><CreDtTm>%s</CreDtTm>\n"+
+		"<Acct><Id><Othr><Id>%s</Id></Othr></Id><Ccy>%s</Ccy><Nm>Ledger %d %s</Nm><Ownr><Nm>%s</Nm></Ownr></Acct>\n",
+		p.Date, p.Ledger, formatTime(p.CutOffAtMs),
+		escapeText(id), p.currencyCode, p.Ledger, escapeText(p.Currency), escapeText(p.Participant))
+}
+
+func (p *camtPart) writeBalance(code string, balance int64) {
+	fmt.Fprintf(p.output, "<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp>%s<Dt><Dt>%s</Dt></Dt></Bal>\n",
+		code, p.formatAmount(balance), p.Date)
+}
+
+func (p *camtPart) writeEntry(index int, entry *pb.StatementEntry) {
+	amount := p.formatAmount(entry.BalanceChange)
+	fmt.Fprintf(p.output, "<Ntry>%s<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>%s</DtTm></BookgDt><ValDt><Dt>%s</Dt></ValDt>"+
+		"<AcctSvcrRef>%s-%d-%d-%d</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
+		amount, formatTime(entry.TimeMs), p.Date, p.Date, p.Ledger, p.PartIndex, index, formatKind(entry.Kind))
+	if id := cmp.Or(entry.ObligationId, entry.RequestId); utf8.RuneCountInString(id) <= maxReferenceLength {
+		fmt.Fprintf(p.output, "<Refs><EndToEndId>%s</EndToEndId></Refs>", escapeText(id))
+	}
+	role := "Dbtr"
+	if entry.BalanceChange < 0 {
+		role = "Cdtr"
+	}
+	fmt.Fprintf(p.output, "%s<RltdPties><%s><Pty><Nm>%s</Nm></Pty></%[2]s></RltdPties>",
+		amount, role, escapeText(entry.Counterparty))
+	if entry.ObligationId != "" {
+		fmt.Fprintf(p.output, "<RmtInf><Ustrd>%s</Ustrd></RmtInf>", escapeText(entry.ObligationId))
+	}
+	source := "cycle_id=" + entry.CycleId
+	if entry.CycleId == "" {
+		source = "request_id=" + escapeText(entry.RequestId)
+	}
+	fmt.Fprintf(p.output, "</TxDtls></NtryDtls><AddtlNtryInf>%s</AddtlNtryInf></Ntry>\n", source)
+}
+
+// formatAmount returns the elements Amt and CdtDbtInd. It never rounds.
+func (p *camtPart) formatAmount(minorUnits int64) string {
+	indicator := "CRDT"
+	if minorUnits < 0 {
+		indicator, minorUnits = "DBIT", -minorUnits
+	}
+	text := money.Format(minorUnits, int(p.DecimalPlaces))
+	whole, fraction, _ := strings.Cut(text, ".")
+	significant := strings.TrimRight(fraction, "0")
+	if p.err == nil && (len(significant) > maxFractionDigits || len(whole)+len(significant) > maxTotalDigits) {
+		p.err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+			"amount=%s on ledger=%d and date=%s exceeds the %d digits or %d decimals of camt.053; use the CSV format",
+			text, p.Ledger, p.Date, maxTotalDigits, maxFractionDigits)
+	}
+	if len(fraction) > maxFractionDigits || len(whole)+len(fraction) > maxTotalDigits {
+		text = strings.TrimSuffix(whole+"."+significant, ".")
+	}
+	return fmt.Sprintf(`<Amt Ccy="%s">%s</Amt><CdtDbtInd>%s</CdtDbtInd>`, p.currencyCode, text, indicator)
+}

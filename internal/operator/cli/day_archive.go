@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cervane/cervane/internal/api/statement"
+	"github.com/cervane/cervane/internal/operator/audit"
+	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/operator/dayexport"
+	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+var statementFormats = map[string]pb.StatementFormat{
+	"csv": pb.StatementFormat_STATEMENT_FORMAT_CSV, "camt053": pb.StatementFormat_STATEMENT_FORMAT_CAMT053,
+}
+
+// archiveFlags select the closed days of a cluster or of an export.
+type archiveFlags struct {
+	connection *connectionFlags
+	directory  dayexport.Directory
+}
+
+func addArchiveFlags(command *cobra.Command) *archiveFlags {
+	flags := &archiveFlags{connection: addConnectionFlags(command)}
+	command.Flags().StringVar(&flags.directory.Path, "archive", "", "read this `directory` of \"day export\", and no cluster")
+	return flags
+}
+
+// withArchive turns run into a cobra RunE function. run gets the closed dates in order.
+func (f *archiveFlags) withArchive(
+	run func(arguments []string, source archive.Source, dates []string) error,
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if f.directory.Path == "" {
+			return f.connection.withSession(func(s *session) error {
+				dates, err := listClosedDates(s, "")
+				if err != nil {
+					return err
+				}
+				return run(arguments, s.api.ReadArchive, dates)
+			})(command, arguments)
+		}
+		dates, err := f.directory.ListDates()
+		if err != nil {
+			return err
+		}
+		if len(dates) == 0 {
+			return fmt.Errorf("--archive %q has no subdirectory named YYYY-MM-DD", f.directory.Path)
+		}
+		return run(arguments, f.directory.ReadContent, dates)
+	}
+}
+
+func listClosedDates(s *session, fromDate string) (dates []string, err error) {
+	for day, err := range s.api.IterateDays(s.ctx, fromDate) {
+		if err != nil || day.Phase != pb.DayClosed {
+			return dates, err
+		}
+		dates = append(dates, day.Date)
+	}
+	return dates, nil
+}
+
+// selectDates is archive.SelectDates for a user's text.
+func selectDates(closedDates []string, fromDate, throughDate string) ([]string, error) {
+	_, fromError := swap.ParseDate("date", fromDate)
+	_, throughError := swap.ParseDate("date", throughDate)
+	first, end, err := archive.SelectDates(closedDates, fromDate, throughDate)
+	if err = cmp.Or(fromError, throughError, err); err != nil {
+		return nil, err
+	}
+	return closedDates[first:end], nil
+}
+
+func newDayStatementCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "statement [PARTICIPANT]",
+		Short: "Print a member's final statement across its ledgers, as CSV or camt.053",
+		Example: `  cervane day statement alice --date 2027-01-29 --format camt053 > alice.xml
+  cervane day statement alice --date 2027-01-01 --through 2027-01-29 --archive archive > january.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags, request, formatName := addArchiveFlags(command), &pb.GetDayStatementRequest{}, ""
+	command.Flags().StringVar(&request.FromDate, "date", "", "the first `date` (default: the latest closed day)")
+	command.Flags().StringVar(&request.ThroughDate, "through", "", "the last `date` (default: --date)")
+	command.Flags().StringVar(&formatName, "format", "csv", "csv or camt053")
+	readCluster := flags.connection.withSession(func(s *session) error {
+		return s.api.WriteDayStatement(s.ctx, request, command.OutOrStdout())
+	})
+	readExport := flags.withArchive(func(_ []string, source archive.Source, dates []string) error {
+		return writeExportedStatement(command, request, source, dates)
+	})
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		request.Format, request.Participant = statementFormats[formatName], cmp.Or(arguments...)
+		switch {
+		case request.Format == 0 || isJSONRequested(command):
+			return fmt.Errorf("--format %q: expected csv or camt053, and no --json", formatName)
+		case flags.directory.Path == "":
+			return readCluster(command, arguments)
+		case request.Participant == "":
+			return errors.New("--archive needs a PARTICIPANT")
+		}
+		return readExport(command, arguments)
+	}
+	return command
+}
+
+func writeExportedStatement(
+	command *cobra.Command, request *pb.GetDayStatementRequest, source archive.Source, closedDates []string,
+) error {
+	dates, err := selectDates(closedDates, request.FromDate, request.ThroughDate)
+	if err != nil {
+		return err
+	}
+	// An export may lack days, which would leave a gap in the statement.
+	for index, date := range dates {
+		day, err := source.ReadIndex(command.Context(), date, 1)
+		if err != nil {
+			return err
+		}
+		if previous := day.PreviousDate; previous != "" && previous >= cmp.Or(request.FromDate, dates[0]) &&
+			!slices.Contains(dates[:index], previous) {
+			return fmt.Errorf("the archive lacks the closed day %s", previous)
+		}
+	}
+	parts, lastDate := source.IterateStatements(command.Context(), dates, request.Participant), dates[len(dates)-1]
+	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, lastDate)
+	if err == nil && partCount == 0 {
+		return statement.NewNoAccountError(request.Participant, dates[0], lastDate)
+	}
+	return err
+}
+
+func newDayUnpaidCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "unpaid [DATE]", Short: "Print, as CSV, every debt that was due at a close and stayed unpaid",
+		Args: cobra.MaximumNArgs(1),
+	}
+	command.RunE = addArchiveFlags(command).withArchive(func(arguments []string, source archive.Source, dates []string) error {
+		dates, err := selectDates(dates, cmp.Or(arguments...), "")
+		if err != nil {
+			return err
+		}
+		writer := dayfile.NewWriter(command.OutOrStdout(),
+			"date", "ledger", "currency", "debtor", "id", "creditor", "amount", "held", "reference")
+		for part, err := range source.IterateStatements(command.Context(), dates, "") {
+			if err != nil {
+				return err
+			}
+			for _, debt := range part.Unpaid {
+				if debt.Debtor == part.Participant {
+					writer.AddText(part.Date).AddInteger(int64(part.Ledger)).AddText(part.Currency).AddText(debt.Debtor).
+						AddText(debt.ObligationId).AddText(debt.Creditor).AddAmount(debt.Amount, int(part.DecimalPlaces)).
+						AddText(fmt.Sprint(debt.IsHeld)).AddText(debt.Reference).EndRow()
+				}
+			}
+		}
+		return writer.Flush()
+	})
+	return command
+}
+
+func newDayExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export DIRECTORY", Short: "Copy the closed days that a directory lacks into it, and verify them",
+		Args: cobra.ExactArgs(1),
+	}
+	var fromDate string
+	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
+	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
+		dates, err := listClosedDates(s, fromDate)
+		if err != nil {
+			return err
+		}
+		directory, exported := &dayexport.Directory{Path: s.getArgument(0)}, []string{}
+		for _, date := range dates {
+			isNew, err := directory.ExportDay(s.ctx, s.api.ReadArchive, date)
+			if err == nil && isNew {
+				exported = append(exported, date)
+				_, err = days.VerifyDays(s.ctx, directory.ReadContent, []string{date})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return printResult(command, map[string][]string{"exported_dates": exported}, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Exported %d of %d closed days to %s.\n", len(exported), len(dates), directory.Path)
+		})
+	})
+	return command
+}
+
+func newDayVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the closed days' digests and balances, and that each cycle is whole in one day",
+		Args:  cobra.NoArgs,
+	}
+	var fromDate string
+	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
+	command.RunE = addArchiveFlags(command).withArchive(func(_ []string, source archive.Source, dates []string) error {
+		dates, err := selectDates(dates, cmp.Or(fromDate, cmp.Or(dates...)), slices.Max(append(dates, "")))
+		if err != nil {
+			return err
+		}
+		report, err := days.VerifyDays(command.Context(), source, dates)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(writer io.Writer) { writeDayReport(writer, report) })
+	})
+	return command
+}
+
+func writeDayReport(writer io.Writer, report audit.DayReport) {
+	fmt.Fprintf(writer, "Verified %d closed days: %d account statements, %d entries, %d whole cycles.\n",
+		report.DayCount, report.AccountCount, report.EntryCount, report.CycleCount)
+}
+
+// verifyRecentDays checks the days that were closed during the period of report, and the day that they
+// continue. It returns nil if there is none, or if the report lacks a ledger, which the archive needs too.
+func verifyRecentDays(s *session, report *audit.Report) (*audit.DayReport, error) {
+	if len(report.UnreadLedgers) > 0 {
+		return nil, nil
+	}
+	var dates []string
+	for day, err := range s.api.IterateDays(s.ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		if day.Phase != pb.DayClosed {
+			break
+		}
+		if day.Ledgers[0].CutOffAtMs < report.SinceMS {
+			dates = dates[:0]
+		}
+		dates = append(dates, day.Date)
+	}
+	if len(dates) == 0 {
+		return nil, nil
+	}
+	dayReport, err := days.VerifyDays(s.ctx, s.api.ReadArchive, dates)
+	return &dayReport, err
+}

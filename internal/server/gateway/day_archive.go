@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// maxCachedIndexes holds two months of 14 ledgers, in about 100 MB at 3 million obligations a day.
+const maxCachedIndexes = 1024
+
+type indexKey struct {
+	date   string
+	ledger uint32
+}
+
+// dayArchive reads the ledgers' archives. It caches only what is closed, which never changes.
+type dayArchive struct {
+	environment closing.Environment
+
+	mutex sync.Mutex
+	// closedDays is in date order, and calendar has their seals.
+	closedDays []*pb.BusinessDay
+	calendar   *closing.Calendar
+	indexes    map[indexKey]*archive.Index
+}
+
+// listClosedDays returns the closed days, which are current unless they reach lastDate. That may be empty.
+func (a *dayArchive) listClosedDays(ctx context.Context, lastDate string) ([]*pb.BusinessDay, *closing.Calendar, *pb.Error) {
+	a.mutex.Lock()
+	days, calendar := a.closedDays, a.calendar
+	a.mutex.Unlock()
+	if lastDate != "" && len(days) > 0 && days[len(days)-1].Date >= lastDate {
+		return days, calendar, nil
+	}
+	calendar, err := closing.ReadCalendar(ctx, a.environment, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	days = calendar.ListDays()
+	if index := slices.IndexFunc(days, func(day *pb.BusinessDay) bool { return day.Phase != pb.DayClosed }); index >= 0 {
+		days = days[:index]
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.closedDays, a.calendar = days, calendar
+	return days, calendar, nil
+}
+
+// readContent is an archive.Source.
+func (a *dayArchive) readContent(ctx context.Context, date string, ledger uint32, blockNumber int) ([]byte, error) {
+	location, err := a.findLocation(ctx, date, ledger, blockNumber)
+	if err != nil {
+		return nil, err
+	}
+	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: location}}}
+	result, err := a.environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: query})
+	if err != nil {
+		return nil, err
+	}
+	return result.Day.GetContent(), nil
+}
+
+func (a *dayArchive) findLocation(
+	ctx context.Context, dateText string, ledger uint32, blockNumber int,
+) (*pb.ArchiveLocation, *pb.Error) {
+	if blockNumber != archive.IndexNumber {
+		index, err := a.getIndex(ctx, dateText, ledger)
+		if err != nil {
+			return nil, err
+		}
+		if blockNumber >= len(index.Blocks) {
+			return nil, pb.NewError(codeNotFound, "block=%d, expected less than %d", blockNumber, len(index.Blocks))
+		}
+		return index.Blocks[blockNumber].Location, nil
+	}
+	date, err := parseRequiredDate("date", dateText)
+	if err != nil {
+		return nil, err
+	}
+	days, calendar, err := a.listClosedDays(ctx, dateText)
+	if err != nil {
+		return nil, err
+	}
+	position := slices.IndexFunc(days, func(day *pb.BusinessDay) bool { return day.Date == dateText })
+	if position < 0 {
+		return nil, pb.NewError(codeNotFound, "date=%s is not a closed day", dateText)
+	}
+	if err := swap.ValidateLedger(ledger, len(days[position].Ledgers)); err != nil {
+		return nil, err
+	}
+	return calendar.States[ledger-1].FindDay(date).Seal.Index, nil
+}
+
+func (a *dayArchive) getIndex(ctx context.Context, date string, ledger uint32) (*archive.Index, *pb.Error) {
+	key := indexKey{date, ledger}
+	a.mutex.Lock()
+	index := a.indexes[key]
+	a.mutex.Unlock()
+	if index != nil {
+		return index, nil
+	}
+	index, err := archive.Source(a.readContent).ReadIndex(ctx, date, ledger)
+	if err != nil {
+		return nil, convertArchiveError(err)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.indexes == nil || len(a.indexes) >= maxCachedIndexes {
+		a.indexes = map[indexKey]*archive.Index{}
+	}
+	a.indexes[key] = index
+	return index, nil
+}
+
+func convertArchiveError(err error) *pb.Error {
+	if rejection, isRejection := errors.AsType[*pb.Error](err); isRejection || err == nil {
+		return rejection
+	}
+	return pb.NewError(codeInternal, "read the archive: %v", err)
+}
+
+// GetArchiveBlock implements ClearingService.
+func (g *Gateway) GetArchiveBlock(
+	ctx context.Context, request *pb.GetArchiveBlockRequest,
+) (*pb.GetArchiveBlockResponse, error) {
+	blockNumber := archive.IndexNumber
+	if request.Block != nil {
+		blockNumber = int(*request.Block)
+	}
+	content, err := g.archive.readContent(ctx, request.Date, request.Ledger, blockNumber)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetArchiveBlockResponse{Content: content}, nil
+}

@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// idleCloseInterval bounds the delay of a scheduled cut-off, and of the takeover of another gateway's close.
+	idleCloseInterval = time.Second
+	// activeCloseInterval separates the steps of a close.
+	activeCloseInterval = 100 * time.Millisecond
+	// closeCallTimeout covers the read of a ledger's open obligations on a loaded machine.
+	closeCallTimeout = 60 * time.Second
+	// maxListedDays keeps a page of days with 64 ledgers each below pb.MaxPageBytes.
+	maxListedDays = 366
+)
+
+// closingEnvironment implements closing.Environment.
+type closingEnvironment struct {
+	gateway *Gateway
+}
+
+func (e closingEnvironment) ListLedgers() (ledgers []*pb.LedgerDescription) {
+	for _, ledger := range e.gateway.listLedgers() {
+		ledgers = append(ledgers, e.gateway.describeLedger(ledger))
+	}
+	return ledgers
+}
+
+func (e closingEnvironment) GetShardCount() int { return len(e.gateway.shards) }
+
+func (closingEnvironment) RunConcurrently(taskCount, limit int, run func(index int)) {
+	outcomeEnvironment{}.RunConcurrently(taskCount, limit, run)
+}
+
+func (e closingEnvironment) QueryLedger(
+	ctx context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
+	ledger, err := e.gateway.getLedger(number)
+	if err != nil {
+		return nil, err
+	}
+	if query.GetOpenState() == nil {
+		return ledger.executeQuery(ctx, query)
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeCallTimeout)
+	defer cancel()
+	result := &pb.LedgerQueryResult{}
+	reply, queryError := ledger.client.QueryLinearizable(ctx, pb.Encode(query))
+	return result, getFirstError(ledger.decodeReply(reply, queryError, result), result.Error)
+}
+
+func (e closingEnvironment) ExecuteOnLedger(
+	ctx context.Context, number uint32, command *pb.LedgerCommand,
+) (*pb.LedgerResult, *pb.Error) {
+	ledger, err := e.gateway.getLedger(number)
+	if err != nil {
+		return nil, err
+	}
+	result := ledger.executeCommand(ctx, command)
+	return result, result.Error
+}
+
+func (e closingEnvironment) QueryShard(
+	ctx context.Context, shard int, query *pb.CoordinatorQuery,
+) (*pb.CoordinatorQueryResult, *pb.Error) {
+	return e.gateway.shards[shard-1].executeQuery(ctx, query)
+}
+
+func (e closingEnvironment) ExecuteOnShard(ctx context.Context, number int, request *pb.CoordinatorRequest) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	shard, response := e.gateway.shards[number-1], &pb.CoordinatorResponse{}
+	reply, err := shard.client.Execute(ctx, pb.Encode(request), replica.PriorityHigh)
+	return getFirstError(shard.decodeReply(reply, err, response), response.Error)
+}
+
+// advanceClosesPeriodically returns when ctx ends.
+func (g *Gateway) advanceClosesPeriodically(ctx context.Context) {
+	closer := closing.NewCloser(closingEnvironment{g}, g.config.Name)
+	for ctx.Err() == nil {
+		isInProgress, err := closer.AdvanceCloses(ctx)
+		g.metrics.closedDate.Set(float64(int64(closer.GetClosedDate()) * swap.DayMS / 1000))
+		interval := idleCloseInterval
+		if isInProgress && err == nil {
+			interval = activeCloseInterval
+		} else if isInProgress {
+			g.config.Logger.Warn("the close of a day is delayed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-g.closeRequests:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// CloseDay implements ClearingService.
+func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
+	date, err := parseRequiredDate("date", request.Date)
+	if err == nil {
+		err = closing.BeginClose(ctx, closingEnvironment{g}, date, request.PayDue)
+	}
+	if err != nil {
+		return nil, err
+	}
+	wait.NotifyWaiter(g.closeRequests)
+	calendar, err := closing.ReadCalendar(ctx, closingEnvironment{g}, date)
+	if err != nil {
+		return nil, err
+	}
+	day := calendar.ListDays()[0]
+	if day.Phase == pb.DayBegun {
+		g.logAction(ctx, "close of day begun", "request", request.String())
+	}
+	return day, nil
+}
+
+func parseRequiredDate(field, text string) (uint32, *pb.Error) {
+	if text == "" {
+		return 0, pb.NewError(codeInvalidArgument, "%s is empty, expected a date as YYYY-MM-DD", field)
+	}
+	return swap.ParseDate(field, text)
+}
+
+// ListDays implements ClearingService.
+func (g *Gateway) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*pb.ListDaysResponse, error) {
+	fromDate, err := swap.ParseDate("from_date", request.FromDate)
+	if err != nil {
+		return nil, err
+	}
+	calendar, err := closing.ReadCalendar(ctx, closingEnvironment{g}, fromDate)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListDaysResponse{Days: calendar.ListDays(), Schedule: calendar.States[0].GetSchedule()}
+	if pageSize := min(pb.GetPageSize(request.Limit), maxListedDays); len(response.Days) > pageSize {
+		response.Days, response.NextFromDate = response.Days[:pageSize], response.Days[pageSize].Date
+	}
+	if !getCaller(ctx).seesEverything() {
+		for _, day := range response.Days {
+			for _, ledger := range day.Ledgers {
+				ledger.Totals, ledger.IndexSha256 = nil, ""
+			}
+		}
+	}
+	return response, nil
+}
+
+// SetCloseSchedule implements ClearingService.
+func (g *Gateway) SetCloseSchedule(
+	ctx context.Context, request *pb.SetCloseScheduleRequest,
+) (*pb.SetCloseScheduleResponse, error) {
+	err := getFirstError(swap.ValidateID("request_id", request.RequestId), closing.ValidateSchedule(request.Schedule))
+	if err != nil {
+		return nil, err
+	}
+	command := pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_SetSchedule{SetSchedule: request}})
+	result := g.ledgers[0].executeCommand(ctx, command)
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	g.logAction(ctx, "close schedule changed", "request", request.String())
+	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate}, nil
+}
