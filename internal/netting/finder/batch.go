@@ -1,7 +1,6 @@
 package finder
 
 import (
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
 
@@ -11,9 +10,6 @@ const (
 	batchShare = 8
 	// A plan of up to maxQuickDebtCount debts takes milliseconds.
 	maxQuickDebtCount = 2_000
-	// sweepWorkRatio starts a sweep once the deferred searches since the last job have
-	// cost this many times the number of debts, which is more than a sweep costs.
-	sweepWorkRatio = 1_000
 	// maxPlanWaitMS is the time for which a small plan has the graph to itself.
 	// Searching pair by pair spoils the plan a little, but new debts must not wait for it.
 	maxPlanWaitMS = 500
@@ -34,16 +30,15 @@ type batchState struct {
 	// backlogCount counts the debts that have entered the graph without a search, the last at backlogAtMS.
 	backlogCount int
 	backlogAtMS  int64
-	// needsSweep is true if a cycle may contain no queued search.
+	// needsCover is true if a cycle may contain no queued search.
 	// wasIncomplete is true if that will be so when a ledger returns.
-	needsSweep, wasIncomplete bool
-	deferredScanCount         int
+	needsCover, wasIncomplete bool
 
 	job     *Job
 	isTaken bool
 	// exclusiveUntilMS ends the time for which a plan has the graph to itself.
 	exclusiveUntilMS int64
-	// unchecked holds the searches that wait for the deferred queue: those of a running sweep, or a job's result.
+	// unchecked holds the searches that wait for the deferred queue: a job's result.
 	unchecked []queuedSearch
 	// cycles is the rest of the plan.
 	cycles []plannedCycle
@@ -56,12 +51,12 @@ type batchState struct {
 
 // hasJob reports whether a job is due or running, or its searches are not all queued.
 func (b *batchState) hasJob() bool {
-	return b.job != nil || b.backlogCount > 0 || b.needsSweep || len(b.unchecked) > 0
+	return b.job != nil || b.backlogCount > 0 || b.needsCover || len(b.unchecked) > 0
 }
 
 // hasPlan reports whether a plan is being computed or followed.
 func (b *batchState) hasPlan() bool {
-	return b.job != nil && !b.job.isSweep || len(b.cycles) > 0
+	return b.job != nil && b.job.sweep == nil && !b.job.isCover || len(b.cycles) > 0
 }
 
 // TakeJob returns a job that the driver must run, or nil. Call it after each Plan.
@@ -79,9 +74,10 @@ func (f *Finder) ApplyJobResult(result JobResult) {
 	if batch.cycles = append(batch.cycles, result.cycles...); !result.isLast {
 		return
 	}
-	if batch.job, batch.isTaken, batch.deferredScanCount = nil, false, 0; !result.keepsDeferred {
-		batch.unchecked = result.unchecked
+	if batch.job.sweep != nil {
+		f.startSweepItems()
 	}
+	batch.job, batch.isTaken, batch.unchecked = nil, false, append(batch.unchecked, result.unchecked...)
 }
 
 // addToBacklog adds a debt to the graph, and leaves its cycles to the next job.
@@ -113,7 +109,7 @@ func (f *Finder) isWorthPlanning(postingCount int, isBurst bool) bool {
 func (f *Finder) startJobIfDue() {
 	batch := &f.batch
 	if batch.backlogCount > 0 && !f.isActive && f.nowMS > batch.backlogAtMS+maxBacklogAgeMS {
-		batch.backlogCount, batch.needsSweep = 0, true
+		batch.backlogCount, batch.needsCover = 0, true
 	}
 	if !f.isActive || batch.job != nil || len(batch.cycles) > 0 {
 		return
@@ -124,33 +120,22 @@ func (f *Finder) startJobIfDue() {
 		for rest := f.usableLedgers; rest != 0; rest &^= f.getCycleLedgers(rest.GetFirst()) {
 			job.problems = append(job.problems, f.copyProblem(f.getCycleLedgers(rest.GetFirst())))
 		}
-		batch.wasIncomplete = f.usableLedgers.GetCount() < len(f.ledgers)
-	case len(batch.unchecked) > 0 && batch.backlogCount == 0:
-		f.queueUnchecked()
-		return
-	case batch.backlogCount > 0 || batch.needsSweep && f.schedule.getLimitedCount() < reservedTaskCount ||
-		f.isQuiet() && f.schedule.deferred.GetLength() > 0 && batch.deferredScanCount > sweepWorkRatio*f.debts.GetCount():
-		job.isSweep, job.participantCount, job.pairs = true, f.graph.GetParticipantCount(), f.graph.CopyPairs()
+		batch.wasIncomplete, batch.unchecked = f.usableLedgers.GetCount() < len(f.ledgers), nil
+	case batch.backlogCount > 0 || batch.needsCover && f.schedule.getLimitedCount() < reservedTaskCount:
+		job.isCover, job.participantCount, job.pairs = true, f.graph.GetParticipantCount(), f.graph.CopyPairs()
 		batch.wasIncomplete = batch.wasIncomplete || f.loadedLedgers.GetCount() < len(f.ledgers)
-		if f.takeDeferred(); batch.backlogCount == 0 && !batch.needsSweep {
-			job.deferredCount = len(batch.unchecked)
-		}
+		batch.unchecked = nil
 	default:
+		f.queueUnchecked()
+		batch.job = f.chooseSweep()
 		return
 	}
 	if batch.exclusiveUntilMS = f.nowMS; batch.backlogCount < minSlowBurstCount {
 		batch.exclusiveUntilMS += maxPlanWaitMS
 	}
-	batch.job, batch.backlogCount, batch.needsSweep = job, 0, false
-}
-
-// takeDeferred moves the deferred searches to batchState.unchecked.
-func (f *Finder) takeDeferred() {
-	for deferred := &f.schedule.deferred; deferred.GetLength() > 0; {
-		if taken := deferred.PopLargest(); f.removeMark(taken.search, markDeferred) {
-			f.batch.unchecked = append(f.batch.unchecked, taken)
-		}
-	}
+	batch.job, batch.backlogCount, batch.needsCover = job, 0, false
+	// No sweep starts beside this job, so new debts need their own searches.
+	f.sweeps.isEnabled = false
 }
 
 func (f *Finder) queueUnchecked() {
@@ -194,9 +179,8 @@ func (f *Finder) prefetchPlan(cycles []plannedCycle) {
 	for index := range cycles {
 		for hopIndex := range int(cycles[index].HopCount) {
 			hop := cycles[index].getDebt(hopIndex)
-			f.debts.Prefetch(&f.prefetcher, hop.getKey())
+			f.prefetchDebt(&f.prefetcher, hop)
 			f.graph.PrefetchPair(&f.prefetcher, hop.Pair)
-			compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: hop.Debtor, Ledger: hop.ledger}))
 		}
 	}
 	f.prefetcher.Flush()

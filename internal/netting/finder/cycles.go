@@ -28,8 +28,10 @@ type cycleRecord struct {
 	// heldHops holds the legs that the view includes and the ledgers' figures do not.
 	heldHops hopSet
 	// exposedHops holds those of cashHops that count toward their payers' exposure.
-	cashHops, exposedHops          hopSet
-	isRefused, isProbe, isFromPlan bool
+	cashHops, exposedHops hopSet
+	// Once isLocked, the open legs of roundedHops are left out of their accounts' committed funds.
+	roundedHops                     hopSet
+	isLocked, isRefused, isFromPlan bool
 }
 
 // findHop returns the open hop that payer pays, or an empty set.
@@ -56,6 +58,8 @@ func (c *cycleRecord) setHeld(hop hopSet, isHeld bool, change *legChange) {
 }
 
 type cycleTable struct {
+	// lockedNumbers holds the cycles that wait for followLockedCycles.
+	lockedNumbers []uint64
 	// Cycles are numbered in starting order. Those below oldestNumber have finished, and records holds the rest.
 	oldestNumber  uint64
 	records       compact.Queue[cycleRecord]
@@ -85,19 +89,21 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 		Route: *route, startedAtMS: uint32(f.nowMS), openHops: getHop(int(route.HopCount)) - 1,
 		cashHops: f.getCashHops(route),
 	}
-	record.exposedHops, record.isProbe = f.assessRisk(route)
-	record.exposedHops &= record.cashHops
-	for rest := record.exposedHops; rest != 0; rest &= rest - 1 {
-		amount = min(amount, f.getExposedCash(route.getDebt(bits.TrailingZeros8(uint8(rest))).getPayer()))
+	exposedHops, isProbe := f.assessRisk(route)
+	if record.exposedHops = exposedHops & record.cashHops; exposedHops == 0 {
+		record.roundedHops = f.getRoundedHops(&record)
 	}
-	if record.isProbe {
+	for hopIndex := range record.exposedHops.listHops() {
+		amount = min(amount, f.getExposedCash(route.getDebt(hopIndex).getPayer()))
+	}
+	if isProbe {
 		amount = swap.ProbeAmount
 	}
 	record.amount = amount
 	number := f.cycles.getNextNumber()
 	for hopIndex := range int(route.HopCount) {
 		f.openLeg(&record, hopIndex, debtLimit)
-		if record.isProbe {
+		if isProbe {
 			f.startProbe(route.getDebt(hopIndex).getPayer(), number)
 		}
 	}
@@ -130,6 +136,7 @@ func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *legChange) {
 		return
 	}
 	record.setHeld(hop, false, change)
+	record.endRounding(hop, change)
 	record.openHops &^= hop
 	payer := record.getDebt(bits.TrailingZeros8(uint8(hop))).getPayer()
 	if record.cashHops&hop == 0 {
@@ -152,7 +159,7 @@ func (f *Finder) finishCycle(number uint64) {
 		f.closeLeg(record, getHop(hopIndex), &change)
 		f.applyLegChange(record.getDebt(hopIndex), change)
 	}
-	for hopIndex := 0; record.isProbe && hopIndex < int(record.HopCount); hopIndex++ {
+	for hopIndex := 0; record.amount == swap.ProbeAmount && hopIndex < int(record.HopCount); hopIndex++ {
 		f.finishProbe(record.Payers[hopIndex], number)
 	}
 }

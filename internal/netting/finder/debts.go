@@ -52,18 +52,3 @@ func (f *Finder) changeDebt(changed debt, change int64) (isOpened bool) {
 	}
 	return before == 0 && after > 0
 }
-
-// linkDebt adds a debt to the graph, and queues a search if it can close a new cycle.
-func (f *Finder) linkDebt(linked debt, amount int64) {
-	previous := f.graph.AddLedger(linked.Pair, linked.ledger)
-	if previous.Contains(linked.ledger) {
-		return
-	}
-	// Between unconstrained participants, one ledger of a currency serves in a cycle as well as another.
-	if f.isActive && previous&f.getCycleLedgers(linked.ledger) != 0 && f.usableLedgers.Contains(linked.ledger) &&
-		!f.graph.IsConstrained(linked.Debtor) && !f.graph.IsConstrained(linked.Creditor) &&
-		f.participants.queued[linked.Debtor].accountCount == 0 {
-		return
-	}
-	f.queueSearch(search{debt: linked}, amount)
-}

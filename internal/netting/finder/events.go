@@ -19,6 +19,7 @@ func (f *Finder) Apply(input *Input) {
 	state := &f.ledgers[input.ledger]
 	state.timeMS = max(state.timeMS, input.header.TimeMS)
 	for batch := range slices.Chunk(input.events, prefetchCount) {
+		f.window.reserveAmounts(len(batch))
 		f.prefetchEvents(input.ledger, batch)
 		for index := range batch {
 			f.applyEvent(input, &batch[index])
@@ -57,8 +58,9 @@ func (f *Finder) prefetchEvents(ledger graph.Ledger, events []event) {
 		if e.debtChange != 0 {
 			f.debts.Prefetch(&f.prefetcher, debt{e.Pair, ledger}.getKey())
 		}
-		if e.kind == kindDebt {
-			f.window.prefetchPosting(&f.prefetcher, e.Pair, e.debtChange)
+		if e.kind == kindDebt && e.debtChange > 0 {
+			bucket, _ := f.window.recent.findBucket(e.debtChange)
+			compact.Prefetch(&f.prefetcher, bucket)
 		} else if e.debtChange != 0 {
 			f.graph.PrefetchPair(&f.prefetcher, e.Pair)
 		}
@@ -151,12 +153,16 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	case kindLegGranted:
 		change.addGrant(cash)
 		own.setHeld(hop, false, &change)
+		if hop != 0 && own.heldHops == 0 && own.roundedHops != 0 {
+			f.cycles.lockedNumbers = append(f.cycles.lockedNumbers, e.number)
+		}
 	case kindLegLocked:
 		f.observeLock(paid.getPayer())
 	case kindLegReturned:
 		// The leg is granted again if the coordinator makes another attempt.
 		change.addGrant(-cash)
 		own.setHeld(hop, true, &change)
+		own.endRounding(hop, &change)
 	case kindLegClaimed:
 		change.committed -= cash
 		if own != nil {
@@ -184,6 +190,6 @@ func (f *Finder) applyLegChange(paid debt, change legChange) {
 	record.committed += change.committed
 	isOpened := f.changeDebt(paid, change.debt)
 	if f.publishAccount(paid.getPayer()); isOpened {
-		f.linkDebt(paid, f.getDebtAmount(paid))
+		f.linkDebt(paid, f.getDebtAmount(paid), false)
 	}
 }

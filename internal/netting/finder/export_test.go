@@ -4,3 +4,8 @@ package finder
 func (f *Finder) UseEveryWorker() {
 	f.minWorkerScanCount = 1
 }
+
+// ForceSweeps gives every deferred search to a sweep, in which a participant with hubDegree neighbors is a hub.
+func (f *Finder) ForceSweeps(hubDegree int32) {
+	f.sweeps.isForced, f.sweeps.hubDegree = true, hubDegree
+}

@@ -15,7 +15,7 @@ import (
 // A participant without a mandate sees every amount before it commits to anything. The legs of one account
 // in such cycles are its exposure. Together they use its funds only as rounded down to exposedBitCount bits.
 //
-// No choice of debts, and no sum over concurrent cycles, tells more. The rest follows once they have settled.
+// No choice of debts, and no sum over concurrent cycles, tells more. The rest follows as remainders.go describes.
 const (
 	mandatedBitCount = 6
 	exposedBitCount  = 3
@@ -27,9 +27,11 @@ func roundFundsDown(funds, inFlight int64, bitCount int) int64 {
 	return max((funds+inFlight)>>hiddenBitCount<<hiddenBitCount-inFlight, 0)
 }
 
+func (r *accountRecord) coversDebts(funds int64) bool { return funds >= r.owed && r.owedCarry == 0 }
+
 // concealFunds returns the part of the account's funds that any new cycle may take.
 func (r *accountRecord) concealFunds(funds int64) int64 {
-	if funds >= r.owed && r.owedCarry == 0 {
+	if r.coversDebts(funds) {
 		return funds
 	}
 	return roundFundsDown(funds, r.committed, mandatedBitCount)

@@ -90,6 +90,7 @@ type Finder struct {
 	window   windowState
 	schedule schedule
 	batch    batchState
+	sweeps   sweepState
 	workers  []*worker
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
@@ -108,10 +109,10 @@ func New(config Config) *Finder {
 		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),
-		debts:              compact.Map[int64]{LocalBitCount: ledgerBitCount},
 		accounts:           accountTable{limits: map[graph.Account]*accountLimits{}},
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
+		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
 	}
 	for range max(config.WorkerCount, 1) {
@@ -129,7 +130,7 @@ func New(config Config) *Finder {
 
 // SetActive starts or stops planning. A standby only maintains its view.
 func (f *Finder) SetActive(isActive bool) {
-	f.isActive = isActive
+	f.isActive, f.sweeps.isEnabled = isActive, isActive && f.sweeps.isEnabled
 }
 
 // SetLedgerReachable excludes a ledger from new cycles while its event stream is not heard.
@@ -140,11 +141,13 @@ func (f *Finder) SetLedgerReachable(ledgerID uint32, isReachable bool) {
 
 // GetStatus describes the view and the work that is left.
 func (f *Finder) GetStatus() *pb.FinderStatus {
+	pendingCount := f.window.postings.GetCount() + f.schedule.getLength() + len(f.batch.cycles) +
+		len(f.sweeps.changes) + len(f.sweeps.items) + len(f.cycles.lockedNumbers)
 	status := &pb.FinderStatus{
 		Active:              f.isActive,
 		ParticipantCount:    uint64(f.graph.GetParticipantCount()),
 		InFlightCycleCount:  uint64(f.cycles.inFlightCount),
-		PendingSearchCount:  uint64(f.window.postings.GetCount() + f.schedule.getLength() + len(f.batch.cycles)),
+		PendingSearchCount:  uint64(pendingCount),
 		SubmittedCycleCount: f.cycles.getNextNumber(),
 		SettledCycleCount:   f.cycles.settledCount,
 		RefusedCycleCount:   f.cycles.refusedCount,
@@ -173,6 +176,7 @@ func (f *Finder) updateUsable(ledger graph.Ledger) {
 	if f.usableLedgers ^= ledger.AsSet(); isUsable {
 		f.repeatIncompleteSearches()
 	}
+	f.noteIncompleteSweep()
 }
 
 // getCycleLedgers returns the ledgers that a new cycle through ledger may use.

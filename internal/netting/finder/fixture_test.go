@@ -44,6 +44,8 @@ type fixture struct {
 	queued       []*pb.CycleSubmission
 	settled      []*pb.CycleSubmission
 	refusedCount int
+	// Unless hubDegree is 0, a restarted finder leaves all but cycles of two hops to sweeps.
+	hubDegree int32
 	// approveLock, if set, is the agent of every payer without a mandate.
 	approveLock func(*pb.CycleSubmission) bool
 	// abandoned holds the submissions that such a payer did not lock.
@@ -76,6 +78,9 @@ func (f *fixture) newID() string {
 func (f *fixture) restartFinder() {
 	f.config.Incarnation = f.newID()
 	f.finder = finder.New(f.config)
+	if f.hubDegree > 0 {
+		f.finder.ForceSweeps(f.hubDegree)
+	}
 	for index, source := range f.ledgers {
 		source.decoder = f.finder.NewDecoder(uint32(index + 1))
 		answer := f.queryLedger(uint32(index+1), finder.EncodeOpenStateQuery())

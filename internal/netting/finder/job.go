@@ -3,24 +3,28 @@ package finder
 import (
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/netting/sweep"
 )
 
 // Job is a computation on a copy of the graph, which can take seconds. It
 // shares no memory with its finder, so the driver may run it on another goroutine.
 //
-// A planning job cuts the maximum circulation into cycles. A sweep only
-// computes a set of pairs that every cycle passes through.
+// A planning job cuts the maximum circulation into cycles. A cover only
+// computes a set of pairs that every cycle passes through. A third kind prepares a sweep.
 type Job struct {
 	workerCount int
 	// problems has one element for each currency of a planning job.
 	problems []*graph.Problem
 
-	// A sweep has the pairs of participantCount participants.
-	isSweep          bool
+	// A cover has the pairs of participantCount participants.
+	isCover          bool
 	participantCount int
 	pairs            []pairgraph.Pair
-	// deferredCount is the number of searches that a sweep can replace, or 0 if its result is needed anyway.
-	deferredCount int
+
+	// sweep is the one to prepare, with the other two.
+	sweep     *sweep.Sweep
+	setOff    bool
+	hubDegree int32
 }
 
 // plannedCycle is one cycle of a plan. graph.PlannedCycle documents needsReceipts.
@@ -36,22 +40,20 @@ type JobResult struct {
 	// The last part has the pairs that remain to be searched.
 	isLast    bool
 	unchecked []queuedSearch
-	// keepsDeferred is true if the searches that a sweep took are fewer than its result.
-	keepsDeferred bool
 }
 
 // Run computes the job's result and passes it to emit in parts.
 func (j *Job) Run(emit func(JobResult)) {
 	last := JobResult{isLast: true}
-	if j.isSweep {
+	if j.isCover {
 		problem := &graph.Problem{ParticipantCount: j.participantCount, Edges: make([]graph.Edge, len(j.pairs))}
 		for index, pair := range j.pairs {
 			problem.Edges[index] = graph.Edge{Capacity: 1, Debtor: pair.Debtor, Creditor: pair.Creditor}
 		}
-		feedback := graph.FindFeedbackEdges(problem)
-		if last.keepsDeferred = j.deferredCount > 0 && j.deferredCount <= len(feedback); !last.keepsDeferred {
-			last.addUnchecked(problem, feedback)
-		}
+		last.addUnchecked(problem, graph.FindFeedbackEdges(problem))
+	}
+	if j.sweep != nil {
+		j.sweep.Prepare(j.setOff, j.hubDegree)
 	}
 	for _, problem := range j.problems {
 		last.addUnchecked(problem, graph.ComputePlan(problem, j.workerCount, func(cycles []graph.PlannedCycle) {
@@ -85,9 +87,9 @@ func (f *Finder) copyProblem(ledgers graph.LedgerSet) *graph.Problem {
 	for debtor := range int32(problem.ParticipantCount) {
 		start := len(problem.Edges)
 		for creditor, pairLedgers := range f.graph.ListArcs(debtor, pairgraph.Forward) {
-			f.debts.Prefetch(&f.prefetcher, debt{Pair: pairgraph.Pair{Debtor: debtor, Creditor: creditor}}.getKey())
 			for ledger := range (pairLedgers & ledgers &^ f.getBlocked(debtor) &^ f.getBlocked(creditor)).ListLedgers() {
 				problem.Edges = append(problem.Edges, graph.Edge{Debtor: debtor, Creditor: creditor, Ledger: ledger})
+				f.debts.Prefetch(&f.prefetcher, debt{pairgraph.Pair{Debtor: debtor, Creditor: creditor}, ledger}.getKey())
 			}
 		}
 		f.prefetcher.Flush()

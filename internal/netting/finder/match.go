@@ -31,7 +31,7 @@ func (p *posting) getParty(direction int32) int32 {
 	return p.Creditor
 }
 
-func (w *windowState) prefetchPosting(prefetcher *compact.Prefetcher, pair pairgraph.Pair, amount int64) {
+func (w *windowState) prefetchIndex(prefetcher *compact.Prefetcher, pair pairgraph.Pair, amount int64) {
 	w.index.Prefetch(prefetcher, hashPosting(pair.Debtor, amount))
 	w.index.Prefetch(prefetcher, hashPosting(pair.Creditor, amount))
 }
@@ -39,6 +39,7 @@ func (w *windowState) prefetchPosting(prefetcher *compact.Prefetcher, pair pairg
 // indexPosting makes a new posting a candidate if it has a neighbor on both sides.
 func (w *windowState) indexPosting(index int32) {
 	added := w.postings.Get(index)
+	added.hasEqual = true
 	var hasNeighbor [2]bool
 	for direction := range int32(2) {
 		party, equalCount := added.getParty(direction), 0

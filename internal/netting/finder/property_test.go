@@ -22,6 +22,17 @@ type randomRun struct {
 	locked           []*attempt
 }
 
+// The runs from firstSweepSeed on leave their searches to sweeps.
+const firstSweepSeed = 1000
+
+// listSeeds returns count seeds of each kind.
+func listSeeds(count uint64) (seeds []uint64) {
+	for seed := range count {
+		seeds = append(seeds, seed, firstSweepSeed+seed)
+	}
+	return seeds
+}
+
 func newRandomRun(t *testing.T, seed uint64) *randomRun {
 	random, config := rand.New(rand.NewPCG(seed, 0)), newConfig()
 	config.SetOff, config.MaxInFlight = random.IntN(4) > 0, 1+random.IntN(20)
@@ -29,7 +40,12 @@ func newRandomRun(t *testing.T, seed uint64) *randomRun {
 	if random.IntN(4) == 0 {
 		config.Ledgers[2].Currency = "EUR"
 	}
-	return &randomRun{fixture: newFixture(t, config), random: random, participantCount: 3 + random.IntN(22)}
+	run := &randomRun{fixture: newFixture(t, config), random: random, participantCount: 3 + random.IntN(22)}
+	if seed >= firstSweepSeed {
+		run.hubDegree = 1 + int32(seed%6)
+		run.restartFinder()
+	}
+	return run
 }
 
 func (r *randomRun) drawLedger() uint32 {
@@ -170,7 +186,7 @@ func (r *randomRun) rejectFundableCycle(path, usable []*pb.Obligation, getAccoun
 }
 
 func TestFinderNeverCompetesWithItself(t *testing.T) {
-	for seed := range uint64(150) {
+	for _, seed := range listSeeds(150) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			run := newRandomRun(t, seed)
 			for range 400 {
@@ -195,13 +211,13 @@ func runWithDisruptions(t *testing.T, seed uint64) *randomRun {
 }
 
 func TestFinderLeavesNoFundableCycleAfterDisruptions(t *testing.T) {
-	for seed := range uint64(300) {
+	for _, seed := range listSeeds(300) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWithDisruptions(t, seed) })
 	}
 }
 
 func TestFinderIsDeterministic(t *testing.T) {
-	for seed := range uint64(20) {
+	for _, seed := range listSeeds(20) {
 		first, second := runWithDisruptions(t, seed).settled, runWithDisruptions(t, seed).settled
 		if !slices.EqualFunc(first, second, func(left, right *pb.CycleSubmission) bool { return proto.Equal(left, right) }) {
 			t.Fatalf("seed=%d settled different cycles in two runs", seed)

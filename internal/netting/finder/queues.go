@@ -72,10 +72,7 @@ type schedule struct {
 	stepCount int
 	// meanScanCounts is a moving average of the cost of one search, with and without a scan limit.
 	meanScanCounts [2]int
-	// deferredScanCredit is the work that deferred searches may still do beside the others.
-	deferredScanCredit int
-	lastLimitedStepMS  int64
-	tasks              []task
+	tasks          []task
 }
 
 type standbySearch struct {
@@ -147,10 +144,22 @@ func (f *Finder) queueSearch(added search, amount int64) {
 	queue.Push(queuedSearch{added, amount}, amount)
 }
 
+// deferSearch schedules a search without a scan limit.
 func (f *Finder) deferSearch(deferred queuedSearch) {
-	if f.addMark(deferred.search, markDeferred) {
+	if f.sweeps.isEnabled {
+		f.sweeps.addChange(deferred.search)
+	} else if f.queueAlone(deferred) {
+		f.sweeps.deferredCount++
+	}
+}
+
+// queueAlone is deferSearch outside any sweep. It reports false if the search is queued already, or needless.
+func (f *Finder) queueAlone(deferred queuedSearch) bool {
+	isAdded := f.addMark(deferred.search, markDeferred)
+	if isAdded {
 		f.schedule.deferred.Push(deferred, deferred.amount)
 	}
+	return isAdded
 }
 
 // repeatIncompleteSearches follows the return of a ledger. Every cycle that it makes
@@ -162,18 +171,18 @@ func (f *Finder) repeatIncompleteSearches() {
 		}
 	}
 	f.schedule.incomplete = nil
-	f.batch.needsSweep = f.batch.needsSweep || f.batch.wasIncomplete
+	f.batch.needsCover = f.batch.needsCover || f.batch.wasIncomplete
 	f.batch.wasIncomplete = false
 }
 
-// maintainStandbyQueue queues the recent searches after a takeover, and leaves the older ones to a sweep.
+// maintainStandbyQueue queues the recent searches after a takeover, and leaves the older ones to a cover.
 func (f *Finder) maintainStandbyQueue() {
 	for standby := &f.schedule.standby; standby.GetLength() > 0; standby.Pop() {
 		switch oldest := standby.Get(0); {
 		case f.isActive:
 			f.queueSearch(oldest.search, oldest.amount)
 		case oldest.queuedAtMS+standbyRetentionMS < f.nowMS:
-			f.batch.needsSweep = true
+			f.batch.needsCover = true
 		default:
 			return
 		}

@@ -45,8 +45,13 @@ func (f *Finder) getCashHops(route *Route) (cashHops hopSet) {
 // getRouteLimits returns the least debt on route, or 0 if a hop is unusable, and the
 // least cash of the accounts that it draws on. Its amount is at most the smaller one.
 func (f *Finder) getRouteLimits(route *Route) (debtLimit, cashLimit int64) {
+	return f.getLimitsExcept(route, 0)
+}
+
+// getLimitsExcept is getRouteLimits without the cash of the payers of ignoredHops.
+func (f *Finder) getLimitsExcept(route *Route, ignoredHops hopSet) (debtLimit, cashLimit int64) {
 	debtLimit, cashLimit = math.MaxInt64, math.MaxInt64
-	cashHops, ledgers := f.getCashHops(route), f.getCycleLedgers(route.Ledgers[0])
+	cashHops, ledgers := f.getCashHops(route)&^ignoredHops, f.getCycleLedgers(route.Ledgers[0])
 	for hopIndex := range int(route.HopCount) {
 		hop := route.getDebt(hopIndex)
 		if !(ledgers &^ f.getBlocked(hop.Debtor) &^ f.getBlocked(hop.Creditor)).Contains(hop.ledger) {
@@ -62,11 +67,15 @@ func (f *Finder) getRouteLimits(route *Route) (debtLimit, cashLimit int64) {
 // ledgerChoices holds, for each hop of a path, the ledgers that it may use.
 type ledgerChoices [swap.MaxHops]graph.LedgerSet
 
+// getUsableLedgers returns the ledgers of pair in the graph on which neither party is blocked.
+func (f *Finder) getUsableLedgers(pair pairgraph.Pair) graph.LedgerSet {
+	return f.graph.GetLedgers(pair) &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor)
+}
+
 // listChoices returns the ledgers of the graph that are among ledgers, and false if a hop has none.
 func (f *Finder) listChoices(path *pairgraph.Path, ledgers graph.LedgerSet) (choices ledgerChoices, isComplete bool) {
 	for hopIndex := range int(path.HopCount) {
-		pair := path.GetPair(hopIndex)
-		choices[hopIndex] = f.graph.GetLedgers(pair) & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor)
+		choices[hopIndex] = f.getUsableLedgers(path.GetPair(hopIndex)) & ledgers
 		if choices[hopIndex] == 0 {
 			return choices, false
 		}

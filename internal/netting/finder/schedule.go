@@ -15,12 +15,6 @@ const (
 	stepScanCount = 1_500_000
 	// minTaskScanCount is the cost of a search apart from its scans.
 	minTaskScanCount = 250
-	// While searches with a limit keep arriving, deferred ones get deferredScansPerMS, which is about a
-	// fifth of a core, and cycleScanCredit for each cycle that they find. So they are throttled only
-	// if they find little. After quietPeriodMS without a limited search, they get every worker.
-	deferredScansPerMS = 50_000
-	cycleScanCredit    = 30_000
-	quietPeriodMS      = 250
 )
 
 // capacityShare is the part of the in-flight limit, in eighths, up to which one kind of cycle starts.
@@ -31,7 +25,7 @@ const (
 	// shareAll is for cycles of equal amounts, and for the few searches that every step reserves.
 	shareAll    capacityShare = 8
 	shareSearch capacityShare = 7
-	// shareBackground is for deferred searches and for a job's plan.
+	// shareBackground is for a job's plan.
 	shareBackground capacityShare = 6
 	// shareImport is for the busy queue after a large burst. More would only queue at the ledgers, ahead of other debts.
 	shareImport capacityShare = 2
@@ -61,20 +55,19 @@ func (f *Finder) HasWork() bool {
 	if f.schedule.isImporting && f.schedule.quiet.GetLength() == 0 {
 		share = shareImport
 	}
-	return f.hasCapacity(share) && f.canSearchLimited() ||
-		f.hasCapacity(shareBackground) && (f.canFollowPlan() || f.canSearchDeferred())
+	return f.hasCapacity(share) && f.canSearchLimited() || f.canSearchDeferred() || f.canContinueSweep() ||
+		f.hasCapacity(shareBackground) && f.canFollowPlan()
 }
 
 // IsWaitingForTime reports whether Plan may have something to do later, even if no input arrives.
 func (f *Finder) IsWaitingForTime() bool {
 	return f.window.postings.GetCount() > 0 || f.cycles.refusals.GetLength() > 0 ||
-		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || len(f.batch.cycles) > 0)
+		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || f.sweeps.hasWork() || len(f.batch.cycles) > 0)
 }
 
 // SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
 func (f *Finder) SetTime(nowMS int64) {
-	credit := f.schedule.deferredScanCredit + int(min(nowMS-f.nowMS, quietPeriodMS))*deferredScansPerMS
-	f.nowMS, f.schedule.deferredScanCredit = nowMS, min(credit, len(f.workers)*stepScanCount)
+	f.nowMS = nowMS
 }
 
 // Plan calls SetTime and returns new cycles to submit, which the caller may keep. It does
@@ -92,6 +85,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 		f.runSearches(f.takeLimitedTasks(schedule.tasks[:0], shareAll, true))
 		f.followPlan(shareAll, reservedTaskCount)
 	}
+	f.followLockedCycles()
 	f.netMatchingCycles()
 	f.closeWindow()
 	schedule.isImporting = f.nowMS < f.window.importEndMS &&
@@ -102,6 +96,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 		share = shareAll
 	}
 	f.runSearches(f.takeLimitedTasks(f.takeDeferredTasks(schedule.tasks[:0]), share, false))
+	f.continueSweep()
 	f.followPlan(shareBackground, stepCycleCount)
 	f.graph.RemoveEmptyPairs()
 	started := slices.Clone(f.cycles.started)
@@ -114,19 +109,20 @@ func (f *Finder) canSearchLimited() bool {
 	return f.schedule.getLimitedCount() > 0 && (!f.batch.hasPlan() || f.nowMS >= f.batch.exclusiveUntilMS)
 }
 
-// isQuiet reports whether no search with a scan limit has been due for a while.
-func (f *Finder) isQuiet() bool {
-	return f.nowMS >= f.schedule.lastLimitedStepMS+quietPeriodMS && f.schedule.getLimitedCount() == 0
-}
-
 // getLimitedTaskCount returns the number of searches with a scan limit that fill a step.
 func (f *Finder) getLimitedTaskCount() int {
 	return len(f.workers) * stepScanCount / max(f.schedule.meanScanCounts[0], minTaskScanCount)
 }
 
 func (f *Finder) canSearchDeferred() bool {
-	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() &&
-		(f.isQuiet() || f.schedule.deferredScanCredit > 0 && f.schedule.getLimitedCount() < f.getLimitedTaskCount())
+	return f.schedule.deferred.GetLength() > 0 && !f.batch.hasPlan() && f.hasCapacity(f.getDeferredShare())
+}
+
+func (f *Finder) getDeferredShare() capacityShare {
+	if f.schedule.isImporting {
+		return shareImport
+	}
+	return shareSearch
 }
 
 // takeLimitedTasks appends searches from the quiet and the busy queue in turns.
@@ -135,7 +131,7 @@ func (f *Finder) takeLimitedTasks(tasks []task, share capacityShare, takesOldest
 	if !f.canSearchLimited() {
 		return tasks
 	}
-	if schedule.lastLimitedStepMS = f.nowMS; share == shareAll {
+	if share == shareAll {
 		taskCount = reservedTaskCount
 	}
 	busyShare := share
@@ -161,13 +157,10 @@ func (f *Finder) takeDeferredTasks(tasks []task) []task {
 	if !f.canSearchDeferred() {
 		return tasks
 	}
-	if !f.isQuiet() {
-		scanCount = min(scanCount, schedule.deferredScanCredit)
-	}
 	taskCount := 1 + scanCount/max(schedule.meanScanCounts[1], firstScanLimit/8)
-	for range min(taskCount, f.getCapacity(shareBackground), schedule.deferred.GetLength()) {
+	for range min(taskCount, f.getCapacity(f.getDeferredShare()), schedule.deferred.GetLength()) {
 		next := schedule.deferred.popElement(false)
-		tasks = append(tasks, task{queuedSearch: next, isDeferred: true, share: shareBackground})
+		tasks = append(tasks, task{queuedSearch: next, isDeferred: true, share: f.getDeferredShare()})
 	}
 	return tasks
 }
@@ -211,15 +204,14 @@ func (f *Finder) runSearches(tasks []task) {
 
 // finishTasks accounts for the work of tasks, and queues those again that have not ended.
 func (f *Finder) finishTasks(tasks []task) {
-	schedule, isQuiet := &f.schedule, f.isQuiet()
-	var taskCounts, scanCounts [2]int
+	schedule := &f.schedule
+	var taskCounts, scanCounts, hubScanCounts [2]int
 	for index := range tasks {
 		done := &tasks[index]
 		class, _ := done.getClass()
 		taskCounts[class]++
-		if scanCounts[class] += done.scanCount; done.isDeferred && !isQuiet {
-			schedule.deferredScanCredit += cycleScanCredit*done.cycleCount - done.scanCount
-		}
+		scanCounts[class] += done.scanCount
+		hubScanCounts[class] += done.hubScanCount
 		switch {
 		case done.outcome == graph.OutcomeFound && !done.isDeferred:
 			f.queueSearch(done.search, done.amount)
@@ -229,7 +221,9 @@ func (f *Finder) finishTasks(tasks []task) {
 			schedule.incomplete = append(schedule.incomplete, done.queuedSearch)
 		}
 	}
-	f.batch.deferredScanCount += scanCounts[1]
+	if taskCounts[1] > 0 {
+		f.sweeps.meanHubScanCount = (7*f.sweeps.meanHubScanCount + hubScanCounts[1]/taskCounts[1]) / 8
+	}
 	for class, taskCount := range taskCounts {
 		if taskCount > 0 {
 			schedule.meanScanCounts[class] = (3*schedule.meanScanCounts[class] + scanCounts[class]/taskCount) / 4

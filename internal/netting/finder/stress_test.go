@@ -12,11 +12,18 @@ import (
 
 // The ledgers refuse any leg that two workers have both planned. Run it with -race.
 func TestConcurrentWorkersPlanNothingTwice(t *testing.T) {
+	t.Run("searches", func(t *testing.T) { checkConcurrentWorkers(t, 0) })
+	t.Run("sweeps", func(t *testing.T) { checkConcurrentWorkers(t, 8) })
+}
+
+func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
 	const participantCount, hubCount = 1500, 10
 	config := newConfig()
 	config.WorkerCount, config.MaxInFlight = 8, 100_000
 	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
-	f.finder.UseEveryWorker()
+	if f.finder.UseEveryWorker(); hubDegree > 0 {
+		f.finder.ForceSweeps(hubDegree)
+	}
 	drawParticipant := func() string {
 		return fmt.Sprint("p", random.IntN([]int{hubCount, participantCount, participantCount}[random.IntN(3)]))
 	}

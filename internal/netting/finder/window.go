@@ -37,6 +37,8 @@ type posting struct {
 	debt
 	// isIndexed tells, for each direction, that windowState.index has the posting.
 	isIndexed [2]bool
+	// hasEqual is true once another posting has had the same amount. Only then is it indexed.
+	hasEqual bool
 	// hasNeighbor is true if a posting of the same amount precedes or follows it.
 	hasNeighbor bool
 	// amount is 0 once a cycle of equal amounts has taken it.
@@ -52,7 +54,8 @@ type windowState struct {
 	queues     []compact.Queue[int32]
 	extensions compact.Queue[int32]
 	// index maps a participant and an amount to twice the index of a posting, plus 1 if the participant is its creditor.
-	index compact.HashIndex
+	index  compact.HashIndex
+	recent recentAmounts
 	// candidates holds the postings that may complete a cycle of equal amounts.
 	candidates                fairQueue[int32]
 	lastArrivalMS, stallEndMS int64
@@ -62,6 +65,7 @@ type windowState struct {
 	// Scratch memory.
 	dueIndexes []int32
 	pairs      []pairgraph.Pair
+	linked     []linkedDebt
 }
 
 func (f *Finder) addPosting(changed debt, amount int64) {
@@ -70,6 +74,13 @@ func (f *Finder) addPosting(changed debt, amount int64) {
 	index := window.postings.Add(posting{debt: changed, amount: amount, originMS: originMS})
 	window.queues[changed.ledger].Push(index)
 	window.lastArrivalMS = f.nowMS
+	previous := window.recent.swapPosting(amount, index)
+	if previous == compact.None {
+		return
+	}
+	if earlier := window.postings.Get(previous); earlier.amount == amount && !earlier.hasEqual && previous != index {
+		window.indexPosting(previous)
+	}
 	window.indexPosting(index)
 }
 
@@ -124,7 +135,7 @@ func (f *Finder) linkUnrelatedPostings() {
 		if waiting.amount > 0 && counts[waiting.Debtor] <= maxUnrelatedCount &&
 			counts[waiting.Creditor] <= maxUnrelatedCount &&
 			f.getDebtAmount(waiting.debt) > 0 {
-			f.linkDebt(waiting.debt, waiting.amount)
+			f.linkDebt(waiting.debt, waiting.amount, false)
 		}
 	}
 	f.window.separatedAtMS, f.window.importEndMS = f.nowMS, f.nowMS+maxImportMS
@@ -159,34 +170,4 @@ func (f *Finder) extendWait(index int32) bool {
 	extended.originMS = f.nowMS
 	f.window.extensions.Push(index)
 	return true
-}
-
-// linkPostings ends the wait of postings, and adds their debts to the graph.
-func (f *Finder) linkPostings(indexes []int32, isBacklog bool) {
-	window := &f.window
-	window.pairs = window.pairs[:0]
-	for _, index := range indexes {
-		due := window.postings.Get(index)
-		if f.debts.Prefetch(&f.prefetcher, due.getKey()); due.amount == 0 {
-			continue
-		}
-		window.pairs = append(window.pairs, due.Pair)
-		window.prefetchPosting(&f.prefetcher, due.Pair, due.amount)
-		f.graph.PrefetchPair(&f.prefetcher, due.Reverse())
-		compact.Prefetch(&f.prefetcher, &f.participants.queued[due.Debtor])
-		compact.Prefetch(&f.prefetcher, &f.participants.queued[due.Creditor])
-	}
-	f.graph.PrefetchPairs(&f.prefetcher, window.pairs)
-	for _, index := range indexes {
-		window.unindexPosting(index)
-		due := window.postings.Get(index).debt
-		window.postings.Remove(index)
-		switch amount := f.getDebtAmount(due); {
-		case amount == 0:
-		case isBacklog:
-			f.addToBacklog(due)
-		default:
-			f.linkDebt(due, amount)
-		}
-	}
 }

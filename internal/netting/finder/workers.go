@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/netting/sweep"
 )
 
 const (
@@ -36,8 +37,8 @@ type task struct {
 	outcome    graph.Outcome
 	isDeferred bool
 	// share is the capacity that its cycles may use.
-	share                 capacityShare
-	scanCount, cycleCount int
+	share                   capacityShare
+	scanCount, hubScanCount int
 }
 
 // runningTask is a task that a worker has taken.
@@ -67,6 +68,7 @@ type taskBatch struct {
 type worker struct {
 	finder     *Finder
 	searcher   *pairgraph.Searcher
+	sweeper    sweep.Worker
 	prefetcher compact.Prefetcher
 	running    []runningTask
 	// The padding keeps the workers from writing to a common cache line.
@@ -87,24 +89,38 @@ func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
 }
 
 func (w *worker) runBatch(batch *taskBatch) {
-	for w.takeTasks(batch); len(w.running) > 0; w.takeTasks(batch) {
-		foundCount := 0
-		for index := range w.running {
+	// The first routedCount running tasks have a route that is not yet committed.
+	routedCount := 0
+	for w.takeTasks(batch, batch.roundSize-len(w.running)); len(w.running) > 0; {
+		start := routedCount
+		for index := start; index < len(w.running); index++ {
 			if w.findRoute(&w.running[index]) {
-				w.running[foundCount] = w.running[index]
-				foundCount++
+				w.running[routedCount] = w.running[index]
+				routedCount++
 			}
 		}
-		if w.running = w.running[:foundCount]; foundCount > 0 {
-			w.prepareRoutes()
+		w.running = w.running[:routedCount]
+		w.prepareRoutes(w.running[start:])
+		if routedCount > 0 && !w.finder.commitMutex.TryLock() {
+			// Searching on is better than waiting, while the routes are few enough to stay valid.
+			if routedCount < 2*batch.roundSize && w.takeTasks(batch, 1) {
+				continue
+			}
+			w.finder.lockCommits()
+		}
+		if routedCount > 0 {
 			w.commitRoutes()
 		}
+		routedCount = 0
+		w.takeTasks(batch, batch.roundSize-len(w.running))
 	}
 }
 
-// takeTasks fills the worker's round.
-func (w *worker) takeTasks(batch *taskBatch) {
-	count := batch.roundSize - len(w.running)
+// takeTasks adds up to count tasks to the worker's round, and reports whether there was one.
+func (w *worker) takeTasks(batch *taskBatch, count int) bool {
+	if count <= 0 {
+		return false
+	}
 	if taken := int(batch.takenCount.Load()); taken < len(batch.tasks) && batch.tasks[taken].isDeferred {
 		// Each of these is long, so they are spread over the workers.
 		count = min(count, 1)
@@ -115,6 +131,7 @@ func (w *worker) takeTasks(batch *taskBatch) {
 		w.finder.graph.PrefetchSearch(&w.prefetcher, batch.tasks[index].Pair)
 	}
 	w.prefetcher.Flush()
+	return start < len(batch.tasks)
 }
 
 // findRoute sets the path of the shortest cycle of a task, in one currency after another.
@@ -129,14 +146,17 @@ func (w *worker) findRoute(current *runningTask) bool {
 		current.cycleLedgers = ledgers
 		// A look-up finds a cycle of two hops between hubs sooner than a scan.
 		if current.Creditor != compact.None && !current.skipsLookUp && f.graph.GetLedgers(current.Reverse())&ledgers != 0 {
-			current.route.HopCount, current.route.Payers[0], current.route.Payers[1] = 2, current.Debtor, current.Creditor
+			current.route.Path = current.GetMutualPath()
 			return true
 		}
-		query := pairgraph.Query{First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: firstScanLimit}
+		query := pairgraph.Query{First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: f.getScanLimit()}
+		// Around hubs, a sweep finds an account's longer cycles for less.
+		query.IsMutualOnly = f.sweeps.isEnabled && !current.isDeferred && current.Creditor == compact.None
 		if w.searcher.ScanCount = 0; current.isDeferred {
 			query.ScanLimit = graph.MaxScanLimit
 		}
 		outcome := w.searcher.FindCycle(query)
+		current.hubScanCount += w.searcher.TakeHubScanCount()
 		switch current.scanCount += w.searcher.ScanCount; outcome {
 		case graph.OutcomeFound:
 			current.route.Path = w.searcher.Path
@@ -149,43 +169,44 @@ func (w *worker) findRoute(current *runningTask) bool {
 	return false
 }
 
+func (w *worker) prefetchPath(path *pairgraph.Path) {
+	for hopIndex := range int(path.HopCount) {
+		w.finder.graph.PrefetchArcs(&w.prefetcher, path.GetPair(hopIndex))
+	}
+}
+
 // prepareRoutes chooses the ledgers of the round's paths, and loads what committing them reads.
-func (w *worker) prepareRoutes() {
+func (w *worker) prepareRoutes(tasks []runningTask) {
 	f := w.finder
-	for index := range w.running {
-		route := &w.running[index].route
-		w.running[index].scanCount += legScanCount * int(route.HopCount)
-		for hopIndex := range int(route.HopCount) {
-			f.graph.PrefetchArcs(&w.prefetcher, route.GetPair(hopIndex))
-			f.debts.Prefetch(&w.prefetcher, debt{Pair: route.GetPair(hopIndex)}.getKey())
-		}
+	for index := range tasks {
+		route := &tasks[index].route
+		tasks[index].scanCount += legScanCount * int(route.HopCount)
+		w.prefetchPath(&route.Path)
 	}
 	w.prefetcher.Flush()
-	for index := range w.running {
-		current := &w.running[index]
+	for index := range tasks {
+		current := &tasks[index]
 		if current.choices, current.isRouted = f.listChoices(&current.route.Path, current.cycleLedgers); !current.isRouted {
 			continue
 		}
 		current.route = chooseFirstLedgers(&current.route.Path, &current.choices)
 		for hopIndex := range int(current.route.HopCount) {
-			compact.Prefetch(&w.prefetcher, f.getAccount(current.route.getDebt(hopIndex).getPayer()))
+			f.prefetchDebt(&w.prefetcher, current.route.getDebt(hopIndex))
 		}
 	}
 	w.prefetcher.Flush()
 }
 
 // commitRoutes starts the round's cycles, unless others have used up a debt or the cash.
-// It ends the tasks that find no capacity or have had their rounds.
+// It ends the tasks that find no capacity or have had their rounds, and releases the commit lock.
 func (w *worker) commitRoutes() {
 	f := w.finder
-	f.lockCommits()
 	defer f.commitMutex.Unlock()
 	for index := range w.running {
 		current := &w.running[index]
 		hasCapacity := f.hasCapacity(current.share)
-		if hasCapacity && current.isRouted && f.startWidestCycle(&current.route, &current.choices) {
-			current.cycleCount++
-		} else if current.route.HopCount == 2 {
+		isStarted := hasCapacity && current.isRouted && f.startWidestCycle(&current.route, &current.choices)
+		if !isStarted && current.route.HopCount == 2 {
 			current.skipsLookUp = true
 		}
 		current.roundCount++

@@ -152,6 +152,11 @@ func (g *Graph) GetLedgers(pair Pair) graph.LedgerSet {
 	return 0
 }
 
+// GetDegree returns the number of the debtor's creditors or of the creditor's debtors, whichever is larger.
+func (g *Graph) GetDegree(pair Pair) int32 {
+	return max(g.arcs[Forward].lines[pair.Debtor].length, g.arcs[Backward].lines[pair.Creditor].length)
+}
+
 // AddLedger adds ledger to pair, and returns the pair's previous ledgers.
 func (g *Graph) AddLedger(pair Pair, ledger graph.Ledger) (previous graph.LedgerSet) {
 	record := g.pairs.Insert(pair.getKey())

@@ -15,6 +15,8 @@ const (
 	prefetchCount = 32
 	// gatherCount is the number of visits whose arcs are tested together.
 	gatherCount = 64
+	// HubDegree is the number of neighbors from which a participant is a hub.
+	HubDegree = 64
 )
 
 // Query describes the cycles that a search accepts.
@@ -25,12 +27,19 @@ type Query struct {
 	FirstLedgers, Ledgers graph.LedgerSet
 	// ScanLimit bounds the work, in scanned arcs.
 	ScanLimit int
+	// IsMutualOnly ends the search after the cycles of two hops, as if it had reached ScanLimit.
+	IsMutualOnly bool
 }
 
 // Path lists the payers of a cycle in payment order.
 type Path struct {
 	Payers   [swap.MaxHops]int32
 	HopCount uint8
+}
+
+// GetMutualPath returns the cycle of p and its reverse.
+func (p Pair) GetMutualPath() Path {
+	return Path{Payers: [swap.MaxHops]int32{p.Debtor, p.Creditor}, HopCount: 2}
 }
 
 // GetPayers returns the payers. The result aliases p.
@@ -77,12 +86,23 @@ func NewSearcher(g *Graph) *Searcher {
 	return &Searcher{graph: g}
 }
 
+// TakeHubScanCount returns the part of ScanCount that has gone to the arcs of hubs since the previous call.
+func (s *Searcher) TakeHubScanCount() int {
+	count := s.trees[Forward].hubScanCount + s.trees[Backward].hubScanCount
+	s.trees[Forward].hubScanCount, s.trees[Backward].hubScanCount = 0, 0
+	return count
+}
+
 // FindCycle looks for a fundable cycle that matches query. Among unconstrained participants it has the fewest hops.
 func (s *Searcher) FindCycle(query Query) graph.Outcome {
 	if missing := len(s.graph.arcs[Forward].traits) - len(s.members); missing > 0 {
 		s.members = append(s.members, make([]uint64, missing)...)
 	}
 	s.query, s.scanLimit = query, s.ScanCount+query.ScanLimit
+	isAccount := query.First.Creditor == compact.None
+	if isAccount && int(s.graph.arcs[Forward].lines[query.First.Debtor].length) > query.ScanLimit {
+		return graph.OutcomeLimited
+	}
 	var constraints Constraints
 	if s.graph.IsConstrained(query.First.Debtor) {
 		constraints = s.graph.GetConstraints(query.First.Debtor)
@@ -144,6 +164,9 @@ func (s *Searcher) growTrees() graph.Outcome {
 		}
 		if outcome != graph.OutcomeNone {
 			return outcome
+		}
+		if s.query.IsMutualOnly {
+			return graph.OutcomeLimited
 		}
 		if hopCount < swap.MaxHops {
 			s.storeLevel(direction)

@@ -38,7 +38,8 @@ type tree struct {
 	// denied holds, for each participant with a limit, the ledgers on which none of its visits continues.
 	denied []graph.LedgerSet
 
-	prefetcher compact.Prefetcher
+	hubScanCount int
+	prefetcher   compact.Prefetcher
 }
 
 func (t *tree) getFrontier() []visit {
@@ -74,6 +75,9 @@ func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 			line.copyNeighbors((*[inlineArcCount]int32)(arcs[count : count+inlineArcCount]))
 		} else if cost <= maxCost {
 			neighbors := source.getNeighbors(next.participant)
+			if len(neighbors) >= HubDegree {
+				t.hubScanCount += len(neighbors)
+			}
 			arcs = slices.Grow(arcs[:count], len(neighbors)+gatherCount*inlineArcCount)
 			copied := arcs[count : count+len(neighbors)]
 			for position := range copied {

@@ -1,0 +1,233 @@
+package finder
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/netting/sweep"
+)
+
+const (
+	// sweepIntervalMS is the least time from one sweep's snapshot to the next.
+	sweepIntervalMS = 200
+	// sweepScanLimit replaces firstScanLimit while sweeps run.
+	sweepScanLimit = 200
+	// sampleCount searches of each sweep also run alone, which tells what they would all cost without it.
+	sampleCount = 4
+	// A sweep is expected to cost firstCostRatio times its preparation, until one has run.
+	firstCostRatio = 2
+	// A sweep gets one worker for every sweepStepCount times the work that pays for waking one, which is about 30 ms.
+	sweepStepCount = 40
+	// An arc of a pass costs as much as passScanCost arcs of a search, which reads no ledgers.
+	passScanCost = 3
+	// costDecayCount intervals without a sweep bring the expected ratio most of the way back to that.
+	costDecayCount = 64
+)
+
+// sweepState runs the searches that reach their limit as sweeps, while that costs less than running each alone.
+type sweepState struct {
+	current sweep.Sweep
+	// isEnabled sends those searches to changes instead of schedule.deferred.
+	isEnabled bool
+	changes   []sweep.Change
+	// nextAtMS is the start of the next interval, and deferredCount the number of searches deferred in this one.
+	nextAtMS      int64
+	deferredCount int
+	// meanHubScanCount is a moving average of what one of them scans at hubs, which a sweep saves.
+	meanHubScanCount int
+
+	// isRunning is true from the snapshot on. items is then empty until current is prepared.
+	isRunning bool
+	items     []sweepItem
+	// preparationScanCount and scanCount are the work of the running sweep, and costRatio their expected ratio.
+	preparationScanCount, scanCount int
+	costRatio                       float64
+
+	hubDegree int32
+	// isForced lets tests leave every search to sweeps.
+	isForced bool
+}
+
+// sweepItem is an index of Sweep.MutualPairs or, after their count, of Sweep.Passes.
+type sweepItem struct {
+	index      int32
+	isFinished bool
+}
+
+func (s *sweepState) hasWork() bool { return s.isRunning || len(s.changes) > 0 }
+
+func (s *sweepState) addChange(changed search) {
+	s.changes = append(s.changes, sweep.Change{Pair: changed.Pair, Ledger: changed.ledger})
+}
+
+// getScanLimit returns the limit of a first search.
+func (f *Finder) getScanLimit() int {
+	if f.sweeps.isForced {
+		return 0
+	}
+	if f.sweeps.isEnabled {
+		return sweepScanLimit
+	}
+	return firstScanLimit
+}
+
+// chooseSweep decides, once in each interval, whether the deferred searches become a sweep. It returns its job, or nil.
+func (f *Finder) chooseSweep() *Job {
+	state, schedule := &f.sweeps, &f.schedule
+	if state.isRunning || f.nowMS < state.nextAtMS {
+		return nil
+	}
+	searchCount := max(state.deferredCount, schedule.deferred.GetLength()) + len(state.changes)
+	state.nextAtMS, state.deferredCount = f.nowMS+sweepIntervalMS, 0
+	preparationScanCount := sweep.EstimatePreparation(f.graph.GetPairCount(), f.graph.GetParticipantCount())
+	sweepScanCount := int(state.costRatio * float64(preparationScanCount))
+	if state.isEnabled {
+		// The estimates are rough, so only a clear saving ends the sweeps.
+		sweepScanCount /= 2
+	}
+	state.isEnabled = searchCount*state.meanHubScanCount > sweepScanCount || state.isForced
+	if !state.isEnabled || searchCount == 0 {
+		state.costRatio += (firstCostRatio - state.costRatio) / costDecayCount
+		f.deferChanges(len(state.changes))
+		state.changes = state.changes[:0]
+		return nil
+	}
+	for schedule.deferred.GetLength() > 0 {
+		if taken := schedule.deferred.PopLargest(); f.removeMark(taken.search, markDeferred) {
+			state.addChange(taken.search)
+		}
+	}
+	if !state.isForced {
+		f.deferChanges(sampleCount)
+	}
+	state.changes, state.current.Changes = state.current.Changes[:0], state.changes
+	f.graph.TakeSnapshot(&state.current.Snapshot, f.usableLedgers)
+	state.isRunning, state.preparationScanCount, state.scanCount = true, preparationScanCount, preparationScanCount
+	f.noteIncompleteSweep()
+	return &Job{sweep: &state.current, setOff: f.config.SetOff, hubDegree: state.hubDegree}
+}
+
+// deferChanges queues up to count of the changes, evenly spaced, to run alone.
+func (f *Finder) deferChanges(count int) {
+	changes := f.sweeps.changes
+	count = min(count, len(changes))
+	for index := range count {
+		change := changes[index*len(changes)/count]
+		f.queueAlone(queuedSearch{search: search{debt{change.Pair, change.Ledger}}})
+	}
+}
+
+// noteIncompleteSweep arranges for the cycles that a sweep leaves out with an unusable ledger.
+func (f *Finder) noteIncompleteSweep() {
+	f.batch.wasIncomplete = f.batch.wasIncomplete || f.sweeps.isRunning && f.usableLedgers.GetCount() < len(f.ledgers)
+}
+
+// startSweepItems follows the preparation of a sweep.
+func (f *Finder) startSweepItems() {
+	state := &f.sweeps
+	for index := range len(state.current.MutualPairs) + len(state.current.Passes) {
+		state.items = append(state.items, sweepItem{index: int32(index)})
+	}
+}
+
+func (f *Finder) canContinueSweep() bool {
+	return len(f.sweeps.items) > 0 && f.hasCapacity(f.getDeferredShare()) && !f.batch.hasPlan()
+}
+
+// continueSweep runs the next items of the sweep, for one step.
+func (f *Finder) continueSweep() {
+	state := &f.sweeps
+	if f.canContinueSweep() {
+		step := &sweepStep{items: state.items}
+		expectedScanCount := max(int((state.costRatio-1)*float64(state.preparationScanCount)), state.scanCount/2)
+		workers := f.workers[:min(len(f.workers), 1+expectedScanCount/(sweepStepCount*f.minWorkerScanCount))]
+		step.maxScanCount = int64(len(workers) * stepScanCount)
+		var running sync.WaitGroup
+		for _, w := range workers[1:] {
+			running.Go(func() { w.runSweepItems(step) })
+		}
+		workers[0].runSweepItems(step)
+		running.Wait()
+		state.scanCount += int(step.scanCount.Load())
+		state.items = keepUnfinished(state.items, min(int(step.takenCount.Load()), len(state.items)))
+	}
+	if state.isRunning && len(state.items) == 0 && (f.batch.job == nil || f.batch.job.sweep == nil) {
+		state.isRunning, state.costRatio = false, float64(state.scanCount)/float64(state.preparationScanCount)
+	}
+}
+
+// keepUnfinished removes those of the first takenCount items that have finished.
+func keepUnfinished(items []sweepItem, takenCount int) []sweepItem {
+	start := takenCount
+	for index := takenCount - 1; index >= 0; index-- {
+		if !items[index].isFinished {
+			start--
+			items[start] = items[index]
+		}
+	}
+	return items[start:]
+}
+
+// sweepStep is the part of a sweep that the workers of one step share.
+type sweepStep struct {
+	items                 []sweepItem
+	maxScanCount          int64
+	takenCount, scanCount atomic.Int64
+}
+
+func (w *worker) runSweepItems(step *sweepStep) {
+	f, current := w.finder, &w.finder.sweeps.current
+	for step.scanCount.Load() < step.maxScanCount {
+		position := int(step.takenCount.Add(1)) - 1
+		if position >= len(step.items) {
+			return
+		}
+		item := &step.items[position]
+		item.isFinished, w.sweeper.ScanCount = true, 0
+		for rest := f.usableLedgers; rest != 0 && item.isFinished; rest &^= f.getCycleLedgers(rest.GetFirst()) {
+			ledgers := f.getCycleLedgers(rest.GetFirst())
+			if passIndex := int(item.index) - len(current.MutualPairs); passIndex >= 0 {
+				item.isFinished = w.sweeper.RunPass(current, &current.Passes[passIndex], ledgers, w)
+				continue
+			}
+			path := current.MutualPairs[item.index].GetMutualPath()
+			item.isFinished = w.CommitPath(&path, ledgers, nil)
+		}
+		if step.scanCount.Add(int64(passScanCost * w.sweeper.ScanCount)); !item.isFinished {
+			return
+		}
+	}
+}
+
+// CommitPath implements sweep.Committer.
+func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops []sweep.Hop) bool {
+	f := w.finder
+	w.prefetchPath(path)
+	for hopIndex := range hops {
+		if hopLedgers := hops[hopIndex].Ledgers & ledgers; hopLedgers != 0 {
+			f.prefetchDebt(&w.prefetcher, debt{path.GetPair(hopIndex), hopLedgers.GetFirst()})
+		}
+	}
+	w.prefetcher.Flush()
+	w.sweeper.ScanCount += legScanCount / passScanCost * int(path.HopCount)
+	f.lockCommits()
+	defer f.commitMutex.Unlock()
+	for {
+		if !f.hasCapacity(f.getDeferredShare()) {
+			return false
+		}
+		choices, isComplete := f.listChoices(path, ledgers)
+		route := chooseFirstLedgers(path, &choices)
+		if !isComplete || !f.startWidestCycle(&route, &choices) {
+			break
+		}
+	}
+	for hopIndex := range hops {
+		pair := path.GetPair(hopIndex)
+		hops[hopIndex].Ledgers &= f.getUsableLedgers(pair)
+		hops[hopIndex].Funded &^= f.graph.GetConstraints(pair.Debtor).Unfunded
+	}
+	return true
+}
