@@ -56,7 +56,7 @@ func TestBacklogWaitsInTheDriverAndKeepsItsOrder(t *testing.T) {
 	const cycleCount, expectedWindow = 9_000, 16_384
 	config := coordinator.Config{
 		Ledgers: make([]coordinator.LedgerConfig, 1), FirstTimeout: time.Minute, MaxInFlight: cycleCount,
-		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC,
+		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, RefundGuard: true,
 	}
 	var batch []byte
 	for index := range cycleCount {
