@@ -32,9 +32,8 @@ type benchmarkCluster struct {
 	operator *client.Client
 }
 
-// BenchmarkStoredDay stores 3 million obligations on the standard profile, settles
-// two thirds of them, and times each look-up. Run it with -benchtime 20x.
-func BenchmarkStoredDay(b *testing.B) {
+// startStoredDay returns the standard profile with the stored day.
+func startStoredDay(b *testing.B) *benchmarkCluster {
 	local, err := cluster.Start(b.Context(), cluster.Options{
 		Directory: b.TempDir(), EnablePprof: true,
 		Overrides: []string{"finder_count=0", "operator_posts_add_members=true"},
@@ -52,6 +51,13 @@ func BenchmarkStoredDay(b *testing.B) {
 		b.Fatal(err)
 	}
 	c.storeDay(b)
+	return c
+}
+
+// BenchmarkStoredDay stores 3 million obligations on the standard profile, settles
+// two thirds of them, and times each look-up. Run it with -benchtime 20x.
+func BenchmarkStoredDay(b *testing.B) {
+	c := startStoredDay(b)
 	for _, lookup := range c.listLookups(b.Context()) {
 		b.Run(lookup.name, func(b *testing.B) {
 			var slowest time.Duration

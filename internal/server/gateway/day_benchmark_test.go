@@ -1,0 +1,49 @@
+package gateway_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/settlement/archive"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// BenchmarkCloseDay closes the stored day, reads and verifies it, and then closes another that pays
+// the million open debts. Run it with -benchtime 1x -v.
+func BenchmarkCloseDay(b *testing.B) {
+	c, ctx := startStoredDay(b), b.Context()
+	measure := func(name string, run func() error) {
+		start := time.Now()
+		if err := run(); err != nil {
+			b.Fatal(err)
+		}
+		b.Logf("%s: %s", name, time.Since(start).Round(time.Millisecond))
+	}
+	dates := []string{"2026-03-02", "2026-03-03"}
+	for index, date := range dates {
+		request := &pb.CloseDayRequest{Date: date, PayDue: index == 1}
+		measure("close of "+request.String(), func() error { return getError(c.operator.CloseDayAndWait(ctx, request)) })
+		indexes, err := archive.Source(c.operator.ReadArchive).ReadIndexes(ctx, date)
+		if err != nil {
+			b.Fatal(err)
+		}
+		var byteCount, entryCount, paidCount, unpaidCount uint64
+		for _, index := range indexes {
+			entryCount, paidCount = entryCount+index.Totals.EntryCount, paidCount+index.Totals.PaidCount
+			unpaidCount += index.Totals.UnpaidCount
+			for _, block := range index.Blocks {
+				byteCount += uint64(block.Location.Size)
+			}
+		}
+		b.Logf("%d entries, %d payments, %d unpaid debts, %d MB", entryCount, paidCount, unpaidCount, byteCount/1e6)
+	}
+	for _, number := range []int{7, 20_000, 0} {
+		request := &pb.GetDayStatementRequest{
+			Participant: formatParticipant(number), FromDate: dates[0], Format: pb.StatementFormat_STATEMENT_FORMAT_CAMT053,
+		}
+		measure("camt.053 of "+request.Participant, func() error { return c.operator.WriteDayStatement(ctx, request, io.Discard) })
+	}
+	measure("verification of both days", func() error { return getError(days.VerifyDays(ctx, c.operator.ReadArchive, dates)) })
+}
