@@ -48,6 +48,9 @@ func NewClient(config ClientConfig) *Client {
 	return c
 }
 
+// Connect starts to follow the group's leader, which the first call would otherwise do. It does not block.
+func (c *Client) Connect() { c.leaders.getLeader() }
+
 // Close fails the outstanding calls with ErrUnavailable. It does not close the
 // connections.
 func (c *Client) Close() { c.cancel() }

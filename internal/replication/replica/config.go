@@ -53,6 +53,9 @@ type Hooks struct {
 	// every entry of earlier terms and one with the present time, or has ceased
 	// to be one. Values alternate, starting with true.
 	OnLeadership func(isLeader bool)
+	// OnElected precedes OnLeadership(true), as soon as the member admits commands.
+	// Unlike the other hooks, it must use neither the state machine nor the Node.
+	OnElected func()
 	// OnSettings receives each revision of the group's settings that the member
 	// applies or restores, and must not modify it. An error stops the member.
 	OnSettings func(settings *pb.GroupSettings) error

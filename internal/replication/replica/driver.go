@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -48,6 +47,9 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.timer.Reset(deadline - now.Monotonic)
 	}
 	if term, isLeader := n.core.GetLeadership(); term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() {
+		if isLeader && !n.leadership.GetIsLeader() && n.config.Hooks.OnElected != nil {
+			n.config.Hooks.OnElected()
+		}
 		n.leadership = &pb.GroupLeadership{Term: term, IsLeader: isLeader}
 		close(n.leadershipChanged)
 		n.leadershipChanged = make(chan struct{})
@@ -117,30 +119,43 @@ func (n *Node) withApplier(action func() error) bool {
 	return err == nil
 }
 
-// maxTasksPerReport keeps the Core's view of a long backlog current.
-const maxTasksPerReport = 32
+// reportInterval keeps the Core's view of a long backlog current, on which admission and throttling depend.
+const reportInterval = 5 * time.Millisecond
 
 func (n *Node) runTasks() {
+	pacer := &snapshotPacer{deferralBytes: deferralFactor * n.config.SnapshotBytes, periodStart: time.Now()}
 	for backlog := n.tasks.waitForItems(n.ctx); backlog != nil; backlog = n.tasks.waitForItems(n.ctx) {
-		for tasks := range slices.Chunk(backlog, maxTasksPerReport) {
-			startedAt := time.Now()
+		for len(backlog) > 0 {
+			startedAt, count := time.Now(), 0
 			var position core.Position
-			for _, task := range tasks {
-				complete := task.Fail
-				n.withApplier(func() (err error) {
-					complete, err = n.applier.Run(task)
-					position = n.applier.GetPosition()
-					if n.applier.IsSnapshotDue() {
-						wait.NotifyWaiter(n.snapshotDue)
-					}
-					return err
-				})
-				complete()
+			for ; count < len(backlog) && (count == 0 || time.Since(startedAt) < reportInterval); count++ {
+				position = n.runTask(backlog[count], pacer)
 			}
-			n.metrics.applySeconds.Add(time.Since(startedAt).Seconds())
-			n.driveCore(func(now core.Instant) { n.core.FinishTasks(now, tasks, position) })
+			applyTime := time.Since(startedAt)
+			pacer.applyTime += applyTime
+			n.metrics.applySeconds.Add(applyTime.Seconds())
+			n.driveCore(func(now core.Instant) { n.core.FinishTasks(now, backlog[:count], position) })
+			// The rest of a long backlog would keep the applied entries in memory.
+			clear(backlog[:count])
+			backlog = backlog[count:]
 		}
 	}
+}
+
+func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Position) {
+	complete := task.Fail
+	n.withApplier(func() (err error) {
+		complete, err = n.applier.Run(task)
+		position = n.applier.GetPosition()
+		if !n.applier.IsSnapshotDue() {
+			pacer.observeNotDue(time.Now())
+		} else if pacer.admitSnapshot(time.Now(), position.Index, n.store.Log.GetBytesAfter) {
+			wait.NotifyWaiter(n.snapshotDue)
+		}
+		return err
+	})
+	complete()
+	return position
 }
 
 func (n *Node) runSnapshots() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/cervane/cervane/internal/replication/replica/core"
 	"github.com/cervane/cervane/internal/replication/storage"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -50,10 +51,10 @@ type metrics struct {
 	registerer prometheus.Registerer
 	collectors []prometheus.Collector
 
-	admitted, overloaded, notLeader prometheus.Counter
-	snapshots                       *prometheus.CounterVec
-	writeSeconds                    prometheus.Histogram
-	applySeconds                    prometheus.Counter
+	admitted, overloaded, throttled, notLeader prometheus.Counter
+	snapshots                                  *prometheus.CounterVec
+	writeSeconds                               prometheus.Histogram
+	applySeconds                               prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -64,6 +65,7 @@ func newMetrics(node *Node) *metrics {
 		registerer: node.config.Registerer,
 		admitted:   commands.WithLabelValues("admitted"),
 		overloaded: commands.WithLabelValues("overloaded"),
+		throttled:  commands.WithLabelValues("throttled"),
 		notLeader:  commands.WithLabelValues("not_leader"),
 		snapshots: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "snapshots_total", Help: "Snapshots taken, sent to a peer and installed from the leader.",
@@ -102,6 +104,8 @@ func (m *metrics) countCommand(refusal error) {
 	switch {
 	case refusal == nil:
 		m.admitted.Inc()
+	case errors.Is(refusal, core.ErrThrottled):
+		m.throttled.Inc()
 	case errors.Is(refusal, ErrOverloaded):
 		m.overloaded.Inc()
 	default:

@@ -33,14 +33,8 @@ func (e *Environment) StartReplica(
 	if err := e.claimDataDirectory(); err != nil {
 		return nil, err
 	}
-	onLeadership := hooks.OnLeadership
-	hooks.OnLeadership = func(isLeader bool) {
-		if isLeader {
-			// A follower has few threads, and a new leader starts with a backlog.
-			e.threadScaler.AddAllThreads()
-		}
-		onLeadership(isLeader)
-	}
+	// A follower has few threads, and a new leader starts with a backlog.
+	hooks.OnElected = e.threadScaler.AddAllThreads
 	hooks.OnSettings = e.settings.observeStored
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
 	replicaConfig.Migration = migration
@@ -49,6 +43,12 @@ func (e *Environment) StartReplica(
 		return nil, err
 	}
 	e.replica = member
+	if e.ID.Role == config.RoleCoordinator {
+		// A new leader of a shard would otherwise begin with a TLS handshake with every replica of every ledger.
+		for _, ledger := range e.GetLedgerClients() {
+			ledger.Connect()
+		}
+	}
 	member.Register(e.Server)
 	e.OnShutdown(member.Stop)
 	e.Go("replica", func(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/grpc/mem"
@@ -9,8 +10,13 @@ import (
 )
 
 // codec encodes with the generated vtprotobuf methods, which avoid reflection,
-// into pooled buffers. UnmarshalVT copies every field out of its input.
+// into pooled buffers. A decoded message never refers to a pooled buffer.
 type codec struct{}
+
+// aliasingMessage can be decoded into fields that refer to the encoding.
+type aliasingMessage interface {
+	UnmarshalVTUnsafe(encoded []byte) error
+}
 
 func (codec) Name() string { return "proto" }
 
@@ -38,9 +44,17 @@ func (codec) Unmarshal(encoded mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return fmt.Errorf("decode %T: the type has no vtprotobuf methods", value)
 	}
+	// The decoders merge, whereas gRPC expects a codec to overwrite.
+	message.Reset()
+	if aliasing, canAlias := value.(aliasingMessage); canAlias && len(encoded) > 1 {
+		// Joining the frames is then the only copy.
+		frames := make([][]byte, len(encoded))
+		for index, frame := range encoded {
+			frames[index] = frame.ReadOnlyData()
+		}
+		return aliasing.UnmarshalVTUnsafe(bytes.Join(frames, nil))
+	}
 	buffer := encoded.MaterializeToBuffer(buffers)
 	defer buffer.Free()
-	// UnmarshalVT merges, whereas gRPC expects a codec to overwrite.
-	message.Reset()
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }

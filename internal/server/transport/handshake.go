@@ -28,34 +28,39 @@ type handshaker struct {
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
 	tlsConfig.NextProtos = []string{nodeProtocol}
-	return h.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, raw))
+	peer := &peerConnection{socket: &socket{Conn: raw}, network: h.network}
+	return peer.admitPeer(credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, peer.socket))
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewServerConfig()
 	tlsConfig.NextProtos = []string{nodeProtocol}
-	return h.admitPeer(credentials.NewTLS(tlsConfig).ServerHandshake(raw))
-}
-
-// admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
-func (h *handshaker) admitPeer(connection net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
-	if err != nil {
-		return nil, nil, err
-	}
-	admitted := &peerConnection{Conn: connection, network: h.network, state: info.(credentials.TLSInfo).State}
-	// Registering first leaves no moment at which a retirement could miss it.
-	h.network.peerConnections.Store(admitted, nil)
-	if err := admitted.checkPeer(); err != nil {
-		return nil, nil, errors.Join(err, admitted.Close())
-	}
-	return admitted, info, nil
+	peer := &peerConnection{socket: &socket{Conn: raw}, network: h.network}
+	return peer.admitPeer(credentials.NewTLS(tlsConfig).ServerHandshake(peer.socket))
 }
 
 // peerConnection is a TLS connection with another node.
 type peerConnection struct {
 	net.Conn
+	socket  *socket
 	network *Network
 	state   tls.ConnectionState
+}
+
+// admitPeer completes a handshake by refusing a certificate that the cluster file has retired.
+func (c *peerConnection) admitPeer(
+	secured net.Conn, info credentials.AuthInfo, err error,
+) (net.Conn, credentials.AuthInfo, error) {
+	if err != nil {
+		return nil, nil, err
+	}
+	c.Conn, c.state = secured, info.(credentials.TLSInfo).State
+	// Registering first leaves no moment at which a retirement could miss it.
+	c.network.peerConnections.Store(c, nil)
+	if err := c.checkPeer(); err != nil {
+		return nil, nil, errors.Join(err, c.Close())
+	}
+	return c, info, nil
 }
 
 func (c *peerConnection) checkPeer() error {
@@ -70,9 +75,12 @@ func (c *peerConnection) checkPeer() error {
 	return CheckMembership(c.network.cluster.Load(), identity)
 }
 
+func (c *peerConnection) Write(data []byte) (int, error) { return c.socket.writeBatched(c.Conn, data) }
+
+// Close sends no TLS alert, which would wait behind a stalled write. HTTP/2 detects a truncated stream by itself.
 func (c *peerConnection) Close() error {
 	c.network.peerConnections.Delete(c)
-	return c.Conn.Close()
+	return c.socket.Close()
 }
 
 // CloseRetiredConnections disconnects the peers that have been replaced, or whose

@@ -26,6 +26,8 @@ const (
 	// bandwidth probing, which costs a ping for each batch.
 	streamWindowBytes     = 8 << 20
 	connectionWindowBytes = 32 << 20
+	// writeBufferBytes is the most that one system call sends. With its TLS overhead it fits a pooled buffer of 128 KiB.
+	writeBufferBytes = 7 * tlsRecordBytes
 
 	// gRPC clients ping at most every 10 s. Failover does not wait for this:
 	// keepalive only replaces the connection to a machine that has vanished.
@@ -112,6 +114,7 @@ func (n *Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.Creds(&handshaker{network: n}),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(buffers),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
@@ -134,6 +137,7 @@ func (n *Network) buildDialOptions(peer config.NodeID) []grpc.DialOption {
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		experimental.WithBufferPool(buffers),
+		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),

@@ -28,9 +28,13 @@ const (
 	maxPendingBytes       = 64 << 20
 	maxNormalPendingBytes = 32 << 20
 	// New work is also refused while the oldest unanswered batch is maxLag
-	// overdue, which bounds the queue that a high-priority command waits in. Below
-	// minOverloadBytes the cause of a lag is a stall, and refusing would not help.
-	maxLag           = 250 * time.Millisecond
+	// overdue, which bounds the queue that a high-priority command waits in. That
+	// covers the burst after a failover, which a refusal would delay far longer. A
+	// lag that lasts for burstDuration is an overload, and is held to maxOverloadLag.
+	// Below minOverloadBytes the cause of a lag is a stall, and refusing would not help.
+	maxLag           = time.Second
+	maxOverloadLag   = 250 * time.Millisecond
+	burstDuration    = 3 * time.Second
 	minOverloadBytes = 512 << 10
 )
 
@@ -56,6 +60,10 @@ type batcher struct {
 
 	lastSealedAt time.Duration
 	pendingBytes int
+	// onTimeAt is the last time at which the lag was well below maxOverloadLag.
+	onTimeAt time.Duration
+	// throttledUntil is the end of the refusals that a slow follower has requested.
+	throttledUntil time.Duration
 	// version is the last result of GetLoggedVersion.
 	version uint8
 }
@@ -71,15 +79,32 @@ func (c *Core) Submit(now Instant, command Command) error {
 	if b.pendingBytes+bytes > maxPendingBytes {
 		return ErrOverloaded
 	}
-	if !command.HighPriority &&
-		(b.pendingBytes+bytes > maxNormalPendingBytes || b.pendingBytes > minOverloadBytes && c.getLag() > maxLag) {
+	switch {
+	case command.HighPriority:
+	case b.pendingBytes+bytes > maxNormalPendingBytes || c.isLagging():
 		return ErrOverloaded
+	case now.Monotonic < b.throttledUntil:
+		return ErrThrottled
 	}
 	open := c.getOpenBatch()
 	open.commands = append(open.commands, command)
 	open.bytes += bytes
 	b.pendingBytes += bytes
 	return nil
+}
+
+func (c *Core) isLagging() bool {
+	limit := maxLag
+	if c.now.Monotonic-c.batcher.onTimeAt > burstDuration {
+		limit = maxOverloadLag
+	}
+	return c.batcher.pendingBytes > minOverloadBytes && c.getLag() > limit
+}
+
+func (c *Core) observeLag() {
+	if c.getLag() < maxOverloadLag/4 {
+		c.batcher.onTimeAt = c.now.Monotonic
+	}
 }
 
 // getLag returns the time by which the oldest unanswered batch is overdue.

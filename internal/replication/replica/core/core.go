@@ -64,6 +64,7 @@ type Core struct {
 	pipeline   pipeline
 	reads      reads
 	progress   progress
+	backlog    backlog
 	settings   settingsState
 	digests    digestState
 }
@@ -184,6 +185,9 @@ func (c *Core) receiveRaft(sender *peer, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
 		sender.lastAcknowledgedAt = c.now.Monotonic
 	}
+	if message.GetType() == raftpb.MsgApp {
+		c.backlog.observeAppend(c.now.Monotonic, message)
+	}
 	c.observeForElection(message)
 	c.stepRaft(message)
 }
@@ -200,11 +204,13 @@ func (c *Core) Advance(now Instant) (Output, error) {
 	c.now = now
 	c.drainRaft()
 	c.updateProgress()
+	c.updateThrottling()
 	c.askPeers()
 	c.runElectionTimer()
 	c.runLeaderTimer()
 	c.drainRaft()
 	c.proposeExclusion()
+	c.observeLag()
 	c.proposeBatches()
 	c.issueReads()
 	c.drainRaft()

@@ -32,6 +32,10 @@ type election struct {
 	leaseExpiresAt time.Duration
 	// backoffShift counts elections that began without producing a leader.
 	backoffShift int
+	// hasExtendedTimeout is true if the present silence has been given more time after a stall of this member.
+	hasExtendedTimeout bool
+	// checkedAt is the time at which the timer was last found not to be due.
+	checkedAt time.Duration
 
 	leaderID          uint64
 	leaderChangedAt   time.Duration
@@ -61,6 +65,7 @@ func (c *Core) countLeaders() {
 func (c *Core) postponeElection() {
 	timeout := c.getElectionTimeout()
 	c.election.campaignAt = c.now.Monotonic + timeout + c.drawDuration(timeout/3)
+	c.election.hasExtendedTimeout = false
 }
 
 // scheduleEarlyElection is for a member that has reason to believe that no leader
@@ -110,6 +115,10 @@ func (c *Core) observeVote() {
 
 func (c *Core) runElectionTimer() {
 	if c.now.Monotonic < c.getElectionDeadline() {
+		c.election.checkedAt = c.now.Monotonic
+		return
+	}
+	if c.extendTimeoutAfterStall() {
 		return
 	}
 	// A pre-vote changes no state, so it is repeated without a back-off. Raft
@@ -125,11 +134,23 @@ func (c *Core) runElectionTimer() {
 	}
 }
 
+// extendTimeoutAfterStall reports whether the member waits longer because its timer has fired late. The leader's
+// messages may then be unread, or the leader may have shared the stall, as on a starved or migrated machine.
+func (c *Core) extendTimeoutAfterStall() bool {
+	e := &c.election
+	stall := c.now.Monotonic - max(c.getElectionDeadline(), e.checkedAt)
+	if e.hasExtendedTimeout || stall < campaignStagger {
+		return false
+	}
+	e.campaignAt, e.hasExtendedTimeout = c.now.Monotonic+min(stall, c.config.ElectionTimeout/3), true
+	return true
+}
+
 func (c *Core) getElectionDeadline() time.Duration {
 	if c.state.RaftState == raft.StateLeader {
 		return never
 	}
-	return c.election.campaignAt
+	return c.election.campaignAt + c.getCampaignDelay()
 }
 
 // raiseTerm has the effect of any stale message of that term from a peer.

@@ -85,7 +85,7 @@ func (c *Core) liftFenceIfCaughtUp() {
 }
 
 func (c *Core) askPeers() {
-	if c.hasSuspectedPeer() || c.needsProgressMark() {
+	if c.hasSuspectedPeer() || c.needsProgressMark() || c.backlog.requestsThrottling {
 		c.fence.nextQuestionAt = min(c.fence.nextQuestionAt, c.fence.lastQuestionAt+fencedQuestionInterval)
 	}
 	if c.now.Monotonic < c.fence.nextQuestionAt {
@@ -94,6 +94,7 @@ func (c *Core) askPeers() {
 	c.observeOwnLog()
 	c.fence.lastQuestionAt = c.now.Monotonic
 	question := &pb.MemberReport{AskerIncarnation: c.fence.incarnation, AskedAtNs: int64(c.now.Monotonic)}
+	question.RequestsThrottling = c.backlog.requestsThrottling
 	c.fence.nextQuestionAt = c.now.Monotonic + unfencedQuestionInterval
 	if !c.fence.isLifted {
 		question.RequiredTerm = c.fence.requiredTerm
@@ -108,6 +109,9 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 	c.drainRaft()
 	switch {
 	case !report.GetIsAnswer():
+		if report.GetRequestsThrottling() {
+			c.batcher.throttledUntil = c.now.Monotonic + throttleDuration
+		}
 		c.answerQuestion(sender, report)
 	case report.GetAskerIncarnation() == c.fence.incarnation:
 		sender.observeWallTime(report, c.now.Monotonic)

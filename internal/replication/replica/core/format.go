@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -20,11 +21,17 @@ func encodeEntry(version uint8, logEntry *pb.LogEntry) []byte {
 	return data
 }
 
-// decodeEntry takes data of a known version.
+// decodeEntry takes data of a known version. The payloads of the result refer to data.
 func decodeEntry(data []byte) (*pb.LogEntry, error) {
 	logEntry := &pb.LogEntry{}
-	if err := logEntry.UnmarshalVT(data[1:]); err != nil {
+	if err := logEntry.UnmarshalVTUnsafe(data[1:]); err != nil {
 		return nil, err
+	}
+	// The settings outlast the entry, and must not keep it in memory.
+	if logEntry.Settings != nil {
+		for index, value := range logEntry.Settings.Values {
+			logEntry.Settings.Values[index] = strings.Clone(value)
+		}
 	}
 	if len(logEntry.GetEntropy()) != entropyBytes {
 		return nil, fmt.Errorf("entry has %d bytes of entropy, expected %d", len(logEntry.GetEntropy()), entropyBytes)

@@ -59,6 +59,8 @@ type testMember struct {
 	err error
 	// A paused member does nothing. A member with a stalled disk or state machine does everything else.
 	isPaused, isDiskStalled, isApplyStalled bool
+	// applyBytesPerStep limits the state machine's speed, unless it is 0. applyCreditBytes is what it may apply now.
+	applyBytesPerStep, applyCreditBytes int
 }
 
 // testGroup runs three members in lockstep, without goroutines.
@@ -143,17 +145,29 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	}
 	m.pending.Writes, m.pending.Tasks = append(m.pending.Writes, output.Writes...), append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {
-		for _, task := range m.pending.Tasks {
+		tasks := m.takeAffordableTasks()
+		for _, task := range tasks {
 			complete, err := m.applier.Run(task)
 			if g.stopOnError(m, err) {
 				return nil
 			}
 			complete()
 		}
-		m.core.FinishTasks(now, m.pending.Tasks, m.applier.GetPosition())
-		m.pending.Tasks = nil
+		m.core.FinishTasks(now, tasks, m.applier.GetPosition())
 	}
 	return output.Messages
+}
+
+func (m *testMember) takeAffordableTasks() (tasks []Task) {
+	m.applyCreditBytes = min(m.applyCreditBytes, 0) + m.applyBytesPerStep
+	for len(m.pending.Tasks) > 0 && (m.applyBytesPerStep == 0 || m.applyCreditBytes > 0) {
+		task := popFront(&m.pending.Tasks)
+		if m.applyBytesPerStep > 0 {
+			m.applyCreditBytes -= len(task.entry.GetData())
+		}
+		tasks = append(tasks, task)
+	}
+	return tasks
 }
 
 // stopOnError pauses a member that has failed, and reports whether it did.

@@ -79,6 +79,7 @@ func (c *Core) releaseEntries() {
 			return
 		}
 		task := Task{kind: taskApply, entry: popFront(&c.pipeline.committed)}
+		c.backlog.observeRelease(c.now.Monotonic, task.entry)
 		if own != nil {
 			task.commands = own.commands
 			c.batcher.released = append(c.batcher.released, popFront(&c.batcher.proposed))
@@ -115,6 +116,7 @@ func (c *Core) FinishTasks(now Instant, tasks []Task, applied Position) {
 	for len(b.released) > 0 && b.released[0].position.index <= entries[len(entries)-1].GetIndex() {
 		b.pendingBytes -= popFront(&b.released).bytes
 	}
+	c.backlog.observeApplied(now.Monotonic, entries)
 	c.applied = applied
 	c.recordCheckpoint(applied.Checkpoint)
 	c.liftFenceIfCaughtUp()

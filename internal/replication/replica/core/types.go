@@ -10,6 +10,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -27,6 +28,8 @@ var (
 	ErrNotLeader = errors.New("member is not the leader")
 	// ErrOverloaded reports a command or read barrier that was not admitted.
 	ErrOverloaded = errors.New("group is overloaded")
+	// ErrThrottled is the ErrOverloaded that a slow follower has requested.
+	ErrThrottled = fmt.Errorf("a follower is falling behind: %w", ErrOverloaded)
 )
 
 // Config has no defaults. replica.Config documents the fields that it shares.

@@ -108,7 +108,9 @@ func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
 	active := l.getActiveSegment()
 	// The batch is encoded at its position in the frame, so AppendFrame moves nothing.
 	const payloadOffset = saltBytes + disk.FrameOverhead
-	buffer := append(slices.Grow(l.writeBuffer[:0], payloadOffset+batchBytes), active.salt...)
+	bufferBytes := payloadOffset + batchBytes
+	bufferBytes += int(active.getGrowthBytes(bufferBytes))
+	buffer := append(slices.Grow(l.writeBuffer[:0], bufferBytes), active.salt...)
 	payload := buffer[payloadOffset : payloadOffset+batchBytes]
 	if _, err := batch.MarshalToSizedBufferVT(payload); err != nil {
 		return extent{}, fmt.Errorf("encode entries: %w", err)

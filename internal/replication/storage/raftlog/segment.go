@@ -17,6 +17,8 @@ const (
 	// and an idle replica's log stays small.
 	minGrowthBytes = 64 << 10
 	maxGrowthBytes = 1 << 20
+	// No zeros follow a batch of largeBatchBytes: writing every byte twice would cost more than the new size.
+	largeBatchBytes = 128 << 10
 )
 
 var segmentFormat = disk.Format{Name: "cervane-log", Version: 1}
@@ -69,14 +71,20 @@ func createSegment(directory disk.Directory, spareName string, header *pb.Stored
 	return created, nil
 }
 
-// writeDurably appends data to the valid part of the segment.
+// getGrowthBytes returns the number of zeros that follow the next write, which has byteCount bytes.
+func (s *segment) getGrowthBytes(byteCount int) int64 {
+	if s.size+int64(byteCount) <= s.allocatedSize || byteCount >= largeBatchBytes {
+		return 0
+	}
+	return min(max(s.allocatedSize, minGrowthBytes), maxGrowthBytes)
+}
+
+// writeDurably appends data to the valid part of the segment. It may overwrite the spare capacity of data.
 func (s *segment) writeDurably(data []byte) error {
 	end := s.size + int64(len(data))
-	if end > s.allocatedSize {
-		growth := min(max(s.allocatedSize, minGrowthBytes), maxGrowthBytes)
-		s.allocatedSize = end + growth
-		data = append(data, make([]byte, growth)...)
-	}
+	growth := s.getGrowthBytes(len(data))
+	s.allocatedSize = max(s.allocatedSize, end+growth)
+	data = append(data, make([]byte, growth)...)
 	_, err := s.file.WriteAt(data, s.size)
 	if err == nil {
 		err = s.file.SyncData()

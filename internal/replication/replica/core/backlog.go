@@ -1,0 +1,108 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// rateWindow is the time constant of the moving averages.
+	rateWindow = time.Second
+	// A follower requests throttling once its backlog has grown by what it applies in maxBacklogGrowth, which keeps it
+	// ready, and by minThrottledBytes.
+	maxBacklogGrowth  = 1500 * time.Millisecond
+	minThrottledBytes = 4 << 20
+	// backlogSurcharge is the share of its rate by which a throttled follower reduces an earlier backlog.
+	backlogSurcharge = 1.0 / 16
+	// A follower that is slower than minRelativeRate of the unthrottled log, or has finished no entry for
+	// maxApplySilence, has failed. It requests nothing, and the group carries on without it.
+	minRelativeRate = 0.5
+	maxApplySilence = 200 * time.Millisecond
+	// throttleDuration is the effect of one request. It exceeds the interval between requests.
+	throttleDuration = fencedQuestionInterval * 3 / 2
+)
+
+// backlog measures the entries that wait for a member's Applier. See journal/failover-under-load.md.
+type backlog struct {
+	// queuedBytes have been released and not applied.
+	queuedBytes int
+	// progressAt is the last time at which an entry was applied or none was queued.
+	progressAt time.Duration
+	// growthBytes is the growth of the backlog since the member was last idle, failed or catching up.
+	growthBytes float64
+
+	// These are moving sums over rateWindow, as of updatedAt.
+	receivedBytes, appliedBytes, throttledShare float64
+	updatedAt                                   time.Duration
+	// requestsThrottling is the decision at updatedAt.
+	requestsThrottling bool
+}
+
+func countEntryBytes(entries ...*raftpb.Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry.GetData()) + entryOverheadBytes
+	}
+	return bytes
+}
+
+// decaySums brings the moving sums to now.
+func (b *backlog) decaySums(now time.Duration) {
+	weight := min(float64(now-b.updatedAt)/float64(rateWindow), 1)
+	b.receivedBytes *= 1 - weight
+	b.appliedBytes *= 1 - weight
+	b.throttledShare *= 1 - weight
+	if b.requestsThrottling {
+		b.throttledShare += weight
+	}
+	b.updatedAt = now
+}
+
+func (b *backlog) observeAppend(now time.Duration, message *raftpb.Message) {
+	b.decaySums(now)
+	bytes := float64(countEntryBytes(message.GetEntries()...))
+	b.receivedBytes += bytes
+	b.growthBytes += bytes * (1 + backlogSurcharge)
+	// Entries that are committed already are the catch-up of a member that was absent. Throttling would not slow them.
+	if message.GetIndex() < message.GetCommit() {
+		b.growthBytes = 0
+	}
+}
+
+func (b *backlog) observeRelease(now time.Duration, entry *raftpb.Entry) {
+	if b.queuedBytes == 0 {
+		b.progressAt = now
+	}
+	b.queuedBytes += countEntryBytes(entry)
+}
+
+func (b *backlog) observeApplied(now time.Duration, entries []*raftpb.Entry) {
+	b.decaySums(now)
+	bytes := countEntryBytes(entries...)
+	b.queuedBytes, b.progressAt = b.queuedBytes-bytes, now
+	b.appliedBytes += float64(bytes)
+	b.growthBytes = max(b.growthBytes-float64(bytes), 0)
+}
+
+// updateThrottling decides whether the member asks its leader to refuse new work.
+func (c *Core) updateThrottling() {
+	b, now := &c.backlog, c.now.Monotonic
+	b.decaySums(now)
+	isTooSlow := b.appliedBytes*(1-b.throttledShare) < minRelativeRate*b.receivedBytes
+	if b.queuedBytes == 0 || isTooSlow || c.IsFenced() || c.leadership.isLeading {
+		b.growthBytes = 0
+	}
+	limitBytes := max(b.appliedBytes*float64(maxBacklogGrowth)/float64(rateWindow), minThrottledBytes)
+	b.requestsThrottling = b.growthBytes > limitBytes && now-b.progressAt < maxApplySilence
+}
+
+// getCampaignDelay returns the time that the member needed for its queued entries at its recent rate, up to the
+// election timeout. It would serve nobody meanwhile, so a member that is up to date campaigns first.
+func (c *Core) getCampaignDelay() time.Duration {
+	b := &c.backlog
+	if b.queuedBytes < minOverloadBytes || c.IsFenced() {
+		return 0
+	}
+	delay := float64(rateWindow) * float64(b.queuedBytes) / max(b.appliedBytes, 1)
+	return time.Duration(min(delay, float64(c.config.ElectionTimeout)))
+}
