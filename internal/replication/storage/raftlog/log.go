@@ -117,20 +117,24 @@ func (l *Log) writeBatch(batch *pb.StoredLogBatch) (extent, error) {
 	}
 	l.writeBuffer = disk.AppendFrame(buffer, payload)
 	written := extent{segment: active, offset: active.size + saltBytes, size: int64(len(l.writeBuffer) - saltBytes)}
+	active.batchCount++
 	return written, active.writeDurably(l.writeBuffer)
 }
 
 // startSegment adds a segment. A previousSize of 0 makes it supersede all others.
 func (l *Log) startSegment(previousSize int64) error {
 	header := &pb.StoredLogHeader{Sequence: 1, PreviousSize: previousSize, HardState: l.hardState}
+	isDirect := false
 	if len(l.segments) > 0 {
-		header.Sequence = l.getActiveSegment().sequence + 1
+		previous := l.getActiveSegment()
+		previous.finishWriting()
+		header.Sequence, isDirect = previous.sequence+1, previous.hasLargeBatches()
 	}
 	spareName := formatSpareName(header.Sequence)
 	if len(l.spareNames) > 0 {
 		spareName, l.spareNames = l.spareNames[0], l.spareNames[1:]
 	}
-	created, err := createSegment(l.directory, spareName, header)
+	created, err := createSegment(l.directory, spareName, header, isDirect)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,9 @@ const (
 	maxGrowthBytes = 1 << 20
 	// No zeros follow a batch of largeBatchBytes: writing every byte twice would cost more than the new size.
 	largeBatchBytes = 128 << 10
+	// A segment uses direct I/O if the batches of its predecessor had a mean of minDirectBatchBytes. The kernel then
+	// need not allocate, clear and fill a page for each block. A lighter log stays cached for followers that catch up.
+	minDirectBatchBytes = 64 << 10
 )
 
 var segmentFormat = disk.Format{Name: "cervane-log", Version: 1}
@@ -32,7 +35,13 @@ type segment struct {
 	size          int64
 	allocatedSize int64
 	// maxIndex is the highest index ever written to the segment.
-	maxIndex uint64
+	maxIndex   uint64
+	batchCount int64
+
+	// isDirect makes every read and write cover whole blocks. It does not change once the segment has a batch.
+	isDirect bool
+	// lastBlock holds the valid bytes of a direct segment's last, partial block, which the next write repeats.
+	lastBlock, blockBuffer []byte
 }
 
 func formatSegmentName(sequence uint64) string {
@@ -46,7 +55,9 @@ func formatSpareName(sequence uint64) string {
 // createSegment turns the file called spareName, which need not exist, into a
 // segment. The header is durable before the file gets its name, so an invalid
 // header always means corruption.
-func createSegment(directory disk.Directory, spareName string, header *pb.StoredLogHeader) (*segment, error) {
+func createSegment(
+	directory disk.Directory, spareName string, header *pb.StoredLogHeader, isDirect bool,
+) (*segment, error) {
 	file, err := directory.OpenReadWrite(spareName)
 	if err != nil {
 		return nil, err
@@ -68,7 +79,23 @@ func createSegment(directory disk.Directory, spareName string, header *pb.Stored
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if isDirect {
+		created.isDirect, created.lastBlock = true, segmentFormat.EncodeMessage(header)
+		disk.SetDirectIO(file, true)
+	}
 	return created, nil
+}
+
+func (s *segment) hasLargeBatches() bool {
+	return s.batchCount > 0 && s.size/s.batchCount >= minDirectBatchBytes
+}
+
+// finishWriting lets the kernel read ahead for a follower that catches up.
+func (s *segment) finishWriting() {
+	if s.isDirect {
+		disk.SetDirectIO(s.file, false)
+		s.lastBlock, s.blockBuffer = nil, nil
+	}
 }
 
 // getGrowthBytes returns the number of zeros that follow the next write, which has byteCount bytes.
@@ -82,10 +109,15 @@ func (s *segment) getGrowthBytes(byteCount int) int64 {
 // writeDurably appends data to the valid part of the segment. It may overwrite the spare capacity of data.
 func (s *segment) writeDurably(data []byte) error {
 	end := s.size + int64(len(data))
-	growth := s.getGrowthBytes(len(data))
-	s.allocatedSize = max(s.allocatedSize, end+growth)
-	data = append(data, make([]byte, growth)...)
-	_, err := s.file.WriteAt(data, s.size)
+	offset, growth := s.size, s.getGrowthBytes(len(data))
+	if s.isDirect {
+		offset -= int64(len(s.lastBlock))
+		data = s.alignWrite(data, growth)
+	} else {
+		data = append(data, make([]byte, growth)...)
+	}
+	s.allocatedSize = max(s.allocatedSize, offset+int64(len(data)))
+	_, err := s.file.WriteAt(data, offset)
 	if err == nil {
 		err = s.file.SyncData()
 	}
@@ -94,6 +126,17 @@ func (s *segment) writeDurably(data []byte) error {
 	}
 	s.size = end
 	return nil
+}
+
+// alignWrite returns whole blocks with s.lastBlock, data and at least zeroCount zeros, and updates s.lastBlock.
+func (s *segment) alignWrite(data []byte, zeroCount int64) []byte {
+	validCount := len(s.lastBlock) + len(data)
+	blocks := disk.GrowAligned(s.blockBuffer, disk.RoundUpToBlock(int64(validCount)+zeroCount))
+	copy(blocks[copy(blocks, s.lastBlock):], data)
+	clear(blocks[validCount:])
+	s.lastBlock = append(s.lastBlock[:0], blocks[validCount-validCount%disk.BlockBytes:validCount]...)
+	s.blockBuffer = blocks
+	return blocks
 }
 
 // rewriteLastBatch makes the bytes of batch, which recovery has read, durable. A sync alone would
@@ -110,9 +153,22 @@ type extent struct {
 	offset, size int64
 }
 
+func (e extent) readFrame() ([]byte, error) {
+	if !e.segment.isDirect {
+		return disk.ReadAt(e.segment.file, nil, e.offset, e.size)
+	}
+	skippedCount := e.offset % disk.BlockBytes
+	size := disk.RoundUpToBlock(skippedCount + e.size)
+	blocks, err := disk.ReadAt(e.segment.file, disk.GrowAligned(nil, size), e.offset-skippedCount, size)
+	if err != nil {
+		return nil, err
+	}
+	return blocks[skippedCount:], nil
+}
+
 func (e extent) readBatch() (*pb.StoredLogBatch, error) {
 	batch := new(pb.StoredLogBatch)
-	data, err := disk.ReadAt(e.segment.file, nil, e.offset, e.size)
+	data, err := e.readFrame()
 	if err == nil {
 		data, _, err = disk.ParseFrame(data)
 	}
