@@ -88,6 +88,10 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 		writeCells(writer, "MAY BE IN ESCROW ON", cycle.UnconfirmedLedgers)
 	}
 	writeLegs(writer, cycle)
+	if len(cycle.CandidateDebts) > 0 {
+		fmt.Fprintln(writer, "\nThe legs that reserved nothing were for these debts:")
+		obligationTable.writeRows(s, writer, cycle.CandidateDebts...)
+	}
 }
 
 // writeLegs skips the legs that are unknown or that the token may not see.

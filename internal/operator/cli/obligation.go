@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -44,7 +46,9 @@ func describeIneligibility(o *pb.Obligation) (description string) {
 	if o.HeldByCreditor {
 		description += " (held by " + o.Creditor + ")"
 	}
-	if o.ValueDate != "" {
+	if o.DueAtMs > time.Now().UnixMilli() {
+		description += " (not due until " + o.ValueDate + ")"
+	} else if o.ValueDate != "" {
 		description += " (due " + o.ValueDate + ")"
 	}
 	return description
@@ -172,8 +176,16 @@ func newObligationGetCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return obligationTable.printOne(s, obligation)
+		return printResult(s.command, obligation, func(writer io.Writer) { writeObligation(s, writer, obligation) })
 	})
+}
+
+func writeObligation(s *session, writer io.Writer, obligation *pb.Obligation) {
+	obligationTable.writeRows(s, writer, obligation)
+	if obligation.Reference != "" || obligation.CounterpartyId != "" {
+		writeCells(writer, "\nReference:", cmp.Or(obligation.Reference, "-"))
+		writeCells(writer, "Counterparty ID:", cmp.Or(obligation.CounterpartyId, "-"))
+	}
 }
 
 func newObligationWatchCommand(connection *connectionFlags) *cobra.Command {
@@ -188,18 +200,24 @@ func newObligationWatchCommand(connection *connectionFlags) *cobra.Command {
 func newObligationListCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List debts, ledger by ledger", Args: cobra.NoArgs}
 	request := &pb.ListObligationsRequest{}
-	var stateName string
+	var stateName, eligibilityName string
 	var limit uint32
 	addLedgerFlag(command, &request.Ledger)
 	addLimitFlag(command, &limit)
 	command.Flags().StringVar(&request.Debtor, "debtor", "", "only debts of this debtor `ID`")
 	command.Flags().StringVar(&request.Participant, "participant", "", "only debts with this debtor or creditor `ID`")
+	command.Flags().StringVar(&request.Counterparty, "counterparty", "", "only debts that also have this party `ID`")
+	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "", "only debts with this `ID` of the creditor's own")
+	command.Flags().StringVar(&eligibilityName, "eligibility", "", "only open debts of this `kind`: due, not_due or held")
 	command.Flags().StringVar(&stateName, "state", "", "only debts in this `state`: open, settled or cancelled")
 	command.RunE = connection.withSession(func(s *session) error {
 		state, err := parseEnumFlag("state", stateName, "OBLIGATION_STATE_", pb.ObligationState_value)
-		if err != nil {
+		eligibility, eligibilityError := parseEnumFlag("eligibility", eligibilityName,
+			"OBLIGATION_ELIGIBILITY_", pb.ObligationEligibility_value)
+		if err := cmp.Or(err, eligibilityError); err != nil {
 			return err
 		}
+		request.Eligibility = pb.ObligationEligibility(eligibility)
 		request.State, request.Limit = pb.ObligationState(state), getPageLimit(limit)
 		return obligationTable.printList(s, s.api.IterateObligations(s.ctx, request), limit)
 	})
@@ -213,7 +231,7 @@ func newObligationExplainCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		return printResult(s.command, response, func(writer io.Writer) {
-			obligationTable.writeRows(s, writer, response.Obligation)
+			writeObligation(s, writer, response.Obligation)
 			writeExplanation(s, writer, response.Explanation)
 		})
 	})

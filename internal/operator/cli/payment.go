@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -56,16 +55,26 @@ func newObligationHoldCommand(connection *connectionFlags, use, summary string, 
 	return command
 }
 
+func describePayment(payment *pb.ObligationPayment) string {
+	switch {
+	case payment.CycleId != "":
+		return payment.CycleId
+	case payment.Operator != "":
+		return "direct payment " + payment.RequestId + " by operator " + payment.Operator
+	}
+	return "direct payment " + payment.RequestId
+}
+
 func newObligationPaymentsCommand(connection *connectionFlags) *cobra.Command {
 	var limit uint32
 	command := newObligationIDCommand(connection, "payments ID", "List a debt's payments, newest first",
 		func(s *session, key *pb.GetObligationRequest) error {
 			table := messageTable[*pb.ObligationPayment]{
-				columns: []tableColumn{{"TIME", 0}, {"AMOUNT", 0}, {"REMAINING", 0}, {"CYCLE", 0}},
+				columns: []tableColumn{{"TIME", 0}, {"AMOUNT", 0}, {"REMAINING", 0}, {"CYCLE OR REQUEST", 0}},
 				getCells: func(s *session, payment *pb.ObligationPayment) []any {
 					return []any{
 						formatTime(payment.TimeMs), s.formatAmount(key.Ledger, payment.Amount),
-						s.formatAmount(key.Ledger, payment.Unsettled), cmp.Or(payment.CycleId, "direct payment"),
+						s.formatAmount(key.Ledger, payment.Unsettled), describePayment(payment),
 					}
 				},
 			}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"math/big"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,23 +14,32 @@ import (
 var positionTable = messageTable[*pb.Position]{
 	columns: []tableColumn{
 		{"LEDGER", 0}, {"CURRENCY", 0}, {"COUNTERPARTY", 0},
-		{"PAYABLE DUE", 0}, {"PAYABLE LATER", 0}, {"RECEIVABLE DUE", 0}, {"RECEIVABLE LATER", 0}, {"NET", 0},
+		{"PAYABLE DUE", 0}, {"PAYABLE LATER", 0}, {"PAYABLE HELD", 0},
+		{"RECEIVABLE DUE", 0}, {"RECEIVABLE LATER", 0}, {"RECEIVABLE HELD", 0}, {"NET", 0},
 	},
 	getCells: func(s *session, p *pb.Position) []any {
+		sums := slices.Concat(splitDebts(p.Payable, p.Exact.GetPayable()), splitDebts(p.Receivable, p.Exact.GetReceivable()))
 		cells := []any{p.Ledger, s.getCurrency(p.Ledger), cmp.Or(p.Counterparty, "(all)")}
-		if exact := p.Exact; exact != nil {
-			for _, sum := range []string{
-				exact.Payable.Due, exact.Payable.NotDue, exact.Receivable.Due, exact.Receivable.NotDue, exact.Net,
-			} {
-				cells = append(cells, money.FormatInteger(sum, int(s.describeLedger(p.Ledger).DecimalPlaces)))
-			}
-			return cells
-		}
-		for _, sum := range []int64{p.Payable.Due, p.Payable.NotDue, p.Receivable.Due, p.Receivable.NotDue, p.Net} {
-			cells = append(cells, s.formatAmount(p.Ledger, sum))
+		for _, sum := range append(sums, selectSum(p.Net, p.Exact.GetNet())) {
+			cells = append(cells, money.FormatInteger(sum.String(), int(s.describeLedger(p.Ledger).DecimalPlaces)))
 		}
 		return cells
 	},
+}
+
+// selectSum returns exact, or capped if that is empty.
+func selectSum(capped int64, exact string) *big.Int {
+	if sum, isValid := new(big.Int).SetString(exact, 10); isValid {
+		return sum
+	}
+	return big.NewInt(capped)
+}
+
+// splitDebts returns three sums that count each debt once: due, not yet due, and held. exact may be nil.
+func splitDebts(totals *pb.DebtTotals, exact *pb.ExactDebtTotals) []*big.Int {
+	due, notDue := selectSum(totals.Due, exact.GetDue()), selectSum(totals.NotDue, exact.GetNotDue())
+	held, heldDue := selectSum(totals.Held, exact.GetHeld()), selectSum(totals.HeldDue, exact.GetHeldDue())
+	return []*big.Int{due.Sub(due, heldDue), notDue.Add(notDue, heldDue).Sub(notDue, held), held}
 }
 
 func newPositionCommand() *cobra.Command {

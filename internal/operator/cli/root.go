@@ -49,6 +49,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 	root.SetFlagErrorFunc(addHelpHint)
 	root.AddCommand(
 		newAccountCommand(),
+		newActionsCommand(),
 		newAuditCommand(),
 		newClusterCommand(extension),
 		newCycleCommand(),

@@ -105,12 +105,14 @@ func writeStatementCSV(s *session, statement *pb.Statement) error {
 	ledger := s.describeLedger(statement.Ledger)
 	decimalPlaces := int(ledger.DecimalPlaces)
 	writer := dayfile.NewWriter(s.command.OutOrStdout(), "participant", "ledger", "currency", "time", "kind", "counterparty",
-		"amount", "balance_change", "balance", "obligation_id", "cycle_id", "request_id")
+		"amount", "balance_change", "balance", "obligation_id", "cycle_id", "request_id",
+		"reference", "counterparty_id", "operator")
 	writeRow := func(timeText, kind string, entry *pb.StatementEntry) {
 		writer.AddText(statement.Participant).AddInteger(int64(statement.Ledger)).AddText(ledger.Currency).
 			AddText(timeText).AddText(kind).AddText(entry.Counterparty).
 			AddAmount(entry.Amount, decimalPlaces).AddAmount(entry.BalanceChange, decimalPlaces).AddAmount(entry.Balance, decimalPlaces).
-			AddText(entry.ObligationId).AddText(entry.CycleId).AddText(entry.RequestId).EndRow()
+			AddText(entry.ObligationId).AddText(entry.CycleId).AddText(entry.RequestId).
+			AddText(entry.Reference).AddText(entry.CounterpartyId).AddText(entry.Operator).EndRow()
 	}
 	writeRow("", "OPENING_BALANCE", &pb.StatementEntry{Balance: statement.OpeningBalance})
 	for _, entry := range statement.Entries {
@@ -124,11 +126,13 @@ func writeStatementTable(s *session, writer io.Writer, statement *pb.Statement, 
 	ledger := statement.Ledger
 	fmt.Fprintf(writer, "%s on ledger %d, in %s\nOpening balance: %s\n\n",
 		statement.Participant, ledger, s.getCurrency(ledger), s.formatAmount(ledger, statement.OpeningBalance))
-	writeCells(writer, "TIME", "KIND", "COUNTERPARTY", "AMOUNT", "CHANGE", "BALANCE", "OBLIGATION", "CYCLE OR REQUEST")
+	writeCells(writer, "TIME", "KIND", "COUNTERPARTY", "AMOUNT", "CHANGE", "BALANCE", "OBLIGATION", "CYCLE OR REQUEST",
+		"REFERENCE", "COUNTERPARTY ID", "OPERATOR")
 	for _, entry := range statement.Entries {
 		writeCells(writer, formatTime(entry.TimeMs), formatEnum(entry.Kind, "ENTRY_KIND_"), entry.Counterparty,
 			s.formatAmount(ledger, entry.Amount), s.formatAmount(ledger, entry.BalanceChange), s.formatAmount(ledger, entry.Balance),
-			cmp.Or(entry.ObligationId, "-"), cmp.Or(entry.CycleId, entry.RequestId))
+			cmp.Or(entry.ObligationId, "-"), cmp.Or(entry.CycleId, entry.RequestId),
+			cmp.Or(entry.Reference, "-"), cmp.Or(entry.CounterpartyId, "-"), cmp.Or(entry.Operator, "-"))
 	}
 	fmt.Fprintf(writer, "\nClosing balance: %s\nFinal until: %s\n", s.formatAmount(ledger, statement.ClosingBalance), formatTime(untilMS))
 }

@@ -43,7 +43,7 @@ func (c *consoleTest) checkMemberHomePage(t *testing.T) {
 	requireSuccess(t)(c.api.Deposit(t.Context(),
 		&pb.FundsRequest{Ledger: 1, Participant: "mill", Amount: 50_000, RequestId: "mill"}))
 	c.signInAsParticipant(t, "mill")
-	c.waitForText(t, `1\s+-300\.00 \w+\s+300\.00\s+300\.00\s+0\.00\s+3\s+2\s+900\.00 .*\s9\s+3\s+-400\.00`,
+	c.waitForText(t, `1\s+-300\.00 \w+\s+300\.00(\s+0\.00){5}\s+3\s+2\s+900\.00 .*\s9\s+3\s+-400\.00`,
 		`Open obligations: 16`, `rent-2`, `flour-8`, `grain-3`)
 	c.saveScreenshot(t, "member")
 
@@ -86,7 +86,7 @@ func (c *consoleTest) checkStatement(t *testing.T) {
 	c.openRoute(t, "/")
 	c.captureDownloads(t)
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=statement]")))
-	expected := regexp.MustCompile(`(?s)opening balance.*"landlord","rent-0","",60\.00,-60\.00,440\.00\r\n,closing balance,+440\.00`)
+	expected := regexp.MustCompile(`(?s)OPENING_BALANCE.*landlord,60\.00,-60\.00,440\.00,rent-0,.*CLOSING_BALANCE.*,440\.00`)
 	clustertest.WaitUntil(t, func() error {
 		if text := evaluateScript[string](t, c.browser, `window.csv ?? ''`); !expected.MatchString(text) {
 			return fmt.Errorf("statement = %q, expected a match of %s", text, expected)

@@ -12,7 +12,7 @@ const MAX_CALLS_PER_PAGE = 16;
 /** The field that holds the items of each list method. */
 const ITEM_FIELDS = {
   ListCycles: 'cycles', ListObligations: 'obligations', ListAccounts: 'accounts', ListPayments: 'payments',
-  ListPositions: 'positions',
+  ListPositions: 'positions', ListOperatorActions: 'actions',
 };
 
 /** Fields whose 64-bit values are safe as numbers. Amounts are not, and stay strings. */

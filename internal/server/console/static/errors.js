@@ -9,6 +9,7 @@ const MESSAGES = {
   ERROR_CODE_AMOUNT_COMMITTED: 'That is more than is left to pay, apart from cycles in flight.',
   ERROR_CODE_INVALID_AMOUNT: 'That amount is above the limit of this network.',
   ERROR_CODE_OBLIGATION_CLOSED: 'The debt is already settled or cancelled.',
+  ERROR_CODE_DISPUTED: 'The creditor holds this debt, so only the operator can postpone it.',
   ERROR_CODE_SUSPENDED: 'An account is suspended. Ask the operator.',
   ERROR_CODE_PAYMENTS_SUSPENDED: 'This ledger was restored, and moves no money until the operator resumes it.',
   ERROR_CODE_CURSOR_EXPIRED: 'That period has expired from the history.',

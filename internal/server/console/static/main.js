@@ -4,6 +4,7 @@ import {getToken, setToken} from './api.js';
 import {createElement, createLink, createNotice, getRoute, setChildren} from './dom.js';
 import {getErrorMessage, hasErrorCode} from './errors.js';
 import {runMonitor} from './monitor.js';
+import {createActionsPage} from './pages/actions.js';
 import {createAttentionPage} from './pages/attention.js';
 import {createCyclePage} from './pages/cycle.js';
 import {createCyclesPage, createObligationsPage} from './pages/lists.js';
@@ -27,6 +28,7 @@ const PAGES = new Map([
   ['obligation', createObligationPage],
   ['participant', createParticipantPage],
   ['attention', createAttentionPage],
+  ['actions', createActionsPage],
   ['search', createSearchPage],
 ]);
 
@@ -63,7 +65,7 @@ function showSignIn(message) {
 
 function createHeader() {
   const input = createElement('input',
-    {type: 'search', required: '', 'aria-label': 'Search', placeholder: 'Cycle, obligation or participant ID'});
+    {type: 'search', required: '', 'aria-label': 'Search', placeholder: 'Cycle, debt, invoice or participant ID'});
   const search = createElement('form', {role: 'search'}, input);
   search.addEventListener('submit', (event) => {
     event.preventDefault();
@@ -78,7 +80,8 @@ function createHeader() {
       createLink('', {}, isParticipant() ? 'Position' : 'Overview'),
       createLink('cycles', {}, 'Cycles'),
       createLink('obligations', {}, 'Obligations'),
-      createLink('attention', {}, 'Overdue and in doubt')),
+      createLink('attention', {}, 'Overdue and in doubt'),
+      createLink('actions', {}, 'Operator actions')),
     search,
     createElement('span', {}, `${session.identity.subject} · ${session.identity.role.replace('TOKEN_ROLE_', '').toLowerCase()}`),
     signOutButton);

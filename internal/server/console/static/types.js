@@ -32,7 +32,9 @@
  * @property {string} postedAmount
  * @property {string} cancelled
  * @property {string} reference
+ * @property {string} counterpartyId
  * @property {string} valueDate
+ * @property {number} dueAtMs
  * @property {boolean} heldByDebtor
  * @property {boolean} heldByCreditor
  * @property {string} state
@@ -42,13 +44,30 @@
 
 /** @typedef {{ledger: number, debtor: string, id: string}} ObligationKey */
 /** @typedef {{duplicate: boolean, obligation?: Obligation}} WriteResult */
-/** @typedef {{timeMs: number, amount: string, unsettled: string, submissionId: string}} Payment */
-/** @typedef {{due: string, notDue: string}} DebtSums */
+/** @typedef {{timeMs: number} & Record<'amount' | 'unsettled' | 'submissionId' | 'requestId' | 'operator', string>} Payment */
+/** @typedef {{due: string, notDue: string, held: string, heldDue: string}} DebtSums */
 /** @typedef {DebtSums & {obligationCount: number}} DebtTotals */
 /** @typedef {{payable: DebtSums, receivable: DebtSums, net: string}} ExactPosition */
 /** @typedef {{ledger: number, payable: DebtTotals, receivable: DebtTotals, net: string, exact?: ExactPosition}} Position */
-/** @typedef {{timeMs: number} & Record<'kind' | 'counterparty' | 'obligationId' | 'cycleId' | 'amount' | 'balanceChange' | 'balance', string>} StatementEntry */
+/** @typedef {'obligationId' | 'cycleId' | 'requestId' | 'reference' | 'counterpartyId' | 'operator'} EntryText */
+/** @typedef {'amount' | 'balanceChange' | 'balance'} EntryAmount */
+/** @typedef {{timeMs: number} & Record<'kind' | 'counterparty' | EntryText | EntryAmount, string>} StatementEntry */
 /** @typedef {{openingBalance: string, entries: StatementEntry[], closingBalance: string}} Statement */
+
+/**
+ * @typedef {object} OperatorAction
+ * @property {number} ledger
+ * @property {number} timeMs
+ * @property {{subject: string, tokenId: string}} actor
+ * @property {string} kind
+ * @property {string} participant
+ * @property {string} counterparty
+ * @property {string} amount
+ * @property {string} requestId
+ * @property {string} cycleId
+ * @property {Obligation} [obligation]
+ * @property {Account} [account]
+ */
 
 /** @typedef {{ledger: number, payer: string, payee: string, remainder: string, availableFunds: string}} ExplainedHop */
 /** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
@@ -87,6 +106,7 @@
  * @property {number} [blockingLegIndex]
  * @property {number[]} awaitedLedgers
  * @property {number[]} unconfirmedLedgers
+ * @property {Obligation[]} candidateDebts
  */
 
 /**
@@ -145,6 +165,8 @@
  * @property {ListResponse & {payments: Payment[]}} ListPayments
  * @property {ListResponse & {positions: Position[]}} ListPositions
  * @property {ListResponse & {statement: Statement}} GetStatement
+ * @property {ListResponse & {actions: OperatorAction[]}} ListOperatorActions
+ * @property {WriteResult} AmendObligation
  * @property {WriteResult} HoldObligation
  * @property {WriteResult} PayObligation
  * @property {object} InjectFault

@@ -8,8 +8,8 @@ import {session} from './session.js';
 
 /**
  * @typedef {object} Write
- * @property {'HoldObligation' | 'PayObligation'} method
- * @property {{requestId: string, amount?: string, release?: boolean}} fields
+ * @property {'AmendObligation' | 'HoldObligation' | 'PayObligation'} method
+ * @property {{requestId: string, amount?: string, release?: boolean, valueDate?: string}} fields
  */
 
 const RETRY_INTERVAL_MS = 1000;

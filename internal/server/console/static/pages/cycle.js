@@ -5,7 +5,9 @@ import {createBadge, createCard, createElement, createFieldList, createHeading, 
 import {formatAmount, formatDuration, formatList, formatTime, getEnumName} from '../format.js';
 import {describeRefusalReason} from '../reasons.js';
 import {drawPayments, drawTimeline, isDerived, listLegViews} from '../widgets/legs.js';
-import {createObligationLink, createParticipantLink, createStateBadge, formatCycleAmount, getTone} from '../widgets/tables.js';
+import {
+  createObligationLink, createObligationTable, createParticipantLink, createStateBadge, formatCycleAmount, getTone,
+} from '../widgets/tables.js';
 
 /** @import {Cycle, Page} from '../types.js' */
 /** @import {LegView} from '../widgets/legs.js' */
@@ -141,6 +143,8 @@ function renderCycle(cycle) {
           drawTimeline(cycle, views)),
         createCard('Details', null, fields))),
     createCard('Legs', null, createLegTable(views)),
+    cycle.candidateDebts.length > 0 && createCard('Debts of the legs that reserved nothing', null,
+      createObligationTable({obligations: cycle.candidateDebts})),
   ];
 }
 

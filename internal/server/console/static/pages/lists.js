@@ -10,6 +10,8 @@ import {createCycleTable, createObligationTable} from '../widgets/tables.js';
 
 const IN_FLIGHT_STATUSES = ['pending', 'in-doubt'];
 const FINAL_STATUSES = ['settled', 'refused', 'refunded', 'partial'];
+/** The choices of the state filter that select a part of the open obligations. */
+const ELIGIBILITIES = [['due', 'open, due'], ['not-due', 'open, not yet due'], ['held', 'open, held']];
 const CYCLE_VIEWS = [
   ['newest-first', 'outcomes, newest first'],
   ['in-flight', 'in flight'],
@@ -38,31 +40,40 @@ function bindFilter(page, parameters, control) {
  * @param {string} name
  * @param {string[][]} options Each is a value and its label; the value '' is the default.
  */
-function createFilter(page, parameters, name, options) {
+export function createFilter(page, parameters, name, options) {
   return bindFilter(page, parameters,
     createElement('select', {name, 'aria-label': name},
       ...options.map(([value, label]) => createElement('option', {value}, label))));
 }
 
+/** @param {string} page @param {URLSearchParams} parameters @param {string} name @param {string} placeholder */
+export function createTextFilter(page, parameters, name, placeholder) {
+  return bindFilter(page, parameters, createElement('input', {name, 'aria-label': name, placeholder}));
+}
+
 /** @param {string} page @param {URLSearchParams} parameters */
-function createParticipantFilter(page, parameters) {
-  return !isParticipant() &&
-    bindFilter(page, parameters, createElement('input',
-      {name: 'participant', 'aria-label': 'participant', placeholder: 'any participant'}));
+export function createParticipantFilter(page, parameters) {
+  return !isParticipant() && createTextFilter(page, parameters, 'participant', 'any participant');
+}
+
+/** @param {string} page @param {URLSearchParams} parameters */
+export function createLedgerFilter(page, parameters) {
+  const ledgers = session.network.ledgers.map(({ledger}) => [String(ledger), `ledger ${ledger}`]);
+  return createFilter(page, parameters, 'ledger', [['', 'every ledger'], ...ledgers]);
 }
 
 /** @param {URLSearchParams} parameters */
-function getListRequest(parameters) {
+export function getListRequest(parameters) {
   return {participant: parameters.get('participant') ?? '', ...getPageRequest(parameters)};
 }
 
 /** @param {string} prefix @param {string | null} name */
-function getEnumValue(prefix, name) {
+export function getEnumValue(prefix, name) {
   return prefix + (name || 'unspecified').toUpperCase().replaceAll('-', '_');
 }
 
 /** @param {string} title @param {URLSearchParams} parameters */
-function getListTitle(title, parameters) {
+export function getListTitle(title, parameters) {
   return parameters.get('participant') ? `${title} of ${parameters.get('participant')}` : title;
 }
 
@@ -103,20 +114,26 @@ export function createCyclesPage(parameters) {
 /** @param {URLSearchParams} parameters @returns {Page} */
 export function createObligationsPage(parameters) {
   const title = getListTitle('Obligations', parameters);
+  const state = parameters.get('state');
+  const isEligibility = ELIGIBILITIES.some(([name]) => name === state);
   const request = {
     ...getListRequest(parameters),
     ledger: Number(parameters.get('ledger')),
-    state: getEnumValue('OBLIGATION_STATE_', parameters.get('state')),
+    counterparty: parameters.get('counterparty') ?? '',
+    counterpartyId: parameters.get('counterpartyId') ?? '',
+    state: getEnumValue('OBLIGATION_STATE_', isEligibility ? 'open' : state),
+    eligibility: getEnumValue('OBLIGATION_ELIGIBILITY_', isEligibility ? state : null),
   };
-  const ledgers = session.network.ledgers.map(({ledger}) => [String(ledger), `ledger ${ledger}`]);
   return {
     title,
     isSnapshot: true,
     controls: [createElement('section', {}, createHeading(title,
       createParticipantFilter('obligations', parameters),
-      createFilter('obligations', parameters, 'ledger', [['', 'every ledger'], ...ledgers]),
+      createTextFilter('obligations', parameters, 'counterparty', 'any counterparty'),
+      createTextFilter('obligations', parameters, 'counterpartyId', 'creditor’s invoice ID'),
+      createLedgerFilter('obligations', parameters),
       createFilter('obligations', parameters, 'state',
-        [['', 'any state'], ...['open', 'settled', 'cancelled'].map((name) => [name, name])])))],
+        [['', 'any state'], ['open', 'open'], ...ELIGIBILITIES, ['settled', 'settled'], ['cancelled', 'cancelled']])))],
     sections: [async () => {
       const response = await readListPage('ListObligations', request);
       return [createPagedCard(`${response.obligations.length} shown`, {page: 'obligations', parameters}, response,

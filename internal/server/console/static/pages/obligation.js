@@ -1,11 +1,13 @@
 // One obligation: its amounts, its payments, and why it is still open.
 
 import {callApi, readListPage} from '../api.js';
-import {createBadge, createCard, createFieldList, createHeading, createNotice, createTable} from '../dom.js';
+import {
+  createBadge, createCard, createFieldList, createHeading, createIdText, createNotice, createTable,
+} from '../dom.js';
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
 import {ActionPanel} from '../widgets/actions.js';
 import {
-  createCycleLink, createParticipantLink, createStateBadge, getIncrease, getRemainder,
+  createCycleLink, createNotDueBadge, createParticipantLink, createStateBadge, getIncrease, getRemainder,
 } from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
@@ -21,6 +23,7 @@ function createDetails(obligation) {
     ['Debtor', createParticipantLink(obligation.debtor)],
     ['Creditor', createParticipantLink(obligation.creditor)],
     ['Reference', obligation.reference],
+    ['Counterparty ID', obligation.counterpartyId],
     ['Value date', obligation.valueDate],
     ['Posted amount', formatMoney(ledger, obligation.postedAmount)],
     ['Raised by', increase !== 0n && formatMoney(ledger, increase)],
@@ -46,8 +49,9 @@ async function renderPayments(key) {
       {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
       {title: 'Amount', isNumeric: true, getCell: ({amount}) => formatMoney(key.ledger, amount)},
       {title: 'Remainder after it', isNumeric: true, getCell: ({unsettled}) => formatAmount(key.ledger, unsettled)},
-      {title: 'Paid by', getCell: ({submissionId}) =>
-        (submissionId ? createCycleLink(submissionId) : 'direct payment')},
+      {title: 'Paid by', getCell: ({submissionId, requestId, operator}) => (submissionId
+        ? createCycleLink(submissionId)
+        : ['direct payment ', createIdText(requestId), operator && ` by operator ${operator}`])},
     ], payments, unlisted > 0n ? '' : 'None.'))];
 }
 
@@ -77,7 +81,7 @@ export function createObligationPage(parameters) {
     return [
       createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state),
         obligation.heldByDebtor && createBadge('warning', 'held by the debtor'),
-        obligation.heldByCreditor && createBadge('warning', 'held by the creditor')),
+        obligation.heldByCreditor && createBadge('warning', 'held by the creditor'), createNotDueBadge(obligation)),
       createDetails(obligation),
     ];
   }

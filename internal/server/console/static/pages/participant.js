@@ -18,9 +18,17 @@ function getSums(position) {
   return position.exact ?? position;
 }
 
-/** @param {DebtSums} sums */
-function sumDebts({due, notDue}) {
-  return BigInt(due) + BigInt(notDue);
+/** The parts of a side, which count each debt once. @type {[string, (sums: DebtSums) => bigint][]} */
+const DEBT_PARTS = [
+  ['now', ({due, heldDue}) => BigInt(due) - BigInt(heldDue)],
+  ['later', ({notDue, held, heldDue}) => BigInt(notDue) - BigInt(held) + BigInt(heldDue)],
+  ['on hold', ({held}) => BigInt(held)],
+];
+
+/** @param {string} title @param {'payable' | 'receivable'} side */
+function listSideColumns(title, side) {
+  return DEBT_PARTS.map(([name, getPart]) => ({title: `${title} ${name}`, isNumeric: true,
+    getCell: (/** @type {Position} */ row) => formatAmount(row.ledger, getPart(getSums(row)[side]))}));
 }
 
 /** @param {Filter} filter */
@@ -29,9 +37,8 @@ async function renderPosition(filter) {
   return [createCard('Position', null, createPartialNotice(response), createTable([
     {title: 'Ledger', getCell: ({ledger}) => ledger},
     {title: 'Net', isNumeric: true, getCell: (row) => formatMoney(row.ledger, getSums(row).net)},
-    {title: 'Owes', isNumeric: true, getCell: (row) => formatAmount(row.ledger, sumDebts(getSums(row).payable))},
-    {title: 'Due now', isNumeric: true, getCell: (row) => formatAmount(row.ledger, getSums(row).payable.due)},
-    {title: 'Is owed', isNumeric: true, getCell: (row) => formatAmount(row.ledger, sumDebts(getSums(row).receivable))},
+    ...listSideColumns('Owes', 'payable'),
+    ...listSideColumns('Is owed', 'receivable'),
     {title: 'Open debts', isNumeric: true, getCell: ({ledger, payable, receivable}) => createLink('obligations',
       {participant: filter.participant, ledger: String(ledger), state: 'open'},
         formatCount(payable.obligationCount + receivable.obligationCount))},

@@ -1,8 +1,8 @@
-// Looks one ID up as a cycle, as an obligation and as a participant.
+// Looks one ID up as a cycle, as an obligation, as a creditor's own ID and as a participant.
 
 import {callApi, ignoreMissing, readListPage} from '../api.js';
-import {createCard, createHeading} from '../dom.js';
-import {createPagedCard, getPageRequest} from '../widgets/paging.js';
+import {createCard, createHeading, createLink} from '../dom.js';
+import {PAGE_SIZE, createPagedCard, getPageRequest} from '../widgets/paging.js';
 import {createAccountTable, createCycleTable, createObligationTable, createPartialNotice} from '../widgets/tables.js';
 import {findCycle} from './cycle.js';
 
@@ -22,6 +22,13 @@ export function createSearchPage(parameters) {
         {id, ...getPageRequest(parameters)})) ?? {obligations: []};
       return [createPagedCard(`Obligations: ${response.obligations.length} shown`, {page: 'search', parameters},
         response, createObligationTable(response))];
+    },
+    async () => {
+      const response = await ignoreMissing(readListPage('ListObligations',
+        {counterpartyId: id, limit: PAGE_SIZE, allowPartial: true})) ?? {obligations: []};
+      return [createCard('Obligations with this counterparty ID',
+        response.nextPageToken && createLink('obligations', {counterpartyId: id}, 'All of them'),
+        createPartialNotice(response), createObligationTable(response))];
     },
     async () => {
       const response = await ignoreMissing(callApi('ListAccounts',

@@ -1,4 +1,4 @@
-// The controls that hold, release and pay an obligation. They accept one write at a time.
+// The controls that hold, release, pay and postpone an obligation. They accept one write at a time.
 
 import {
   createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren,
@@ -51,7 +51,10 @@ export class ActionPanel {
   }
 
   /** @param {Write} write @returns {[progress: string, success: string]} */
-  #describeWrite({fields: {amount, release}}) {
+  #describeWrite({fields: {amount, release, valueDate}}) {
+    if (valueDate) {
+      return [`Setting the value date to ${valueDate}`, `The value date is set to ${valueDate}`];
+    }
     if (amount) {
       const money = formatMoney(this.#key.ledger, amount);
       return [`Paying ${money}`, `Paid ${money}`];
@@ -112,6 +115,22 @@ export class ActionPanel {
         'Pay from my balance'));
   }
 
+  /** @param {HTMLFormElement} form */
+  #submitValueDate(form) {
+    const valueDate = getFormInput(form, 'valueDate').value;
+    if (!this.#isBusy) {
+      form.reset();
+      this.#startWrite('AmendObligation', {valueDate});
+    }
+  }
+
+  #createValueDateForm() {
+    return createForm('amendment', (form) => this.#submitValueDate(form),
+      createElement('input', {type: 'date', name: 'valueDate', required: '', 'aria-label': 'New value date (UTC)',
+        ...this.#isBusy && {readonly: ''}}),
+      createElement('button', {name: 'amend', 'aria-disabled': String(this.#isBusy)}, 'Set value date'));
+  }
+
   #renderControls() {
     const [obligation, isBusy] = [this.#obligation, this.#isBusy];
     const isOpen = obligation?.state === 'OBLIGATION_STATE_OPEN';
@@ -123,7 +142,8 @@ export class ActionPanel {
         isDebtor && this.#createPaymentForm(),
         createButton('hold', 'Hold', () => this.#startWrite('HoldObligation', {release: false}), isBusy || isHeld),
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
-          isBusy || !isHeld)),
+          isBusy || !isHeld),
+        isDebtor && this.#createValueDateForm()),
       createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));
     patchChildren(this.element, createElement('div', {}, card));
   }

@@ -1,18 +1,37 @@
-// The download of one day's statement as CSV.
+// The download of one day's statement as CSV, in the format of "cervane statement --csv".
 
 import {callApi} from '../api.js';
 import {createElement, createForm, createMutedText, getFormInput} from '../dom.js';
 import {getErrorMessage} from '../errors.js';
-import {formatAmount, formatEnum, formatTime} from '../format.js';
+import {formatAmount} from '../format.js';
 import {session} from '../session.js';
+
+/** @import {StatementEntry} from '../types.js' */
 
 const DAY_MS = 86_400_000;
 const PAGE_SIZE = 5000;
-const COLUMNS = ['time', 'kind', 'counterparty', 'obligation', 'cycle', 'amount', 'balance_change', 'balance'];
+const COLUMNS = ['participant', 'ledger', 'currency', 'time', 'kind', 'counterparty', 'amount', 'balance_change',
+  'balance', 'obligation_id', 'cycle_id', 'request_id', 'reference', 'counterparty_id', 'operator'];
 
-/** Quotes text, and escapes a first character that would start a spreadsheet formula. @param {string} text */
-function quoteCsvText(text) {
-  return `"${text.replace(/^[=+\-@\t\r]/, '\'$&').replaceAll('"', '""')}"`;
+/** It outlives a form, which each refresh of the page renders anew. */
+let isDownloading = false;
+
+/** Escapes a first character that would start a spreadsheet formula, and quotes separators. @param {string} text */
+function formatCsvText(text = '') {
+  const escaped = /^[+-]\d*$/.test(text) ? text : text.replace(/^[=+\-@\t\r]/, '\'$&');
+  return /["\r\n,;\t|]/.test(escaped) ? `"${escaped.replaceAll('"', '""')}"` : escaped;
+}
+
+/** @param {string} participant @param {number} ledger @param {Partial<StatementEntry>} entry */
+function formatCsvRow(participant, ledger, entry) {
+  const {timeMs, kind = '', amount = '0', balanceChange = '0', balance = '0'} = entry;
+  return [
+    formatCsvText(participant), ledger, session.network.ledgers[ledger - 1].currency,
+    timeMs ? new Date(timeMs).toISOString() : '', kind.replace('ENTRY_KIND_', ''), formatCsvText(entry.counterparty),
+    ...[amount, balanceChange, balance].map((minorUnits) => formatAmount(ledger, minorUnits).replaceAll(',', '')),
+    ...[entry.obligationId, entry.cycleId, entry.requestId, entry.reference, entry.counterpartyId, entry.operator]
+      .map((text) => formatCsvText(text)),
+  ].join(',');
 }
 
 /** @param {string} participant @param {number} ledger @param {string} date YYYY-MM-DD, in UTC. */
@@ -25,24 +44,33 @@ async function readStatementCsv(participant, ledger, date) {
   for (let pageToken = pages[0].nextPageToken; pageToken; pageToken = pages[pages.length - 1].nextPageToken) {
     pages.push(await callApi('GetStatement', {pageToken}));
   }
-  /** @param {string} minorUnits */
-  const formatCell = (minorUnits) => formatAmount(ledger, minorUnits).replaceAll(',', '');
-  /** @param {string} kind @param {string} balance */
-  const createBalanceRow = (kind, balance) => ['', kind, '', '', '', '', '', formatCell(balance)];
-  return [
-    COLUMNS,
-    createBalanceRow('opening balance', pages[0].statement.openingBalance),
-    ...pages.flatMap(({statement}) => statement.entries).map((entry) => [
-      formatTime(entry.timeMs), formatEnum(entry.kind),
-      ...[entry.counterparty, entry.obligationId, entry.cycleId].map(quoteCsvText),
-      ...[entry.amount, entry.balanceChange, entry.balance].map(formatCell),
-    ]),
-    createBalanceRow('closing balance', pages[pages.length - 1].statement.closingBalance),
-  ].map((row) => `${row.join(',')}\r\n`).join('');
+  const entries = [
+    {kind: 'OPENING_BALANCE', balance: pages[0].statement.openingBalance},
+    ...pages.flatMap(({statement}) => statement.entries),
+    {kind: 'CLOSING_BALANCE', balance: pages[pages.length - 1].statement.closingBalance},
+  ];
+  return `${COLUMNS.join(',')}\n${entries.map((entry) => `${formatCsvRow(participant, ledger, entry)}\n`).join('')}`;
+}
+
+/** @param {Element} button */
+function showDownloadState(button) {
+  button.textContent = isDownloading ? 'Preparing the statement…' : 'Download statement';
+  button.ariaDisabled = String(isDownloading);
+  return button;
+}
+
+/** @param {boolean} value */
+function setDownloading(value) {
+  isDownloading = value;
+  document.querySelectorAll('button[name=statement]').forEach(showDownloadState);
 }
 
 /** @param {string} participant @param {HTMLFormElement} form */
 async function downloadStatement(participant, form) {
+  if (isDownloading) {
+    return;
+  }
+  setDownloading(true);
   const [date, ledger] = [getFormInput(form, 'date'), getFormInput(form, 'ledger')];
   const download = `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`;
   try {
@@ -57,6 +85,7 @@ async function downloadStatement(participant, form) {
       form.addEventListener(eventName, () => date.setCustomValidity(''), {once: true});
     }
   }
+  setDownloading(false);
 }
 
 /** @param {string} participant @param {number[]} ledgers */
@@ -68,5 +97,5 @@ export function createStatementForm(participant, ledgers) {
       {type: 'date', name: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'}),
     createElement('select', {name: 'ledger', 'aria-label': 'Ledger'}, ...ledgers.map((value) =>
       createElement('option', {value}, `ledger ${value} · ${session.network.ledgers[value - 1].currency}`))),
-    createElement('button', {name: 'statement'}, 'Download statement'));
+    showDownloadState(createElement('button', {name: 'statement'})));
 }

@@ -25,6 +25,11 @@ export function createStateBadge(state) {
   return createBadge(getTone(getEnumName(state)), getEnumName(state));
 }
 
+/** Returns false unless obligation is open and its value date is yet to start. @param {Obligation} obligation */
+export function createNotDueBadge({state, dueAtMs}) {
+  return state === 'OBLIGATION_STATE_OPEN' && dueAtMs > Date.now() && createBadge('neutral', 'not yet due');
+}
+
 /** Links only to a participant whose page the token can read. @param {string} id */
 export function createParticipantLink(id) {
   const text = createIdText(id);
@@ -110,8 +115,9 @@ export function createObligationTable(response) {
     {title: 'Ledger', getCell: ({ledger}) => ledger},
     {title: 'Debtor', getCell: ({debtor}) => createParticipantLink(debtor)},
     {title: 'Creditor', getCell: ({creditor}) => createParticipantLink(creditor)},
-    {title: 'State', getCell: ({state, heldByDebtor, heldByCreditor}) =>
-      [createStateBadge(state), (heldByDebtor || heldByCreditor) && createBadge('warning', 'held')]},
+    {title: 'State', getCell: (obligation) => [createStateBadge(obligation.state),
+      (obligation.heldByDebtor || obligation.heldByCreditor) && createBadge('warning', 'held'),
+      createNotDueBadge(obligation)]},
     {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
     {title: 'Raised by', isNumeric: true, getCell: (obligation) =>
       formatAmount(obligation.ledger, getIncrease(obligation))},

@@ -1,0 +1,68 @@
+// The list of what operators have done. Filters and the page token are part of the URL.
+
+import {readListPage} from '../api.js';
+import {createElement, createHeading, createIdText, createTable} from '../dom.js';
+import {formatEnum, formatMoney, formatTime} from '../format.js';
+import {createPagedCard} from '../widgets/paging.js';
+import {createCycleLink, createObligationLink, createParticipantLink, getEmptyText} from '../widgets/tables.js';
+import {
+  createFilter, createLedgerFilter, createParticipantFilter, createTextFilter, getEnumValue, getListRequest,
+  getListTitle,
+} from './lists.js';
+
+/** @import {OperatorAction, Page} from '../types.js' */
+
+const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
+  'lock', 'claim', 'pause', 'resume'];
+
+/** Names what the action has changed, in its state after the action. @param {OperatorAction} action */
+function describeAction({ledger, obligation, account, requestId, cycleId}) {
+  if (obligation) {
+    return createObligationLink(ledger, obligation.debtor, obligation.id);
+  }
+  if (account) {
+    return [
+      account.suspended ? 'suspended' : 'active',
+      account.escrowCap === '0' ? 'no cap' : `cap ${formatMoney(ledger, account.escrowCap)}`,
+      account.selfLocking ? 'no mandate' : 'mandate',
+    ].join(', ');
+  }
+  return cycleId ? createCycleLink(cycleId) : createIdText(requestId);
+}
+
+/** @param {URLSearchParams} parameters @returns {Page} */
+export function createActionsPage(parameters) {
+  const title = getListTitle('Operator actions', parameters);
+  const request = {
+    ...getListRequest(parameters),
+    ledger: Number(parameters.get('ledger')),
+    operator: parameters.get('operator') ?? '',
+    kind: getEnumValue('ACTION_KIND_', parameters.get('kind')),
+  };
+  return {
+    title,
+    isSnapshot: true,
+    controls: [createElement('section', {}, createHeading(title,
+      createParticipantFilter('actions', parameters),
+      createTextFilter('actions', parameters, 'operator', 'any operator'),
+      createLedgerFilter('actions', parameters),
+      createFilter('actions', parameters, 'kind', [['', 'any action'], ...KINDS.map((name) => [name, name])])))],
+    sections: [async () => {
+      const response = await readListPage('ListOperatorActions', request);
+      return [createPagedCard(`${response.actions.length} shown`, {page: 'actions', parameters}, response, createTable([
+        {title: 'Ledger', getCell: ({ledger}) => ledger},
+        {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
+        {title: 'Operator', getCell: ({actor}) => createIdText(actor.subject)},
+        {title: 'Token', getCell: ({actor}) => createIdText(actor.tokenId)},
+        {title: 'Action', getCell: ({kind}) => formatEnum(kind)},
+        {title: 'Participant', getCell: ({participant}) =>
+          (participant ? createParticipantLink(participant) : undefined)},
+        {title: 'Counterparty', getCell: ({counterparty}) =>
+          (counterparty ? createParticipantLink(counterparty) : undefined)},
+        {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) =>
+          (amount === '0' ? undefined : formatMoney(ledger, amount))},
+        {title: 'Details', getCell: describeAction},
+      ], response.actions, getEmptyText(response)))];
+    }],
+  };
+}

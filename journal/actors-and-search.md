@@ -1,0 +1,21 @@
+# Actors on events, and searches by counterparty
+
+**Problem.** The journal stored the subject and token ID of each batch of writes, but no event showed them, and an
+operator named like a member could not be told from that member. A creditor could not find a debt by its own invoice
+number, and a statement had no reference. None of this may slow posting or legs.
+
+| Decision | Alternative, and why it lost |
+|---|---|
+| The role is the first byte of the stored token ID. | A third field changes the batch format, which a replica of the previous release reads during an upgrade. A marker in the subject would hide the participant from an old finder. |
+| An event's `actor` is rendered before its kind. | In field order, the released audit takes the last field for the kind, and would skip every write without a message. |
+| Operators' writes are one more term of the activity index: one entry for each log entry that has one. | A second log of actions stores an operator's import twice. A member's list intersects that term with its own activity, so neither a busy member nor a busy operator makes it read foreign batches. |
+| A closing adds its counterparty ID to the index of closed IDs. | Without an index, the search reads every batch of the creditor, which for the busiest is all of them. Closings from before the upgrade lack the entry, so a further term marks that cursor, and a search reads the creditor's batches up to it. |
+| The gateway adds references to a statement with a second query, by key. | The journal has them only where a debt is posted, changed or closed. Storing them in every leg adds up to 640 bytes for each allocation. The first query cannot look them up, because its captured view has no index of open debts. |
+| Hidden funds have `hidden_party`, and JSON omits them. | `optional` fields change the SDK's types, and allocate four values for each leg event. |
+| `cycle_id` is on participants' streams and in JSON. | On the binary ledger stream it adds 66 bytes to each leg event, and repeats the hashlock. |
+| A refused found cycle lists the debts of each pair that were open and due around its submission. | The finder plans on pairs and the ledger chooses the debts, so a leg that reserved nothing has none. Recording a choice at each refusal would add work to a ledger exactly when it is overloaded. |
+
+**Not covered.** Issuing and revoking tokens, adding members and submitting cycles write no journal record, so they are
+not among the listed actions.
+
+**Cost.** Rendering a posting's event takes 81 ns and 110 bytes with its actor, against 75 ns and 69 bytes. Legs have none.
