@@ -207,8 +207,10 @@ func newObligationListCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().StringVar(&request.Debtor, "debtor", "", "only debts of this debtor `ID`")
 	command.Flags().StringVar(&request.Participant, "participant", "", "only debts with this debtor or creditor `ID`")
 	command.Flags().StringVar(&request.Counterparty, "counterparty", "", "only debts that also have this party `ID`")
-	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "", "only debts with this `ID` of the creditor's own")
-	command.Flags().StringVar(&eligibilityName, "eligibility", "", "only open debts of this `kind`: due, not_due or held")
+	command.Flags().StringVar(&request.CounterpartyId, "counterparty-id", "",
+		"only debts with this `ID` of the creditor's own")
+	command.Flags().StringVar(&eligibilityName, "eligibility", "",
+		"only open debts of this `kind`: due, not_due or held")
 	command.Flags().StringVar(&stateName, "state", "", "only debts in this `state`: open, settled or cancelled")
 	command.RunE = connection.withSession(func(s *session) error {
 		state, err := parseEnumFlag("state", stateName, "OBLIGATION_STATE_", pb.ObligationState_value)

@@ -18,7 +18,8 @@ var positionTable = messageTable[*pb.Position]{
 		{"RECEIVABLE DUE", 0}, {"RECEIVABLE LATER", 0}, {"RECEIVABLE HELD", 0}, {"NET", 0},
 	},
 	getCells: func(s *session, p *pb.Position) []any {
-		sums := slices.Concat(splitDebts(p.Payable, p.Exact.GetPayable()), splitDebts(p.Receivable, p.Exact.GetReceivable()))
+		sums := slices.Concat(splitDebts(p.Payable, p.Exact.GetPayable()),
+			splitDebts(p.Receivable, p.Exact.GetReceivable()))
 		cells := []any{p.Ledger, s.getCurrency(p.Ledger), cmp.Or(p.Counterparty, "(all)")}
 		for _, sum := range append(sums, selectSum(p.Net, p.Exact.GetNet())) {
 			cells = append(cells, money.FormatInteger(sum.String(), int(s.describeLedger(p.Ledger).DecimalPlaces)))

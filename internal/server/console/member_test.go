@@ -86,7 +86,8 @@ func (c *consoleTest) checkStatement(t *testing.T) {
 	c.openRoute(t, "/")
 	c.captureDownloads(t)
 	c.runSteps(t, chromedp.Click(chromedp.CSS("button[name=statement]")))
-	expected := regexp.MustCompile(`(?s)OPENING_BALANCE.*landlord,60\.00,-60\.00,440\.00,rent-0,.*CLOSING_BALANCE.*,440\.00`)
+	expected := regexp.MustCompile(
+		`(?s)OPENING_BALANCE.*landlord,60\.00,-60\.00,440\.00,rent-0,.*CLOSING_BALANCE.*,440\.00`)
 	clustertest.WaitUntil(t, func() error {
 		if text := evaluateScript[string](t, c.browser, `window.csv ?? ''`); !expected.MatchString(text) {
 			return fmt.Errorf("statement = %q, expected a match of %s", text, expected)

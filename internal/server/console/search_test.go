@@ -62,7 +62,8 @@ func (c *consoleTest) checkCreditorSearch(t *testing.T) {
 	c.saveScreenshot(t, "obligation-filters")
 	c.searchID(t, "INV-1")
 	c.runSteps(t, chromedp.Click(chromedp.CSS(`td a[href^="#/obligation?"]`)))
-	c.waitForText(t, `Reference\s+order "17", part 2`, `Counterparty ID\s+INV-1`, `direct payment wire-9 by operator \S+`)
+	c.waitForText(t, `Reference\s+order "17", part 2`, `Counterparty ID\s+INV-1`,
+		`direct payment wire-9 by operator \S+`)
 }
 
 func (c *consoleTest) checkOperatorActions(t *testing.T) {

@@ -31,8 +31,10 @@ func TestEveryWriteNamesItsActor(t *testing.T) {
 	}
 	requireNoError(t, getError(operator.Deposit(ctx, newDeposit(1, "alice", "deposit", 100).GetDeposit())))
 	requireNoError(t, getError(alice.PostObligation(ctx, newPost(1, "", "debt", "bob", 5).GetPost())))
-	requireNoError(t, getError(alice.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payee: "bob", Amount: 2, RequestId: "a"})))
-	requireNoError(t, getError(bob.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payee: "alice", Amount: 1, RequestId: "b"})))
+	requireNoError(t, getError(alice.Transfer(ctx,
+		&pb.TransferRequest{Ledger: 1, Payee: "bob", Amount: 2, RequestId: "a"})))
+	requireNoError(t, getError(bob.Transfer(ctx,
+		&pb.TransferRequest{Ledger: 1, Payee: "alice", Amount: 1, RequestId: "b"})))
 	configure(&pb.ConfigureParticipantRequest{RequestId: "suspend", Suspended: new(true)})
 	configure(&pb.ConfigureParticipantRequest{RequestId: "cap", EscrowCap: new(int64(9))})
 

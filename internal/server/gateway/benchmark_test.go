@@ -171,7 +171,8 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 	}
 	const stateSettled = pb.ObligationState_OBLIGATION_STATE_SETTLED
 	// The last leg of these cycles pays the busy participant.
-	paidLeg, openLeg := settled.Legs[benchmarkHopCount-1], newBenchmarkCycle(benchmarkSettledCount).Legs[benchmarkHopCount-1]
+	paidLeg := settled.Legs[benchmarkHopCount-1]
+	openLeg := newBenchmarkCycle(benchmarkSettledCount).Legs[benchmarkHopCount-1]
 	newSearch := func(name string, request *pb.ListObligationsRequest) lookup {
 		request.Participant = busy
 		return lookup{name: "IterateObligations/" + name, call: func() error {
@@ -185,7 +186,8 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 		newSearch("settled-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(paidLeg)}),
 		newSearch("open-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(openLeg)}),
 		newSearch("counterparty", &pb.ListObligationsRequest{Counterparty: paidLeg.Payer}),
-		newLookup(ctx, "ListOperatorActions/quiet", api.ListOperatorActions, &pb.ListOperatorActionsRequest{Participant: quiet}),
+		newLookup(ctx, "ListOperatorActions/quiet", api.ListOperatorActions,
+			&pb.ListOperatorActionsRequest{Participant: quiet}),
 		newLookup(ctx, "GetAccount", api.GetAccount, &pb.GetAccountRequest{Ledger: 14, Participant: quiet}),
 		newLookup(ctx, "ListAccounts/participant", api.ListAccounts, &pb.ListAccountsRequest{Participant: quiet}),
 		newLookup(ctx, "GetObligation/open", api.GetObligation, newObligationRequest(open.Legs[0])),

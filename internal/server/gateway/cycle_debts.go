@@ -37,7 +37,9 @@ func (g *Gateway) listCandidateDebts(ctx context.Context, cycle *pb.Cycle) []*pb
 		}
 		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
 		debts := result.Obligations
-		slices.SortFunc(debts, func(left, right *pb.Obligation) int { return cmp.Compare(left.Sequence, right.Sequence) })
+		slices.SortFunc(debts, func(left, right *pb.Obligation) int {
+			return cmp.Compare(left.Sequence, right.Sequence)
+		})
 		return debts[:min(len(debts), maxCandidateDebts)]
 	})...)
 }

@@ -29,10 +29,14 @@ func TestStatementsOfBothPartiesHaveTheReferences(t *testing.T) {
 		for _, entry := range response.Statement.Entries[1:] {
 			isPaymentOfFirst := entry.Amount == 1 || (participant == "ring-0") != slices.Contains(
 				[]pb.EntryKind{pb.EntryKind_ENTRY_KIND_RECEIPT, pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED}, entry.Kind)
-			expected := map[bool]string{true: "from ring-0 INV-ring-1", false: "from ring-1 INV-ring-0"}[isPaymentOfFirst]
+			expected := "from ring-1 INV-ring-0"
+			if isPaymentOfFirst {
+				expected = "from ring-0 INV-ring-1"
+			}
 			actual := entry.Reference + " " + entry.CounterpartyId
 			if references[actual] = true; actual != expected || (entry.Operator == operator) != (entry.Amount == 1) {
-				t.Errorf("%s has entry={%v}, expected %q, and the operator only on the payment", participant, entry, expected)
+				t.Errorf("%s has entry={%v}, expected %q, and the operator only on the payment",
+					participant, entry, expected)
 			}
 		}
 		if len(references) != 2 {
@@ -50,7 +54,8 @@ func TestStatementsOfBothPartiesHaveTheReferences(t *testing.T) {
 
 func TestMemberListsOnlyTheOperatorActionsThatConcernIt(t *testing.T) {
 	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
-	f.applyWrites(t, newDeposit(1, "alice", "a", 10), newDeposit(2, "bob", "b", 20), newPost(1, "alice", "debt", "bob", 5))
+	f.applyWrites(t, newDeposit(1, "alice", "a", 10), newDeposit(2, "bob", "b", 20),
+		newPost(1, "alice", "debt", "bob", 5))
 	alice := f.newParticipantClient("alice")
 	requireNoError(t, getError(alice.PostObligation(ctx, newPost(1, "", "own", "bob", 6).GetPost())))
 	requireNoError(t, getError(f.operator.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
@@ -58,7 +63,8 @@ func TestMemberListsOnlyTheOperatorActionsThatConcernIt(t *testing.T) {
 	})))
 	requireNoError(t, getError(f.operator.PayObligation(ctx,
 		&pb.PayObligationRequest{Ledger: 1, Debtor: "alice", Id: "own", Amount: 2, RequestId: "pay"})))
-	requireNoError(t, getError(f.operator.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "p", Ledger: 3, Paused: true})))
+	requireNoError(t, getError(f.operator.PauseLedger(ctx,
+		&pb.PauseLedgerRequest{RequestId: "p", Ledger: 3, Paused: true})))
 
 	own := []string{"DEPOSIT 1 alice 10", "POST 1 alice 5", "CONFIGURE 1 alice 0", "PAY 1 alice 2"}
 	tokenID := getActor(t, f.operator, pb.ActorRole_ACTOR_ROLE_OPERATOR).TokenId

@@ -43,7 +43,8 @@ func (l *ledgerGroup) addReferences(ctx context.Context, participant string, ent
 }
 
 func getEntryDebtor(participant string, entry *pb.StatementEntry) string {
-	isReceived := entry.Kind == pb.EntryKind_ENTRY_KIND_RECEIPT || entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED ||
+	isReceived := entry.Kind == pb.EntryKind_ENTRY_KIND_RECEIPT ||
+		entry.Kind == pb.EntryKind_ENTRY_KIND_SET_OFF_RECEIVED ||
 		entry.Kind == pb.EntryKind_ENTRY_KIND_PAYMENT && entry.BalanceChange > 0
 	if isReceived {
 		return entry.Counterparty

@@ -94,7 +94,8 @@ type OperatorView struct {
 
 // CaptureOperatorView is CaptureView for such a list. account is a party of each event, or NoAccount.
 func (w *Writer) CaptureOperatorView(account uint32) *OperatorView {
-	view := &OperatorView{View: w.CaptureView(account), indexes: []*bucketView{new(w.activity.captureBucket(termOperator))}}
+	view := &OperatorView{View: w.CaptureView(account)}
+	view.indexes = append(view.indexes, new(w.activity.captureBucket(termOperator)))
 	if account != NoAccount {
 		view.indexes = append(view.indexes, &view.activity)
 	}

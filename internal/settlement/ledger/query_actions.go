@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -22,7 +24,9 @@ var legActionKinds = map[pb.LegState]pb.ActionKind{
 }
 
 // listOperatorActions returns one page. Its token is a journal.Position.
-func (l *Ledger) listOperatorActions(query *pb.OperatorActionsQuery, result *pb.LedgerQueryResult) (historyStep, *pb.Error) {
+func (l *Ledger) listOperatorActions(
+	query *pb.OperatorActionsQuery, result *pb.LedgerQueryResult,
+) (historyStep, *pb.Error) {
 	var position journal.Position
 	if _, err := decodePageToken(query.PageToken, &position.Cursor, &position.SkippedCount); err != nil {
 		return nil, err
@@ -75,10 +79,8 @@ func buildOperatorAction(ledger uint32, event *pb.LedgerEvent) *pb.OperatorActio
 	switch kind := event.Kind.(type) {
 	case *pb.LedgerEvent_Obligation:
 		change := kind.Obligation
-		action.Kind, action.Obligation, action.Amount = obligationActionKinds[change.Action], change.Obligation, change.Paid
-		if change.Paid == 0 {
-			action.Amount = change.Obligation.Amount
-		}
+		action.Kind, action.Obligation = obligationActionKinds[change.Action], change.Obligation
+		action.Amount = cmp.Or(change.Paid, change.Obligation.Amount)
 	case *pb.LedgerEvent_Transfer:
 		describeTransferAction(action, kind.Transfer)
 	case *pb.LedgerEvent_Leg:
@@ -88,7 +90,8 @@ func buildOperatorAction(ledger uint32, event *pb.LedgerEvent) *pb.OperatorActio
 	case *pb.LedgerEvent_Account:
 		action.Kind, action.Account = pb.ActionKind_ACTION_KIND_CONFIGURE, kind.Account
 	case *pb.LedgerEvent_Paused:
-		if action.Kind = pb.ActionKind_ACTION_KIND_RESUME; kind.Paused {
+		action.Kind = pb.ActionKind_ACTION_KIND_RESUME
+		if kind.Paused {
 			action.Kind = pb.ActionKind_ACTION_KIND_PAUSE
 		}
 	}

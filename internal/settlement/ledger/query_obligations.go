@@ -145,7 +145,8 @@ func (p *obligationPage) findOpen(
 			break
 		}
 		text := state.getText(source)
-		if !source.hasParty(party) || !source.hasParty(counterparty) || query.Id != "" && source.getID(text) != query.Id ||
+		if !source.hasParty(party) || !source.hasParty(counterparty) ||
+			query.Id != "" && source.getID(text) != query.Id ||
 			query.CounterpartyId != "" && source.getAttributes(text).CounterpartyID != query.CounterpartyId {
 			continue
 		}

@@ -55,7 +55,8 @@ func TestDebtsAreFoundByCounterpartyIDAcrossAnUpgrade(t *testing.T) {
 	closeDebt(3, "carol", "b-new", "bob", "INV-1")
 	closeDebt(3, "carol", "c-other-id", "bob", "INV-2")
 	closeDebt(3, "alice", "d-other-creditor", "carol", "INV-1")
-	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "e-open", Creditor: "bob", Amount: 1, CounterpartyId: "INV-1"})
+	f.requireAccepted(
+		&pb.PostCommand{Debtor: "alice", Id: "e-open", Creditor: "bob", Amount: 1, CounterpartyId: "INV-1"})
 	f.requireAccepted(&pb.PostCommand{Debtor: "bob", Id: "f-reverse", Creditor: "alice", Amount: 1})
 	f.restartLedger()
 	f.expectListedIDs(&pb.ObligationsQuery{Participant: "bob", CounterpartyId: "INV-1"}, "a-old", "b-new", "e-open")
