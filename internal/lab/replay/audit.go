@@ -94,7 +94,7 @@ func (r *run) createAuditor() *audit.Auditor {
 }
 
 func (r *run) observeAuditedOutcome(cycle *pb.Cycle, receivedAtMS int64) {
-	if !r.isTimedOnArrival() {
+	if !r.isTimedOnArrival() && !r.isAuditingRecordedReplies {
 		r.recordOutcome(cycle)
 	}
 	if r.output != nil {

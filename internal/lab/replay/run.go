@@ -68,10 +68,12 @@ type run struct {
 
 	auditor *audit.Auditor
 	// If the audit is deferred, recording is set, and follower is nil until the traffic has ended.
-	follower  *live.Follower
-	recording *live.Recording
-	recorder  *recorder
-	output    *output
+	follower *live.Follower
+	// isAuditingRecordedReplies is set while the auditor gets outcomes that the recorder has counted.
+	isAuditingRecordedReplies bool
+	recording                 *live.Recording
+	recorder                  *recorder
+	output                    *output
 	// funding is nil unless the day's funding is scarce.
 	funding   *fundingTracker
 	startTime time.Time

@@ -5,38 +5,29 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cervane/cervane/client"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cervane/cervane/internal/base/wait"
-	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// minSubmitterCount spreads the decoding of outcomes over several cores.
-	minSubmitterCount = 4
-	// maxUnansweredSubmissions bounds each pipeline at an open-loop rate.
-	maxUnansweredSubmissions = 1 << 17
-)
+// minSubmitterCount spreads the decoding of outcomes over several cores.
+const minSubmitterCount = 4
 
 // submitCycles submits the cycles of the day's pool and waits for their results.
 func (r *run) submitCycles(ctx context.Context) error {
-	pipelines := make([]*client.Submitter, max(minSubmitterCount, len(r.loadClients)))
-	for index := range pipelines {
-		pipelines[index] = r.loadClients[index%len(r.loadClients)].NewSubmitter(client.PipelineOptions{
-			MaxInFlight: max(maxUnansweredSubmissions, r.day.Concurrency),
-			// Resending in an open loop would raise the offered rate and hide the refusals.
-			ReportOverload: r.day.Concurrency == 0,
-		})
-		defer pipelines[index].Close()
+	var submitters []*submitter
+	for index := range max(minSubmitterCount, len(r.loadClients)) {
+		started, err := r.startSubmitter(r.loadClients[index%len(r.loadClients)])
+		if err != nil {
+			return fmt.Errorf("create a file for the replies: %w", err)
+		}
+		defer started.close()
+		submitters = append(submitters, started)
 	}
-	sequence := 0
+	sequence := -1
 	submit := func(atMS int64, onResult func()) error {
-		submission := r.day.Pool.CreateSubmission(sequence, atMS)
 		sequence++
-		r.auditor.ExpectReply(submission.SubmissionId, r.startTime.UnixMilli()+atMS)
-		return pipelines[sequence%len(pipelines)].Send(ctx, submission, func(result *pb.SubmitResult) {
-			r.observeSubmitResult(submission, atMS, result)
-			onResult()
-		})
+		return submitters[sequence%len(submitters)].sendSubmission(ctx, sequence, atMS, onResult)
 	}
 	schedule := r.submitAtRate
 	if r.day.Concurrency > 0 {
@@ -48,12 +39,21 @@ func (r *run) submitCycles(ctx context.Context) error {
 	timeout := r.getStallTimeout()
 	flushContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for _, pipeline := range pipelines {
-		if err := pipeline.Flush(flushContext); err != nil {
+	for _, started := range submitters {
+		if err := started.pipeline.Flush(flushContext); err != nil {
 			return fmt.Errorf("wait up to %s for the submitted cycles: %w", timeout, err)
 		}
 	}
-	return nil
+	if !r.day.DeferAudit {
+		return nil
+	}
+	r.isAuditingRecordedReplies = true
+	defer func() { r.isAuditingRecordedReplies = false }()
+	var audits errgroup.Group
+	for _, started := range submitters {
+		audits.Go(started.auditDeferredReplies)
+	}
+	return audits.Wait()
 }
 
 func (r *run) submitAtRate(ctx context.Context, submit func(atMS int64, onResult func()) error) error {
@@ -89,15 +89,4 @@ func (r *run) submitAtConcurrency(ctx context.Context, submit func(atMS int64, o
 		}
 	}
 	return nil
-}
-
-// observeSubmitResult leaves the audit expecting an outcome unless result is one, or is a definite rejection.
-func (r *run) observeSubmitResult(submission *pb.CycleSubmission, atMS int64, result *pb.SubmitResult) {
-	if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || result.Cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
-		r.auditor.ObserveSubmission(submission, r.startTime.UnixMilli()+atMS)
-	}
-	if result.Error != nil {
-		r.recorder.recordRejectedSubmission(result.Error.Code, time.Since(r.startTime).Milliseconds()-atMS)
-	}
-	r.auditor.ObserveReply(submission.SubmissionId, result.Cycle, time.Now().UnixMilli())
 }

@@ -15,6 +15,8 @@ type CyclePool struct {
 	generator       *Generator
 	chains          [][]debt
 	instalmentCount int
+	// encodedChains has each chain's submission without its ID.
+	encodedChains [][]byte
 }
 
 // NewCyclePool draws chainCount chains that together allow at least cycleCount submissions.
@@ -27,6 +29,11 @@ func (g *Generator) NewCyclePool(chainCount, cycleCount int) *CyclePool {
 			chain[index].amount = chain[0].amount
 		}
 		pool.chains = append(pool.chains, chain)
+	}
+	for chainIndex := range pool.chains {
+		submission := pool.CreateSubmission(chainIndex, 0)
+		submission.SubmissionId = ""
+		pool.encodedChains = append(pool.encodedChains, pb.Encode(submission))
 	}
 	return pool
 }
@@ -83,6 +90,12 @@ func (p *CyclePool) CreateSubmission(sequence int, atMS int64) *pb.CycleSubmissi
 		}
 	}
 	return submission
+}
+
+// FillSubmission gives reused the encoding of CreateSubmission's result. Only its ID is readable.
+func (p *CyclePool) FillSubmission(reused *pb.CycleSubmission, sequence int, atMS int64) {
+	reused.SubmissionId = formatID(atMS, sequence)
+	reused.ProtoReflect().SetUnknown(p.encodedChains[sequence%len(p.chains)])
 }
 
 // ScheduleSubmissions returns the at_ms of each submission of an open-loop run:
