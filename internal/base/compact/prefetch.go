@@ -35,15 +35,27 @@ func PrefetchEnds[T any](prefetcher *Prefetcher, elements []T) {
 	}
 }
 
-// PrefetchString queues the first byte of text, which may be empty.
+// PrefetchString is PrefetchEnds for a string.
 func (p *Prefetcher) PrefetchString(text string) {
-	if text != "" {
-		Prefetch(p, unsafe.StringData(text))
-	}
+	PrefetchEnds(p, unsafe.Slice(unsafe.StringData(text), len(text)))
 }
 
 // Flush starts to load the queued addresses, and returns before they arrive. Other goroutines may write to them.
 func (p *Prefetcher) Flush() {
 	issuePrefetches(p.addresses)
 	p.addresses = p.addresses[:0]
+}
+
+// FlushForWriting is Flush for memory that the caller will overwrite, and that another core has read.
+func (p *Prefetcher) FlushForWriting() {
+	issueWritePrefetches(p.addresses)
+	p.addresses = p.addresses[:0]
+}
+
+// PrefetchRange queues every cache line of the elements of list from index first to before end, within its capacity.
+func PrefetchRange[T any](prefetcher *Prefetcher, list []T, first, end int) {
+	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(list))), int(unsafe.Sizeof(list[0]))
+	for offset := first * size; offset < min(end, cap(list))*size; offset += cacheLineBytes {
+		prefetcher.addresses = append(prefetcher.addresses, start+uintptr(offset))
+	}
 }

@@ -6,3 +6,8 @@ package compact
 //
 //go:noescape
 func issuePrefetches(addresses []uintptr)
+
+// issueWritePrefetches also takes each cache line from the other cores.
+//
+//go:noescape
+func issueWritePrefetches(addresses []uintptr)

@@ -3,3 +3,5 @@
 package compact
 
 func issuePrefetches([]uintptr) {}
+
+func issueWritePrefetches([]uintptr) {}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/migration"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/ledger"
@@ -30,9 +31,11 @@ type ledgerRole struct {
 
 func startLedger(environment *Environment) error {
 	// The state has room for every ledger that can be added. Gateways and shards refuse one that does not exist.
+	var load applyLoad
 	ledgerConfig := ledger.Config{
 		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
-		IsAdded: int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
+		IsAdded:     int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
+		UsesWorkers: func(payloadBytes int) bool { return load.beginEntry(time.Now(), payloadBytes) && hasSpareThread() },
 	}
 	role := &ledgerRole{
 		environment: environment,
@@ -43,7 +46,7 @@ func startLedger(environment *Environment) error {
 	ledgerConfig.LedgerCount = environment.Cluster.Settings.GetInitialLedgerCount()
 	var err error
 	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state),
-		replica.Hooks{OnLeadership: role.isLeader.Store})
+		replica.Hooks{OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) }})
 	if err != nil {
 		return err
 	}

@@ -23,9 +23,9 @@ const (
 
 // SetVersion follows BeginEntry with the versions of the preceding entry and of this one.
 func (w *Writer) SetVersion(previous, current uint8) {
-	w.hasSearchIndexes = current >= 3
+	w.hasSearchIndexes, w.defersChunks = current >= 3, current >= 3
 	if w.hasSearchIndexes && previous < 3 && w.lastCursor > 0 {
-		w.activity.addEntry(w.history, termUpgrade, w.cursor)
+		w.addTerm(&w.activity, termUpgrade)
 	}
 }
 
@@ -34,7 +34,7 @@ func (w *Writer) SetActor(actor Actor) {
 	w.encoder.SetActor(actor)
 	if w.hasSearchIndexes && w.operatorCursor != w.cursor && actor.IsOperator() {
 		w.operatorCursor = w.cursor
-		w.activity.addEntry(w.history, termOperator, w.cursor)
+		w.addTerm(&w.activity, termOperator)
 	}
 }
 

@@ -43,21 +43,36 @@ type bucket struct {
 	storedCursor, lastCursor uint64
 }
 
-func (x *termIndex) addEntry(history machine.History, term, cursor uint64) {
+// fullChunk is a chunk that history lacks.
+type fullChunk struct{ key, entries []byte }
+
+// addTerm adds term at the current entry's cursor to x.
+func (w *Writer) addTerm(x *termIndex, term uint64) {
 	if x.buckets == nil {
 		x.buckets = make([]bucket, bucketCount)
 	}
-	target := &x.buckets[term%bucketCount]
+	target, cursor := &x.buckets[term%bucketCount], w.cursor
 	// A chunk ends between two cursors, which makes its key unique.
 	if len(target.entries) >= chunkBytes && target.lastCursor != cursor {
-		history.Put(buildChunkKey(x.kind, term, target.lastCursor), target.entries)
+		w.fullChunks = append(w.fullChunks, fullChunk{buildChunkKey(x.kind, term, target.lastCursor), target.entries})
 		target.entries, target.storedCursor = make([]byte, 0, chunkBytes+chunkBytes/8), target.lastCursor
+		if !w.defersChunks {
+			w.storeChunks()
+		}
 	}
 	difference := cursor
 	if len(target.entries) > 0 {
 		difference -= target.lastCursor
 	}
 	target.entries, target.lastCursor = appendUint(appendUint(target.entries, difference), term>>bucketBits), cursor
+}
+
+func (w *Writer) storeChunks() {
+	for _, chunk := range w.fullChunks {
+		w.history.Put(chunk.key, chunk.entries)
+	}
+	clear(w.fullChunks)
+	w.fullChunks = w.fullChunks[:0]
 }
 
 func buildChunkKey(kind byte, term, cursor uint64) []byte {

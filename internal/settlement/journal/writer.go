@@ -25,6 +25,9 @@ type Writer struct {
 	hasPublicEvent bool
 	// hasSearchIndexes is true if the entry indexes operators' writes and counterparty IDs.
 	hasSearchIndexes bool
+	// defersChunks is true if fullChunks wait for the end of the entry, so that adding a record needs no history.
+	defersChunks bool
+	fullChunks   []fullChunk
 	// operatorCursor is the last cursor of termOperator.
 	operatorCursor uint64
 	// activeAccounts lists the set bits of isActive.
@@ -119,7 +122,7 @@ func (w *Writer) AddLeg(leg *Leg) {
 		w.claims.addClaim(id, w.cursor)
 	}
 	if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY {
-		w.relayed.addEntry(w.history, getHashlockTerm(&leg.Terms.Hashlock), w.cursor)
+		w.addTerm(&w.relayed, getHashlockTerm(&leg.Terms.Hashlock))
 	}
 }
 
@@ -154,11 +157,11 @@ func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - has
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
 	w.markActive(debtor)
 	w.markActive(creditor)
-	w.closedIDs.addEntry(w.history, hashClosedID(closed.ID), w.cursor)
+	w.addTerm(&w.closedIDs, hashClosedID(closed.ID))
 	if closed.CounterpartyID != "" && w.hasSearchIndexes {
-		w.closedIDs.addEntry(w.history, hashClosedID(closed.CounterpartyID), w.cursor)
+		w.addTerm(&w.closedIDs, hashClosedID(closed.CounterpartyID))
 	}
-	w.closings.addEntry(w.history, getClosingTerm(closed.Sequence, debtor, creditor), w.cursor)
+	w.addTerm(&w.closings, getClosingTerm(closed.Sequence, debtor, creditor))
 }
 
 // FinishEntry appends the entry's batch to history, unless it has no record.
@@ -177,15 +180,16 @@ func (w *Writer) FinishEntry(escrowTotal int64, openObligationCount int) {
 // FinishBatch returns the entry's batch, or nil if it has no record. Unlike
 // FinishEntry, it leaves the stream and its time index to the caller.
 func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte {
+	for _, account := range w.activeAccounts {
+		w.isActive[account/64] = 0
+		w.addTerm(&w.activity, uint64(account))
+	}
+	w.activeAccounts = w.activeAccounts[:0]
+	w.storeChunks()
 	history := w.history
 	if w.history, w.lookup = nil, nil; w.encoder.GetSize() == 0 {
 		return nil
 	}
-	for _, account := range w.activeAccounts {
-		w.isActive[account/64] = 0
-		w.activity.addEntry(history, uint64(account), w.cursor)
-	}
-	w.activeAccounts = w.activeAccounts[:0]
 	w.claims.storeIfFull(history)
 
 	header := &w.encoder.Header

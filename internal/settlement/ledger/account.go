@@ -125,8 +125,6 @@ func (l *Ledger) configureAccount(command *pb.ConfigureAccountCommand) *pb.Ledge
 		l.clearMissedLocks(target)
 	}
 	l.scheduleRecheck(number)
-	described := target.buildJournalAccount(number)
-	described.IsResumed = isResumed && l.version >= 3
-	l.journal.AddAccount(&described)
+	l.emitAccount(number, isResumed && l.version >= 3)
 	return &pb.LedgerResult{Account: l.describeAccount(number)}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
@@ -13,17 +15,27 @@ import (
 // wire.Allocations follow, and outlive the obligations.
 const partBytes = 4 + 8
 
-// allocationBuffer collects the text of one leg's allocations.
+// allocationPart is one allocation of a new leg.
+type allocationPart struct {
+	id     string
+	amount int64
+	index  int32
+}
+
+// allocationBuffer collects the allocations of one leg.
 type allocationBuffer struct {
-	parts   []byte
-	encoded wire.Allocations
+	parts []allocationPart
+	// textLength is the size of their text.
+	textLength int
 }
 
-func (b *allocationBuffer) appendPart(index int32, amount int64) {
-	b.parts = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b.parts, uint32(index)), uint64(amount))
-}
+func (b *allocationBuffer) clearParts() { b.parts, b.textLength = b.parts[:0], 0 }
 
-func (b *allocationBuffer) getLength() int { return len(b.parts) + len(b.encoded) }
+func (b *allocationBuffer) addPart(index int32, id string, amount int64) {
+	part := extendList(&b.parts)
+	part.index, part.id, part.amount = index, id, amount
+	b.textLength += partBytes + protowire.SizeBytes(len(id)) + protowire.SizeVarint(uint64(amount))
+}
 
 func (g *leg) getAllocations(text []byte) wire.Allocations {
 	return text[int(g.allocationCount)*partBytes:]
@@ -46,41 +58,47 @@ func (l *Ledger) listParts(source *leg) iter.Seq2[int32, int64] {
 	}
 }
 
-func (l *Ledger) storeAllocations(target *leg, parts []byte, encoded wire.Allocations) {
+// storeAllocations encodes the collected allocations in place.
+func (l *Ledger) storeAllocations(target *leg) {
+	parts := l.allocating.parts
 	var text []byte
-	target.allocations, text = l.swaps.texts.Allocate(len(parts) + len(encoded))
-	copy(text[copy(text, parts):], encoded)
-	target.allocationCount = uint8(len(parts) / partBytes)
+	target.allocations, text = l.swaps.texts.Allocate(l.allocating.textLength)
+	target.allocationCount = uint8(len(parts))
+	encoded := text[:len(parts)*partBytes]
+	for position := range parts {
+		part := &parts[position]
+		binary.LittleEndian.PutUint32(text[position*partBytes:], uint32(part.index))
+		binary.LittleEndian.PutUint64(text[position*partBytes+4:], uint64(part.amount))
+		encoded, part.id = wire.AppendAllocation(encoded, part.id, part.amount), ""
+	}
 }
 
 // resolveAllocations stores the valid, non-empty allocations of a new leg, and
 // reports whether each obligation is open and owed by the payer to the payee.
 func (l *Ledger) resolveAllocations(target *leg, allocations wire.Allocations) (isResolved bool) {
-	buffer := &l.allocating
-	buffer.parts, buffer.encoded, isResolved = buffer.parts[:0], buffer.encoded[:0], true
+	l.allocating.clearParts()
+	isResolved = true
 	for id, amount := range allocations.Iterate() {
 		index := l.obligations.findIndex(target.payer, id)
 		isResolved = isResolved && index != compact.None && l.obligations.records.Get(index).creditor == target.payee
-		buffer.appendPart(index, amount)
-		buffer.encoded = wire.AppendAllocation(buffer.encoded, id, amount)
+		l.allocating.addPart(index, id, amount)
 	}
-	l.storeAllocations(target, buffer.parts, buffer.encoded)
+	l.storeAllocations(target)
 	return isResolved
 }
 
 // allocateOldestFirst chooses the allocations of a pair leg whose pair can carry amount.
 func (l *Ledger) allocateOldestFirst(target *leg, amount int64) {
-	t, buffer, root := &l.obligations, &l.allocating, l.getPair(target.pair).nettableRoot
-	buffer.parts, buffer.encoded = buffer.parts[:0], buffer.encoded[:0]
+	t, root := &l.obligations, l.pairs.records.Get(target.pair).nettableRoot
+	l.allocating.clearParts()
 	for index := compact.None; amount > 0; {
 		index = t.findNext(root, index)
 		owed := t.records.Get(index)
 		part := min(amount, owed.getFreeAmount())
-		buffer.appendPart(index, part)
-		buffer.encoded = wire.AppendAllocation(buffer.encoded, t.getID(owed), part)
+		l.allocating.addPart(index, t.getID(owed), part)
 		amount -= part
 	}
-	l.storeAllocations(target, buffer.parts, buffer.encoded)
+	l.storeAllocations(target)
 }
 
 // allocationMove holds the factors by which an allocation's amount is added to its obligation's fields.

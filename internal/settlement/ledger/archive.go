@@ -49,7 +49,7 @@ func (l *Ledger) startHashlockLookup(hashlock wire.Hash) func(*journal.View) (st
 
 // findClosedObligation is readClosedObligation during Apply.
 func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
-	closed, _, err := readClosedObligation(l.journal.GetLookup(), l.accounts.findNumber(debtor), debtor, id)
+	closed, _, err := readClosedObligation(l.records.Drain().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
 	requireReadable(err)
 	return closed
 }
@@ -59,7 +59,7 @@ func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionReco
 	if depth == searchKeys {
 		return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
 	}
-	record, err := readSubmission(l.journal.GetLookup(), l.buildKey(keySubmission, id), id)
+	record, err := readSubmission(l.records.Drain().GetLookup(), l.buildKey(keySubmission, id), id)
 	requireReadable(err)
 	return record
 }

@@ -70,7 +70,7 @@ func (l *Ledger) inheritControls(command *pb.InheritControlsCommand) *pb.LedgerR
 		number := l.accounts.addAccount(source.Participant)
 		l.emitAccountOpened(number)
 		l.getAccount(number).loadControls(source)
-		l.emitAccount(number)
+		l.emitAccount(number, false)
 	}
 	l.inheritance.hasFinished = command.IsLast
 	return accepted

@@ -82,7 +82,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
 		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.obligations.lastSequence
 		// A restore repeats the cut-off between the same writes.
-		l.journal.AddRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
+		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,
 		}))
 	}

@@ -132,9 +132,16 @@ func (f *fixture) decodeResult(request machine.Request, encoded []byte) *pb.Ledg
 }
 
 func encodeReveal(submissionID string, timeMS int64) []byte {
-	secret := wire.Hash(getSecret(submissionID))
-	hashlock := sha256.Sum256(secret[:])
-	return wire.EncodeReveals(
-		wire.Reveal{Secret: secret, TimeMS: timeMS, HashlockPrefix: wire.GetHashlockPrefix(&hashlock)},
-	)
+	return encodeReveals([]string{submissionID}, timeMS)
+}
+
+func encodeReveals(submissionIDs []string, timeMS int64) []byte {
+	var reveals []wire.Reveal
+	for _, submissionID := range submissionIDs {
+		secret := wire.Hash(getSecret(submissionID))
+		hashlock := sha256.Sum256(secret[:])
+		reveals = append(reveals,
+			wire.Reveal{Secret: secret, TimeMS: timeMS, HashlockPrefix: wire.GetHashlockPrefix(&hashlock)})
+	}
+	return wire.EncodeReveals(reveals...)
 }

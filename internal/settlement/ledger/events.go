@@ -6,26 +6,36 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// recordBuffers are reused for the frequent journal records.
-type recordBuffers struct {
-	change journal.ObligationChange
-	leg    journal.Leg
-}
-
 func (l *Ledger) emitAccountOpened(number int32) {
-	l.journal.AddAccountOpened(l.accounts.getName(number))
+	name := l.accounts.getName(number)
+	l.records.AddCall(func(writer *journal.Writer) { writer.AddAccountOpened(name) })
 }
 
-func (l *Ledger) emitAccount(number int32) {
+// emitAccount takes journal.Account.IsResumed.
+func (l *Ledger) emitAccount(number int32, isResumed bool) {
 	described := l.accounts.records.Get(number).buildJournalAccount(number)
-	l.journal.AddAccount(&described)
+	described.IsResumed = isResumed
+	l.records.AddCall(func(writer *journal.Writer) { writer.AddAccount(&described) })
 }
 
-func (l *Ledger) emitPaused() { l.journal.AddPaused(l.paused) }
+func (l *Ledger) emitPaused() {
+	isPaused := l.paused
+	l.records.AddCall(func(writer *journal.Writer) { writer.AddPaused(isPaused) })
+}
 
-// fillJournalObligation overwrites target, whose strings then alias the ledger's memory.
+// emitRequest takes a command that does not change afterwards.
+func (l *Ledger) emitRequest(command *pb.LedgerCommand) {
+	l.records.AddCall(func(writer *journal.Writer) { writer.AddRequest(command) })
+}
+
+func (l *Ledger) setActor(actor wire.Actor) {
+	l.records.AddCall(func(writer *journal.Writer) { writer.SetActor(actor) })
+}
+
+// fillJournalObligation overwrites target, which is part of the current record.
 func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *obligation) {
 	source.fillRecord(target, l.obligations.texts.Get(source.text))
+	l.records.KeepStrings(target)
 }
 
 // fillRecord overwrites target, whose strings then alias text.
@@ -54,11 +64,11 @@ type obligationChange struct {
 
 // emitObligation also links a direct payment into the chain of the obligation's payments.
 func (l *Ledger) emitObligation(index int32, change obligationChange) {
-	record, source := &l.records.change, l.getObligation(index)
+	record, source := l.records.StartChange(), l.getObligation(index)
 	record.Debtor, record.Creditor, record.Action = uint32(source.debtor), uint32(source.creditor), change.action
 	record.NettableChange, record.Operator, record.Paid = change.nettableChange, change.operator, change.paid
 	l.fillJournalObligation(&record.Obligation, source)
-	l.journal.AddObligation(record)
+	l.records.FinishChange()
 	if change.paid > 0 {
 		source.lastPaymentCursor = l.cursor
 	}
@@ -66,11 +76,12 @@ func (l *Ledger) emitObligation(index int32, change obligationChange) {
 
 func (l *Ledger) emitTransfer(source transfer) {
 	payer, payee := source.payer, source.payee
-	l.journal.AddTransfer(&journal.Transfer{
+	record := &journal.Transfer{
 		Payer: uint32(payer), Payee: uint32(payee), Amount: source.amount,
 		RequestID: source.requestID, ObligationID: source.obligationID,
 		PayerBalance: l.accounts.records.Get(payer).balance, PayeeBalance: l.accounts.records.Get(payee).balance,
-	})
+	}
+	l.records.AddCall(func(writer *journal.Writer) { writer.AddTransfer(record) })
 }
 
 // legTransition holds what a record reports besides the leg's new state.
@@ -87,26 +98,27 @@ type legTransition struct {
 
 // emitLeg also links a claim into the chain of each of its obligations' payments.
 func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition) {
-	record, payer := &l.records.leg, l.accounts.records.Get(source.payer)
+	record, payer := l.records.StartLeg(int(source.allocationCount)), l.accounts.records.Get(source.payer)
 	record.Payer, record.Payee = uint32(source.payer), uint32(source.payee)
-	state.fillTerms(&record.Terms, l.swaps.getSubmissionID(state))
+	state.fillTerms(&record.Terms, l.records.KeepString(l.swaps.getSubmissionID(state)))
 	record.State, record.PreviousState, record.Cause = source.getState(), transition.previousState, transition.cause
 	record.Reason, record.LegIndex, record.SetOff = pb.RefusalReason(source.reason), source.legIndex, source.isSetOff
 	record.AwaitsPayer, record.AwaitedLedgers = source.awaitsPayer, source.awaitedLedgers
 	record.LockedAtMS = source.lockedAtMS
 	record.PayerBalance, record.PayerReserved = payer.balance, payer.reserved
 	record.PayeeBalance, record.IsCredited = l.accounts.records.Get(source.payee).balance, transition.credited > 0
-	record.NettableChange, record.Allocations = transition.nettableChange, record.Allocations[:0]
+	record.NettableChange = transition.nettableChange
 	if transition.secret != nil {
 		record.Secret = *transition.secret
 	}
+	position := 0
 	for index, amount := range l.listParts(source) {
-		allocation := extendList(&record.Allocations)
-		allocation.Amount = amount
+		allocation := &record.Allocations[position]
+		allocation.Amount, position = amount, position+1
 		l.fillJournalObligation(&allocation.Obligation, l.obligations.records.Get(index))
 		if transition.secret != nil {
 			l.getObligation(index).lastPaymentCursor = l.cursor
 		}
 	}
-	l.journal.AddLeg(record)
+	l.records.FinishLeg()
 }

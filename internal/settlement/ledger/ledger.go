@@ -28,6 +28,9 @@ type Config struct {
 	ClusterID string
 	// IsAdded is true for a ledger that joined a running cluster.
 	IsAdded bool
+	// UsesWorkers is called at the start of each entry, with the size of its requests. If it returns true, two more
+	// goroutines prepare the entry's commands and encode its journal batch. That changes no result. It may be nil.
+	UsesWorkers func(payloadBytes int) bool
 }
 
 // Ledger is a machine.StateMachine. It is not safe for concurrent use.
@@ -58,8 +61,9 @@ type Ledger struct {
 	// peers is indexed by ledger ID.
 	peers         [wire.MaxLedgers + 1]peer
 	revokedTokens []*pb.RevokedToken
-	journal       *journal.Writer
-	retention     retention
+	// journal is nil during Apply, which reaches it through records.
+	journal   *journal.Writer
+	retention retention
 	// days is nil until the first close. It is replaced, never modified.
 	days        *pb.DayState
 	inheritance inheritance
@@ -71,9 +75,9 @@ type Ledger struct {
 	notices []byte
 	// changedQueues has account numbers, and touchedSubmissions indexes.
 	changedQueues, touchedSubmissions []int32
-	chunks                            chunkSource
+	chunks                            *chunkSource
 	reveals                           []wire.Reveal
-	records                           recordBuffers
+	records                           *journal.Queue
 	allocating                        allocationBuffer
 	prefetcher                        compact.Prefetcher
 	prefetching                       prefetchPipeline
@@ -105,7 +109,8 @@ func newEmpty(config Config) *Ledger {
 	return &Ledger{
 		config:    config,
 		accounts:  accountTable{names: names},
-		chunks:    chunkSource{preparer: preparer{ledgerID: config.ID, accounts: names}},
+		chunks:    newChunkSource(config.ID, names),
+		records:   &journal.Queue{},
 		journal:   journal.NewWriter(config.ID),
 		heldSwaps: map[int32]struct{}{},
 		queues:    map[int32]*waitQueue{},
@@ -117,6 +122,12 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
+	usesWorkers := l.config.UsesWorkers != nil && l.config.UsesWorkers(countPayloadBytes(entry))
+	l.records.Begin(l.journal, usesWorkers)
+	if l.journal = nil; usesWorkers {
+		l.chunks.startWorker(entry.Requests)
+		defer l.chunks.stopWorker(len(entry.Requests))
+	}
 	if entry.FollowsRestore {
 		l.suspendPayments()
 	}
@@ -137,9 +148,17 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil
 	}
+	l.journal = l.records.Drain()
 	l.journal.FinishEntry(l.totals.escrow, l.obligations.openCount)
 	l.history = nil
 	return responses
+}
+
+func countPayloadBytes(entry *machine.Entry) (byteCount int) {
+	for _, request := range entry.Requests {
+		byteCount += len(request.Payload)
+	}
+	return byteCount
 }
 
 // finishStep does the work that is cheaper once for many commands than after each.

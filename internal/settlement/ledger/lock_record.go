@@ -16,7 +16,7 @@ func (l *Ledger) recordMissedLock(state *swapState, missed *leg) {
 	}
 	payer.missCount, payer.missedAtMS = uint8(history.Count), history.LastAtMS
 	payer.hasLockRecord, payer.isUnresponsive = true, true
-	l.emitAccount(missed.payer)
+	l.emitAccount(missed.payer, false)
 }
 
 // clearMissedLocks lets an operator end an exclusion, as after an outage that

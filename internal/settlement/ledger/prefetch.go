@@ -230,7 +230,10 @@ func (l *Ledger) advanceLegs() {
 	s.legs = next
 }
 
-func (l *Ledger) startCommands(commands []preparedCommand) {
+func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
+	// A worker may have prepared them on another core.
+	compact.PrefetchRange(&l.prefetcher, commands, end+groupSize, end+2*groupSize)
+	commands = commands[first:end]
 	t, idLength := &l.swaps, 0
 	for index := range commands {
 		command := &commands[index]
@@ -239,6 +242,7 @@ func (l *Ledger) startCommands(commands []preparedCommand) {
 			continue
 		}
 		if idLength = len(command.Terms.SubmissionID); !command.repeatsTerms {
+			l.prefetcher.PrefetchString(command.Terms.SubmissionID)
 			t.hashlockIndex.Prefetch(&l.prefetcher, hashHashlock(&command.Terms.Hashlock))
 			t.submissionIndex.Prefetch(&l.prefetcher, command.idHash)
 			l.tombstones.prefetchSlot(&l.prefetcher, command.Terms.FirstTimeoutMS, &command.Terms.Hashlock)
@@ -253,7 +257,7 @@ func (l *Ledger) startCommands(commands []preparedCommand) {
 		t.records.PrefetchFree(&l.prefetcher, groupSize)
 		t.texts.PrefetchFree(&l.prefetcher, idLength, groupSize)
 		t.legs.PrefetchFree(&l.prefetcher, groupSize)
-		t.texts.PrefetchFree(&l.prefetcher, l.allocating.getLength(), groupSize)
+		t.texts.PrefetchFree(&l.prefetcher, l.allocating.textLength, groupSize)
 	}
 }
 
@@ -265,12 +269,15 @@ func (l *Ledger) startAllocations(command *preparedCommand) {
 	}
 }
 
-func (l *Ledger) startWrites(writes []preparedWrite) {
+func (l *Ledger) startWrites(writes []preparedWrite, first, end int) {
+	compact.PrefetchRange(&l.prefetcher, writes, end+groupSize, end+2*groupSize)
+	writes = writes[first:end]
 	s, idLength := &l.prefetching, 0
 	s.postKeys = s.postKeys[:0]
 	for index := range writes {
 		if write := &writes[index]; write.Command == nil {
 			s.postKeys, idLength = append(s.postKeys, write.key), len(write.Post.ID)
+			l.prefetcher.PrefetchString(write.Post.ID)
 			l.startNewDebt(write.parties, write.idHash)
 		}
 	}

@@ -18,7 +18,7 @@ var unstoredFields = []string{
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor",
-	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup",
+	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
 	// Positions in memory. The text that they refer to is stored.
 	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",
 	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",

@@ -69,7 +69,7 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, ne
 	for reader := newChunkReader(requestIndex, request.Payload); !reader.isFinished; {
 		commands := l.chunks.readChunk(&reader).commands
 		var previousLeg *leg
-		l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands[first:end]) }, func(index int) {
+		l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands, first, end) }, func(index int) {
 			command := &commands[index]
 			if claimedLegs := l.findClaimedLegs(&command.Command); claimedLegs == 0 {
 				result := l.applySwapCommand(command, previousLeg)

@@ -120,7 +120,7 @@ func (l *Ledger) applyOnce(
 			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
 		}
 		if result.Error == nil && l.version >= 3 {
-			l.journal.AddRequest(command)
+			l.emitRequest(command)
 		}
 		return result
 	}

@@ -17,10 +17,10 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 		return response
 	}
 	reader := newChunkReader(requestIndex, request.Payload)
-	l.journal.SetActor(reader.writes.Actor)
+	l.setActor(reader.writes.Actor)
 	for !reader.isFinished {
 		writes := l.chunks.readChunk(&reader).writes
-		l.runPrefetched(len(writes), func(first, end int) { l.startWrites(writes[first:end]) }, func(index int) {
+		l.runPrefetched(len(writes), func(first, end int) { l.startWrites(writes, first, end) }, func(index int) {
 			if result := l.applyWrite(&writes[index]); result != accepted {
 				response.Results = append(response.Results, result)
 				response.ResultIndexes = append(response.ResultIndexes, response.WriteCount)
@@ -28,7 +28,7 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 			response.WriteCount++
 		})
 	}
-	l.journal.SetActor(wire.Actor{})
+	l.setActor(wire.Actor{})
 	return response
 }
 

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"runtime"
+	"time"
+)
+
+// Workers shorten a ledger's apply loop but add to its total CPU time, so
+// they run only while that loop could become the limit. See journal/ledger-pipeline.md.
+const (
+	applyLoadInterval = 250 * time.Millisecond
+	// The gap between these shares of an interval exceeds what the workers save, so they do not alternate.
+	workerStartShare, workerStopShare = 0.6, 0.3
+	// minWorkerPayloadBytes take about two milliseconds to apply, and a worker may take one to start.
+	minWorkerPayloadBytes = 128 << 10
+)
+
+// applyLoad decides whether a ledger's entries use workers. The replica's state lock guards it.
+type applyLoad struct {
+	intervalStart, entryStart time.Time
+	busyTime                  time.Duration
+	isHigh                    bool
+}
+
+// beginEntry is ledger.Config.UsesWorkers.
+func (a *applyLoad) beginEntry(now time.Time, payloadBytes int) (usesWorkers bool) {
+	if elapsed := now.Sub(a.intervalStart); elapsed >= applyLoadInterval {
+		share := float64(a.busyTime) / float64(elapsed)
+		a.isHigh = share >= workerStartShare || a.isHigh && share >= workerStopShare
+		a.intervalStart, a.busyTime = now, 0
+	}
+	a.entryStart = now
+	return a.isHigh && payloadBytes >= minWorkerPayloadBytes
+}
+
+func (a *applyLoad) endEntry(now time.Time) { a.busyTime += now.Sub(a.entryStart) }
+
+// hasSpareThread is false if a worker could only interrupt the apply loop.
+func hasSpareThread() bool { return runtime.GOMAXPROCS(0) > 1 }

@@ -1,0 +1,137 @@
+package ledger_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"slices"
+	"testing"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// tracedHistory hashes the writes in their order, as a replica's digest does.
+type tracedHistory struct {
+	*memory.History
+	digest hash.Hash
+}
+
+func (h *tracedHistory) Put(key, value []byte) {
+	_, _ = fmt.Fprintf(h.digest, "%x=%x", key, value)
+	h.History.Put(key, value)
+}
+
+func (h *tracedHistory) Append(stream machine.Stream, record []byte) {
+	h.digest.Write(record)
+	h.History.Append(stream, record)
+}
+
+func (h *tracedHistory) PutID(key machine.IDKey, record machine.IDRecord) {
+	_, _ = fmt.Fprint(h.digest, key, record)
+	h.History.PutID(key, record)
+}
+
+type tracedReplica struct {
+	*ledger.Ledger
+	history tracedHistory
+}
+
+func newTracedReplica(usesWorkers func(int) bool) *tracedReplica {
+	return &tracedReplica{
+		Ledger:  ledger.New(ledger.Config{ID: 1, LedgerCount: 14, UsesWorkers: usesWorkers}),
+		history: tracedHistory{History: memory.NewHistory(), digest: sha256.New()},
+	}
+}
+
+// applyEntry returns a digest of all writes and responses so far, and of the snapshot if isSnapshotDue.
+func (r *tracedReplica) applyEntry(t *testing.T, source *machine.Entry, isSnapshotDue bool) []byte {
+	entry := *source
+	entry.Requests = slices.Clone(source.Requests)
+	for index := range entry.Requests {
+		entry.Requests[index].Payload = bytes.Clone(entry.Requests[index].Payload)
+	}
+	r.history.BeginEntry(entry.Index, entry.TimeMS, 0)
+	for _, response := range r.Apply(&entry, &r.history) {
+		r.history.digest.Write(response)
+	}
+	// The race detector reports a worker that reads a payload after Apply.
+	for _, request := range entry.Requests {
+		clear(request.Payload)
+	}
+	if isSnapshotDue {
+		require.NoError(t, r.Snapshot()(r.history.digest))
+	}
+	return r.history.digest.Sum(nil)
+}
+
+// drawDisturbance returns a command that takes an infrequent path for earlier, which is a post or a reservation.
+func (m *market) drawDisturbance(earlier any) any {
+	requestID := fmt.Sprint(m.random.Uint64())
+	if reserve, isReserve := earlier.(*pb.ReserveCommand); isReserve {
+		return []any{reserve, buildCancel(reserve), buildClaim(reserve.Terms.SubmissionId)}[m.random.IntN(3)]
+	}
+	post := earlier.(*pb.PostCommand)
+	return []any{
+		post,
+		&pb.PostCommand{Debtor: post.Debtor, Id: post.Id, Creditor: post.Creditor, Amount: post.Amount + 1},
+		&pb.PostCommand{Debtor: post.Debtor, Id: requestID, Creditor: post.Creditor, Amount: 5, Reference: requestID},
+		&pb.PostCommand{Debtor: post.Debtor, Id: requestID, Creditor: "new-" + requestID, Amount: 5},
+		&pb.PostCommand{Debtor: post.Debtor, Id: "", Creditor: post.Creditor, Amount: 5},
+		&pb.AmendCommand{RequestId: requestID, Debtor: post.Debtor, Id: post.Id, Amount: post.Amount + 1},
+		&pb.CancelObligationCommand{RequestId: requestID, Debtor: post.Debtor, Id: post.Id},
+		&pb.PayObligationCommand{RequestId: requestID, Debtor: post.Debtor, Id: post.Id, Amount: 1},
+		&pb.TransferCommand{RequestId: requestID, Payer: swap.Issuer, Payee: post.Debtor, Amount: 1e12},
+		&pb.ConfigureAccountCommand{RequestId: requestID, Participant: post.Debtor, EscrowCap: new(int64(1e14))},
+	}[m.random.IntN(10)]
+}
+
+// disturbRequest inserts a few disturbances into messages, and adds the others to earlier.
+func (m *market) disturbRequest(messages []any, earlier *[]any) []any {
+	*earlier = append(*earlier, messages...)
+	for range min(m.random.IntN(8), len(*earlier)) {
+		disturbance := m.drawDisturbance((*earlier)[m.random.IntN(len(*earlier))])
+		messages = slices.Insert(messages, m.random.IntN(len(messages)+1), disturbance)
+	}
+	return messages
+}
+
+func TestWorkersChangeNoResult(t *testing.T) {
+	const participantCount, entryCount = 2000, 24
+	traffic := newMarket(t, participantCount, 50_000)
+	serial := newTracedReplica(nil)
+	others := map[string]*tracedReplica{
+		"always":      newTracedReplica(func(int) bool { return true }),
+		"alternating": newTracedReplica(func(int) bool { return traffic.entryCount%2 == 0 }),
+	}
+	var posts, reserves []any
+	for entry := traffic.buildEntry(traffic.listDeposits(participantCount * 9 / 10)); entry.Index <= entryCount; {
+		// The first entries are of the previous version, and the last one fires every timeout.
+		if entry.Index <= 3 {
+			entry.Version = machine.OldestVersion
+		} else if entry.Index == entryCount {
+			entry.TimeMS += 10 * staggerMS
+		}
+		isSnapshotDue := entry.Index%6 == 0
+		expected := serial.applyEntry(t, entry, isSnapshotDue)
+		for name, other := range others {
+			if !bytes.Equal(other.applyEntry(t, entry, isSnapshotDue), expected) {
+				t.Fatalf("replica=%s differs from the one without workers at index=%d", name, entry.Index)
+			}
+		}
+		requests := traffic.drawRequests()
+		requests[0], requests[1] = traffic.disturbRequest(requests[0], &posts), traffic.disturbRequest(requests[1], &reserves)
+		// The last command of the last request is malformed.
+		entry = traffic.buildEntry(requests...)
+		last := &entry.Requests[len(entry.Requests)-1]
+		last.Payload = last.Payload[:len(last.Payload)-1]
+	}
+	if status := serial.GetStatus(); status.ClaimedLegCount < 5000 || status.RefundedLegCount == 0 {
+		t.Errorf("status={%v}, expected at least 5000 claimed legs and a refunded one", status)
+	}
+}
