@@ -29,6 +29,8 @@ type Options struct {
 	Cluster cluster.Options
 	// Access, if set, is a running cluster that replaces the fresh ones, with its own settings.
 	Access *cluster.Access
+	// Runners divides each run on Access among several processes.
+	Runners replay.Runners
 	// Observer may be nil.
 	Observer replay.Observer
 }
@@ -101,7 +103,7 @@ func (c Case) Run(ctx context.Context, options Options) (*Result, error) {
 func (r *Runner) Replay(
 	ctx context.Context, name string, day *replay.Day, options replay.Options,
 ) (report *replay.Report, err error) {
-	options.Observer = r.options.Observer
+	options.Observer, options.Runners = r.options.Observer, r.options.Runners
 	if r.options.Access != nil {
 		report, err = replay.Run(ctx, r.options.Access, day, options)
 	} else {

@@ -64,6 +64,8 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 				}
 				defer access.Close()
 				options.Access = access
+			} else if len(options.Runners.Addresses) > 0 {
+				return errors.New("--runners needs --cluster")
 			}
 			result, err := benchCase.BuildCase().Run(command.Context(), options)
 			if len(result.Runs) == 0 {
@@ -90,8 +92,17 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	addLocalClusterFlags(command, &options.Cluster)
 	if !benchCase.NeedsOwnClusters {
 		addRunningClusterFlag(command, &clusterPath)
+		addRunnerFlags(command, &options.Runners)
 	}
 	return command
+}
+
+func addRunnerFlags(command *cobra.Command, runners *replay.Runners) {
+	flags := command.Flags()
+	flags.StringSliceVar(&runners.Addresses, "runners", nil,
+		"with --cluster, divide the load and the audit among the commands that listen on these `addresses`")
+	flags.IntVar(&runners.Index, "runner-index", 0, "this command's position in --runners, from 0")
+	command.MarkFlagsRequiredTogether("runners", "runner-index")
 }
 
 func (o benchOutput) writeText(writer io.Writer) {

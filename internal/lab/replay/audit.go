@@ -17,15 +17,21 @@ const lostNodeTimeout = 10 * time.Second
 
 // startAudit starts to follow the cluster or, if the audit is deferred, to record what the runner is told.
 func (r *run) startAudit(ctx context.Context) (err error) {
+	r.divideLedgers()
 	r.auditor = r.createAuditor()
+	if err := r.connectRunners(ctx); err != nil {
+		return err
+	}
 	options := r.getAuditOptions()
+	if r.isTimedOnArrival() {
+		options.OnStreamedOutcome = r.recordOutcome
+	}
 	if !r.day.DeferAudit {
 		r.follower = live.Follow(ctx, r.client, r.auditor, options)
 		return nil
 	}
 	r.recording, err = live.NewRecording(r.options.clusterDirectory, r.settings.LedgerCount)
 	if err == nil && r.isTimedOnArrival() {
-		options.OnStreamedOutcome = r.recordOutcome
 		r.recording.RecordOutcomes(ctx, r.fail, r.settings.ShardCount, options)
 	}
 	return err
@@ -46,11 +52,13 @@ func (r *run) finishAudit(ctx context.Context) (*live.Result, error) {
 
 // isTimedOnArrival reports whether outcomes are measured as their stream delivers them, and not by the auditor.
 func (r *run) isTimedOnArrival() bool {
-	return r.day.DeferAudit && r.day.Pool == nil
+	return r.isDivided() || r.day.DeferAudit && r.day.Pool == nil
 }
 
 func (r *run) getAuditOptions() live.Options {
-	options := live.Options{Reread: len(r.day.Faults) > 0, StreamClients: r.streamClients, Recording: r.recording}
+	options := live.Options{
+		Reread: len(r.day.Faults) > 0, StreamClients: r.streamClients, Recording: r.recording, Exchange: r.exchange,
+	}
 	if slices.ContainsFunc(r.day.Faults, func(injected fault.Fault) bool {
 		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
 	}) {
@@ -75,10 +83,12 @@ func (r *run) createAuditor() *audit.Auditor {
 		OnCounts: func(ledger uint32, timeMS int64, added audit.Counts) {
 			recordCounts(ledger, timeMS-clockSkewsMS[ledger-1], added)
 		},
+		Partition: r.partition,
 		OnOutcome: r.observeAuditedOutcome,
 		OnLegRow:  r.options.OnLegRow,
 	}
-	if r.day.IsFundingScarce {
+	// One runner does not see every event of a cycle's funding.
+	if r.day.IsFundingScarce && !r.isDivided() {
 		r.funding = newFundingTracker(r.settings)
 		auditConfig.OnFunds = r.funding.observeFunds
 	}

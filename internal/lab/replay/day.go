@@ -52,6 +52,8 @@ type Day struct {
 	// agents lists the participants that have no mandate and run an agent.
 	agents           []string
 	repeatedRowCount int
+	// generator is set for a day of generated postings.
+	generator *workload.Generator
 	// postings is nil for a generated day, whose IDs carry their at_ms.
 	postings *postingTable
 }
@@ -67,6 +69,7 @@ func NewFormat(settings config.Settings) (format dayfile.Format) {
 // NewGeneratedDay returns the day of generator, without any file.
 func NewGeneratedDay(generator *workload.Generator) *Day {
 	return &Day{
+		generator:       generator,
 		Participants:    generator.GetNames(),
 		Accounts:        generator.GenerateAccounts(),
 		Backlog:         generator.GenerateBacklog(),

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,6 +18,11 @@ import (
 // playAndSample starts the run's clock and plays the day while it samples the use of resources.
 func (r *run) playAndSample(ctx context.Context, meter *cluster.UsageMeter) (samples []usageSample, footprints []Footprint, err error) {
 	samples = []usageSample{takeUsageSample(ctx, meter)}
+	// The runners' clocks then start within the network's delay of each other.
+	if err := r.exchange.WaitForParts(ctx); err != nil {
+		r.fail(err)
+		return nil, nil, err
+	}
 	r.startTime = r.recorder.startClock()
 	sampling, stopSampling := context.WithCancel(ctx)
 	var samplers sync.WaitGroup
@@ -40,8 +46,17 @@ func (r *run) sampleEachSecond(ctx context.Context, meter *cluster.UsageMeter) (
 	return samples
 }
 
-// playDay sends the day's traffic, injects its faults and waits for quiescence.
+// playDay sends the day's traffic and waits for quiescence.
 func (r *run) playDay(ctx context.Context) error {
+	// The audit follows a failure too, so every runner must reach the same exchanges.
+	if err := errors.Join(r.sendTraffic(ctx), r.exchange.WaitForParts(ctx)); err != nil {
+		return err
+	}
+	return r.waitForQuiescence(ctx)
+}
+
+// sendTraffic injects the day's faults, and returns when its rows have their results.
+func (r *run) sendTraffic(ctx context.Context) error {
 	r.options.Observer.ObservePhase(PhaseTraffic)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.injectFaults(groupContext) })
@@ -59,16 +74,16 @@ func (r *run) playDay(ctx context.Context) error {
 	if err := r.restoreGateways(ctx); err != nil {
 		return err
 	}
-	if err := r.waitForWrites(ctx); err != nil {
-		return err
-	}
-	return r.waitForQuiescence(ctx)
+	return r.waitForWrites(ctx)
 }
 
 // sendEvents stops when scheduleContext ends. What it has started runs until ctx ends.
 func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
-	clock := r.newPacer()
-	for event := range r.day.Events {
+	clock, events := r.newPacer(), r.day.Events
+	if r.isDivided() {
+		events = r.day.generator.GenerateLedgerEvents(r.partition.IsLocalLedger)
+	}
+	for event := range events {
 		if err := clock.waitUntilDue(scheduleContext, event.AtMS); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/shopspring/decimal"
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/operator/audit"
@@ -71,7 +72,9 @@ type recorder struct {
 	activeUntilMS int64
 	series        []Second
 	// valuePosted and valueCleared have one entry for each ledger.
-	valuePosted, valueCleared             []money.Total
+	valuePosted, valueCleared []money.Total
+	// These are the values of the other runners, in currency units.
+	otherValuePosted, otherValueCleared   decimal.Decimal
 	outcomes, refusals, rejections        map[string]int64
 	supersededCount                       int64
 	latency, steadyLatency, fundedLatency *distribution
@@ -120,7 +123,7 @@ func (r *recorder) updateSecond(update func(second *Second, nowMS int64)) {
 // extendSeriesLocked returns the second of atMS.
 func (r *recorder) extendSeriesLocked(atMS int64) *Second {
 	for len(r.series) <= int(atMS/1000) {
-		r.series[len(r.series)-1].Latency = r.secondLatency.summarizeLatency()
+		r.series[len(r.series)-1].Latency.raiseTo(r.secondLatency.summarizeLatency())
 		r.secondLatency.histogram.Reset()
 		r.secondLatency.maxMS = 0
 		r.series = append(r.series, Second{Second: len(r.series)})

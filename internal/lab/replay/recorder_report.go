@@ -13,11 +13,13 @@ import (
 func (r *recorder) createReport() *Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.series[len(r.series)-1].Latency = r.secondLatency.summarizeLatency()
+	r.series[len(r.series)-1].Latency.raiseTo(r.secondLatency.summarizeLatency())
+	decimalPlaces := int32(slices.Max(r.format.DecimalPlaces))
 	total := sumSeconds(r.series)
 	report := &Report{
-		Rates:       computeRates(total, float64(r.activeUntilMS+1)/1000, r.latency),
-		ValuePosted: r.sumValues(r.valuePosted), ValueCleared: r.sumValues(r.valueCleared),
+		Rates:             computeRates(total, float64(r.activeUntilMS+1)/1000, r.latency),
+		ValuePosted:       r.sumValues(r.valuePosted).Add(r.otherValuePosted).StringFixed(decimalPlaces),
+		ValueCleared:      r.sumValues(r.valueCleared).Add(r.otherValueCleared).StringFixed(decimalPlaces),
 		ObligationsPosted: total.ObligationsPosted, ObligationsDischarged: total.ObligationsDischarged,
 		Outcomes: maps.Clone(r.outcomes), Refusals: maps.Clone(r.refusals), Rejections: maps.Clone(r.rejections),
 		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(), SendLateness: r.lateness.summarizeLatency(),
@@ -37,9 +39,7 @@ func (r *recorder) createReport() *Report {
 
 func sumSeconds(seconds []Second) (total Second) {
 	for _, second := range seconds {
-		total.ObligationsPosted += second.ObligationsPosted
-		total.ObligationsDischarged += second.ObligationsDischarged
-		total.CyclesSettled += second.CyclesSettled
+		total.addSecond(second)
 	}
 	return total
 }
@@ -54,11 +54,10 @@ func computeRates(total Second, durationSeconds float64, latency *distribution) 
 	}
 }
 
-// sumValues adds the ledgers' totals in currency units, at the finest precision among them.
-func (r *recorder) sumValues(totals []money.Total) string {
-	var sum decimal.Decimal
+// sumValues adds the ledgers' totals in currency units.
+func (r *recorder) sumValues(totals []money.Total) (sum decimal.Decimal) {
 	for index, total := range totals {
 		sum = sum.Add(decimal.NewFromBigInt(total.ToBigInt(), -int32(r.format.DecimalPlaces[index])))
 	}
-	return sum.StringFixed(int32(slices.Max(r.format.DecimalPlaces)))
+	return sum
 }

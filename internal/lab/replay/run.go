@@ -10,6 +10,7 @@ import (
 
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/lab/fault"
+	"github.com/cervane/cervane/internal/lab/replay/mesh"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	"github.com/cervane/cervane/internal/operator/cluster"
@@ -33,6 +34,9 @@ type Options struct {
 
 	// Before and After, if set, run on the fresh cluster of RunLocal: before the day, and after an audit that passed.
 	Before, After func(ctx context.Context, local *cluster.Local) error
+
+	// Runners, if it lists several, needs a cluster that is running.
+	Runners Runners
 
 	// clusterDirectory holds the nodes' data, if they run on this machine.
 	clusterDirectory string
@@ -66,6 +70,11 @@ type run struct {
 	injector      *recordingInjector
 	faults        faultHistory
 
+	// These are zero unless the run is divided among several runners.
+	partition audit.Partition
+	mesh      *mesh.Mesh
+	exchange  live.Exchange
+
 	auditor *audit.Auditor
 	// If the audit is deferred, recording is set, and follower is nil until the traffic has ended.
 	follower *live.Follower
@@ -88,6 +97,9 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 		access: access, settings: settings, day: day, options: options, id: "replay-" + rand.Text()[:8],
 		faults:   faultHistory{settings: settings},
 		recorder: newRecorder(NewFormat(settings), day.Length),
+	}
+	if err := r.checkRunners(); err != nil {
+		return nil, err
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
@@ -162,8 +174,10 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	if err != nil {
 		return nil, nil, errors.Join(playErr, fmt.Errorf("audit: %w", err))
 	}
-	report := r.recorder.createReport()
-	addUsage(report, samples)
+	report, err := r.createReport(ctx, samples)
+	if err != nil {
+		return nil, nil, errors.Join(playErr, err)
+	}
 	report.HistoryBytes, report.IsAuditDeferred = historyBytes, r.day.DeferAudit
 	report.SetUpSeconds = roundToHundredths(r.startTime.Sub(setUpStart).Seconds())
 	report.RepeatedRows, report.Audit = int64(r.day.repeatedRowCount), result.Report

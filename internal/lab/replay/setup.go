@@ -26,6 +26,9 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.addMembers(ctx); err != nil {
 		return err
 	}
+	if err := r.exchange.WaitForParts(ctx); err != nil {
+		return err
+	}
 	if err := r.fundAccounts(ctx); err != nil {
 		return err
 	}
@@ -41,6 +44,9 @@ func (r *run) setUp(ctx context.Context) error {
 	if rejections := r.recorder.getRejections(); len(rejections) > 0 {
 		return fmt.Errorf("the cluster rejected deposits or backlog obligations: %v", rejections)
 	}
+	if err := r.exchange.WaitForParts(ctx); err != nil {
+		return err
+	}
 	if err := r.waitForQuiescence(ctx); err != nil || r.day.DeferAudit {
 		return err
 	}
@@ -52,6 +58,9 @@ func (r *run) postBacklog(ctx context.Context) error {
 		return nil
 	}
 	for post := range r.day.Backlog {
+		if !r.partition.HasLedger(post.Ledger) {
+			continue
+		}
 		if err := r.writer.sendEvent(ctx, post); err != nil {
 			return err
 		}
@@ -80,6 +89,9 @@ func (r *run) fundAccounts(ctx context.Context) error {
 	// A deposit must be positive, so empty accounts are opened by participant.
 	emptyAccounts := map[string][]uint32{}
 	for account := range r.day.Accounts {
+		if !r.partition.HasLedger(account.Ledger) {
+			continue
+		}
 		if account.Balance == 0 {
 			emptyAccounts[account.Participant] = append(emptyAccounts[account.Participant], account.Ledger)
 		} else if err := r.writer.sendDeposit(ctx, account); err != nil {
@@ -101,6 +113,9 @@ func (r *run) fundAccounts(ctx context.Context) error {
 }
 
 func (r *run) addMembers(ctx context.Context) error {
+	if r.partition.Index != 0 {
+		return nil
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxMemberCalls)
 	for participants := range slices.Chunk(r.day.Participants, client.MaxBatchItems) {
@@ -128,7 +143,8 @@ func (r *run) waitForAudit(ctx context.Context) error {
 	defer cancel()
 	// The day has no row for a ledger that has been added since its start.
 	for index, ledger := range status.Ledgers[:min(len(status.Ledgers), r.settings.LedgerCount)] {
-		for number := uint32(index + 1); r.auditor.GetCursor(number) < ledger.Status.GetEventCursor(); {
+		number := uint32(index + 1)
+		for r.partition.HasLedger(number) && r.auditor.GetCursor(number) < ledger.Status.GetEventCursor() {
 			if err := wait.SleepFor(ctx, 10*time.Millisecond); err != nil {
 				return fmt.Errorf("read the events of ledger %d: %w", number, err)
 			}

@@ -67,6 +67,11 @@ func (g *Generator) GetParticipant(index int) string {
 
 // GenerateEvents returns the day's postings and changes in at_ms order, without the backlog.
 func (g *Generator) GenerateEvents() iter.Seq[dayfile.Event] {
+	return g.GenerateLedgerEvents(func(uint32) bool { return true })
+}
+
+// GenerateLedgerEvents returns those of GenerateEvents whose ledger isSelected accepts.
+func (g *Generator) GenerateLedgerEvents(isSelected func(ledger uint32) bool) iter.Seq[dayfile.Event] {
 	return func(yield func(dayfile.Event) bool) {
 		changes := newChurn(g.newSampler(streamChanges))
 		sequence := 0
@@ -75,15 +80,19 @@ func (g *Generator) GenerateEvents() iter.Seq[dayfile.Event] {
 				continue
 			}
 			for change := range changes.drawUntil(atMS) {
-				if !yield(change) {
+				if isSelected(change.Ledger) && !yield(change) {
 					return
 				}
 			}
 			for _, posted := range debts {
 				sequence++
+				isYielded := isSelected(posted.ledger)
+				if !isYielded && g.parameters.ChangesPerSecond == 0 {
+					continue
+				}
 				post := g.createPost(formatID(atMS, sequence), posted, atMS)
 				changes.observePosting(posted, post)
-				if !yield(post) {
+				if isYielded && !yield(post) {
 					return
 				}
 			}

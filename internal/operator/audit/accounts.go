@@ -45,9 +45,9 @@ func (l *ledgerAudit) openAccount(key fingerprint, participant string) *account 
 	return state
 }
 
-func (l *ledgerAudit) indexNames() map[fingerprint]string {
+func indexNames(encodedNames []byte) map[fingerprint]string {
 	names := map[fingerprint]string{}
-	for rest := l.names; len(rest) > 0; {
+	for rest := encodedNames; len(rest) > 0; {
 		name, size := protowire.ConsumeString(rest)
 		names[hashText(name)], rest = name, rest[size:]
 	}

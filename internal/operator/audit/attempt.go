@@ -141,14 +141,14 @@ func (a *attempt) isLegLost(index int, end *historyEnd) bool {
 	default:
 		// The lock may lie beyond the end of what was read from its ledger.
 		ledger := end.ledgers[a.ledgers[index]-1]
-		return ledger.timeMS >= a.leaseUntilMS || ledger.complete && a.isClaimedBeforeEnd(end)
+		return ledger.TimeMS >= a.leaseUntilMS || ledger.IsComplete && a.isClaimedBeforeEnd(end)
 	}
 }
 
 // isClaimedBeforeEnd reports whether a claim precedes its ledger's final state.
 func (a *attempt) isClaimedBeforeEnd(end *historyEnd) bool {
 	for index, ledger := range a.ledgers[:a.hopCount] {
-		if a.getState(index) == pb.LegState_LEG_STATE_CLAIMED && a.claimCursors[index] <= end.ledgers[ledger-1].statusCursor {
+		if a.getState(index) == pb.LegState_LEG_STATE_CLAIMED && a.claimCursors[index] <= end.ledgers[ledger-1].StatusCursor {
 			return true
 		}
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	// the checks that join ledgers and outcomes, so that older history need not
 	// be read. See ObserveSkippedHistory.
 	SinceMS int64
+	// Partition is zero unless the audit is divided among several auditors.
+	Partition Partition
 
 	// OnLegRow receives the rows of legs.csv: when an escrow is released, and
 	// from Finish for each escrow that is still locked.
@@ -284,47 +286,4 @@ func (a *Auditor) GetCounts() Counts {
 // on the end of the history are found only by Finish.
 func (a *Auditor) GetViolationCount() int {
 	return a.findings.getViolationCount()
-}
-
-// Finish runs the checks that need the end of the history, as of nowMS on the
-// clients' clock. Call it once, after every other call has returned.
-func (a *Auditor) Finish(nowMS int64) *Report {
-	end := &historyEnd{nowMS: nowMS, outages: newOutageSchedule(a.outages), deviations: a.deviations}
-	report := &Report{SinceMS: a.config.SinceMS}
-	end.ledgerCount = len(a.listLedgers())
-	for index, state := range a.listLedgers() {
-		state.finishAudit(end)
-		end.ledgers[index] = ledgerEnd{
-			timeMS: state.timeMS, complete: state.complete, statusCursor: state.statusCursor,
-			getNames: sync.OnceValue(state.indexNames),
-		}
-		report.Counts.Add(state.counts)
-		if !state.complete {
-			report.UnreadLedgers = append(report.UnreadLedgers, state.ledger)
-		}
-	}
-	a.cycles.finishAudit(end, report)
-	a.findings.finishReport(end, report)
-	return report
-}
-
-// historyEnd is what the final checks know about the end of the history.
-type historyEnd struct {
-	nowMS      int64
-	outages    outageSchedule
-	deviations map[string]bool
-	// ledgers is zero from ledgerCount on.
-	ledgers     [MaxLedgerCount]ledgerEnd
-	ledgerCount int
-}
-
-type ledgerEnd struct {
-	timeMS int64
-	// complete is true if the stream was read up to the ledger's final state.
-	complete bool
-	// statusCursor is the event cursor of the final state. Whatever caused an
-	// event up to it was read from the other ledgers too.
-	statusCursor uint64
-	// getNames returns the participants that have an account.
-	getNames func() map[fingerprint]string
 }

@@ -80,6 +80,9 @@ func newCycleAudit(config *Config, findings *findings) *cycleAudit {
 // updateSubmission runs update on the record of id, under the lock of its shard.
 func (c *cycleAudit) updateSubmission(id string, timeMS int64, update func(*submission, *cycleShard)) {
 	key := hashText(id)
+	if partition := &c.config.Partition; partition.getOwner(key) != partition.Index {
+		return
+	}
 	shard := &c.shards[key%cycleShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -66,45 +66,58 @@ const maxMessagesPerCheck = 10
 // findings collects violations and missed bounds. Whether a missed bound is a
 // violation is decided at the end, when every outage is known.
 type findings struct {
-	mutex            sync.Mutex
-	counts           [checkCount]int
-	messages         [checkCount][]string
-	overdue          []MissedBound
-	lateOutcomes     []MissedBound
-	lateReservations []MissedBound
+	mutex sync.Mutex
+	FindingList
+}
+
+// FindingList holds the findings of one auditor. Counts and Messages are indexed by check.
+type FindingList struct {
+	Counts                                  [checkCount]int
+	Messages                                [checkCount][]string
+	Overdue, LateOutcomes, LateReservations []MissedBound
+}
+
+func (f *findings) addList(other *FindingList) {
+	for index, messages := range other.Messages {
+		f.Counts[index] += other.Counts[index]
+		messages = slices.Concat(f.Messages[index], messages)
+		f.Messages[index] = messages[:min(len(messages), maxMessagesPerCheck)]
+	}
+	f.Overdue, f.LateOutcomes = append(f.Overdue, other.Overdue...), append(f.LateOutcomes, other.LateOutcomes...)
+	f.LateReservations = append(f.LateReservations, other.LateReservations...)
 }
 
 func (f *findings) addFinding(failed check, format string, arguments ...any) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.counts[failed]++
-	if len(f.messages[failed]) < maxMessagesPerCheck {
-		f.messages[failed] = append(f.messages[failed], fmt.Sprintf(format, arguments...))
+	f.Counts[failed]++
+	if len(f.Messages[failed]) < maxMessagesPerCheck {
+		f.Messages[failed] = append(f.Messages[failed], fmt.Sprintf(format, arguments...))
 	}
 }
 
 func (f *findings) addOverdue(missed MissedBound) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.overdue = append(f.overdue, missed)
+	f.Overdue = append(f.Overdue, missed)
 }
 
 func (f *findings) addLateOutcome(missed MissedBound) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.lateOutcomes = append(f.lateOutcomes, missed)
+	f.LateOutcomes = append(f.LateOutcomes, missed)
 }
 
 func (f *findings) addLateReservation(missed MissedBound) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.lateReservations = append(f.lateReservations, missed)
+	f.LateReservations = append(f.LateReservations, missed)
 }
 
 // checkLateReservations excuses only an outage of the reservation's own ledger, because a lease awaits no other.
 func (f *findings) checkLateReservations(end *historyEnd) {
 	outages := slices.DeleteFunc(slices.Clone(end.outages), func(outage Outage) bool { return outage.Kind != OutageLedger })
-	for _, missed := range f.lateReservations {
+	for _, missed := range f.LateReservations {
 		if outages.explainDelay(missed, false) == "" {
 			f.addFinding(checkReservationBound, "cycle_id=%s leg_index=%d on ledger=%d is reserved %d ms after bound_ms=%d",
 				missed.CycleID, missed.LegIndex, missed.Ledger, missed.ObservedAtMS-missed.BoundMS, missed.BoundMS)
@@ -116,15 +129,15 @@ func (f *findings) getViolationCount() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	total := 0
-	for _, count := range f.counts {
+	for _, count := range f.Counts {
 		total += count
 	}
 	return total
 }
 
 func (f *findings) finishReport(end *historyEnd, report *Report) {
-	report.Overdue = f.explainMissedBounds(f.overdue, checkEscrowBound, end)
-	report.LateOutcomes = f.explainMissedBounds(f.lateOutcomes, checkOutcomeBound, end)
+	report.Overdue = f.explainMissedBounds(f.Overdue, checkEscrowBound, end)
+	report.LateOutcomes = f.explainMissedBounds(f.LateOutcomes, checkOutcomeBound, end)
 	f.checkLateReservations(end)
 	report.Passed = f.getViolationCount() == 0
 	for _, promise := range []Promise{PromiseConservation, PromiseAtomicity, PromiseRelease, PromiseDurability, PromiseOutcome} {
@@ -133,8 +146,8 @@ func (f *findings) finishReport(end *historyEnd, report *Report) {
 			if entry.promise != promise {
 				continue
 			}
-			verdict.ViolationCount += f.counts[index]
-			for _, message := range f.messages[index] {
+			verdict.ViolationCount += f.Counts[index]
+			for _, message := range f.Messages[index] {
 				verdict.Violations = append(verdict.Violations, Violation{Check: entry.name, Message: message})
 			}
 		}

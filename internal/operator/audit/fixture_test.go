@@ -304,9 +304,47 @@ func (h *testHistory) feedFinalState(auditor *Auditor, ledger uint32) {
 // batches and the ledgers are read in descending order.
 func (h *testHistory) runAudit(recordsFirst bool) *Report {
 	auditor := New(h.config)
+	h.feedAuditors(recordsFirst, auditor)
+	return auditor.Finish(h.nowMS)
+}
+
+// createParts returns auditors among which the ledgers alternate.
+func (h *testHistory) createParts(t *testing.T, partCount int) []*Auditor {
+	parts := make([]*Auditor, partCount)
+	for index := range parts {
+		config := h.config
+		config.Partition = Partition{
+			Index: index, Count: partCount,
+			IsLocalLedger: func(ledger uint32) bool { return int(ledger)%partCount == index },
+			Forward: func(part int, message []byte) {
+				if err := parts[part].ObserveForwarded(message); err != nil {
+					t.Error(err)
+				}
+			},
+		}
+		parts[index] = New(config)
+	}
+	return parts
+}
+
+func (h *testHistory) finishParts(parts []*Auditor) *Report {
+	var ledgers []LedgerResult
+	var results []PartResult
+	for _, part := range parts {
+		ledgers = append(ledgers, part.FinishLedgers(h.nowMS)...)
+	}
+	for _, part := range parts {
+		results = append(results, part.FinishCycles(h.nowMS, ledgers))
+	}
+	return parts[0].BuildReport(h.nowMS, ledgers, results)
+}
+
+// feedAuditors gives each ledger to its part, and the client records to every part.
+func (h *testHistory) feedAuditors(recordsFirst bool, parts ...*Auditor) {
 	var steps []func()
 	for ledger := 1; ledger <= testLedgerCount; ledger++ {
 		steps = append(steps, func() {
+			auditor := parts[ledger%len(parts)]
 			auditor.ObserveSkippedHistory(uint32(ledger), h.ledgers[ledger].skippedCursor)
 			for _, batch := range h.ledgers[ledger].batches {
 				if batch.Cursor > h.ledgers[ledger].skippedCursor {
@@ -317,7 +355,9 @@ func (h *testHistory) runAudit(recordsFirst bool) *Report {
 	}
 	steps = append(steps, func() {
 		for _, record := range h.clientRecords {
-			record(auditor)
+			for _, part := range parts {
+				record(part)
+			}
 		}
 	})
 	if recordsFirst {
@@ -327,16 +367,15 @@ func (h *testHistory) runAudit(recordsFirst bool) *Report {
 		step()
 	}
 	for ledger := uint32(1); ledger <= testLedgerCount; ledger++ {
-		h.feedFinalState(auditor, ledger)
+		h.feedFinalState(parts[int(ledger)%len(parts)], ledger)
 	}
 	for _, batch := range h.rereadBatches {
-		auditor.ObserveRereadBatch(batch, encodeEvents(batch))
+		parts[int(batch.Ledger)%len(parts)].ObserveRereadBatch(batch, encodeEvents(batch))
 	}
-	return auditor.Finish(h.nowMS)
 }
 
 // assertVerdict checks, for both feeding orders, that expectedCheck fails, or
-// that the audit passes if it is empty.
+// that the audit passes if it is empty. A divided audit must give the same report.
 func (h *testHistory) assertVerdict(t *testing.T, expectedCheck string) *Report {
 	t.Helper()
 	var report *Report
@@ -348,6 +387,7 @@ func (h *testHistory) assertVerdict(t *testing.T, expectedCheck string) *Report 
 		if report.Passed != (expectedCheck == "") || !report.Passed && !hasExpected {
 			t.Fatalf("records_first=%t: result is %v, expected failing check %q", recordsFirst, report.GetError(), expectedCheck)
 		}
+		h.requireEqualDividedReport(t, recordsFirst, report)
 	}
 	return report
 }

@@ -14,7 +14,6 @@ const maxQueuedUpdates = 1024
 type legQueue struct {
 	updates [cycleShardCount][]legUpdate
 	count   int
-	keys    []fingerprint
 }
 
 // queueLegUpdate takes an event without a defect.
@@ -49,29 +48,39 @@ func (l *ledgerAudit) joinQueuedLegs() {
 	for offset := range uint32(cycleShardCount) {
 		// Each ledger starts at another shard, so that they do not queue behind each other.
 		index := (l.ledger + offset) % cycleShardCount
-		updates, shard := l.queue.updates[index], &l.cycles.shards[index]
+		updates, partition := l.queue.updates[index], &l.config.Partition
 		if len(updates) == 0 {
 			continue
 		}
-		shard.mutex.Lock()
-		for chunk := range slices.Chunk(updates, chunkSize) {
-			l.queue.keys = shard.prefetchSubmissions(chunk, l.queue.keys)
-			for index := range chunk {
-				update := &chunk[index]
-				record := shard.openSubmission(update.submissionKey, update.submissionID, l.timeMS)
-				l.cycles.observeLeg(record, update, l.cursor)
-				l.cycles.concludeSubmission(shard, update.submissionKey, record)
-			}
+		if owner := partition.getOwner(fingerprint(index)); owner == partition.Index {
+			l.cycles.joinLegs(updates, l.cursor, l.timeMS)
+		} else {
+			partition.Forward(owner, encodeLegUpdates(updates, l.cursor, l.timeMS))
 		}
-		shard.mutex.Unlock()
 		l.queue.updates[index] = updates[:0]
 	}
 	l.queue.count = 0
 }
 
-// prefetchSubmissions loads what the checks of updates will read. It returns keys, its scratch space.
-func (s *cycleShard) prefetchSubmissions(updates []legUpdate, keys []fingerprint) []fingerprint {
-	keys = keys[:0]
+// joinLegs takes at least one update, all of one shard and from the batch at cursor and timeMS.
+func (c *cycleAudit) joinLegs(updates []legUpdate, cursor uint64, timeMS int64) {
+	shard := &c.shards[updates[0].submissionKey%cycleShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	for chunk := range slices.Chunk(updates, chunkSize) {
+		shard.prefetchSubmissions(chunk)
+		for index := range chunk {
+			update := &chunk[index]
+			record := shard.openSubmission(update.submissionKey, update.submissionID, timeMS)
+			c.observeLeg(record, update, cursor)
+			c.concludeSubmission(shard, update.submissionKey, record)
+		}
+	}
+}
+
+// prefetchSubmissions loads what the checks of at most chunkSize updates will read.
+func (s *cycleShard) prefetchSubmissions(updates []legUpdate) {
+	keys := make([]fingerprint, 0, chunkSize)
 	for index := range updates {
 		keys = append(keys, updates[index].submissionKey)
 	}
@@ -94,7 +103,6 @@ func (s *cycleShard) prefetchSubmissions(updates []legUpdate, keys []fingerprint
 	}
 	s.open.prefetchSum = sum
 	s.concluded.prefetchKeys(newKeys)
-	return keys
 }
 
 func (c *cycleAudit) observeLeg(record *submission, update *legUpdate, cursor uint64) {

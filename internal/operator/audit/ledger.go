@@ -22,7 +22,7 @@ type ledgerAudit struct {
 	// skippedCursor is the end of the history that is not read, or 0.
 	skippedCursor uint64
 	timeMS        int64
-	// complete and statusCursor are set by the final state; see ledgerEnd.
+	// complete and statusCursor are set by the final state; see LedgerResult.
 	complete     bool
 	statusCursor uint64
 

@@ -68,8 +68,8 @@ func (c *cycleAudit) checkOutcomeBound(record *submission, observedAtMS int64, r
 }
 
 // finishAudit judges the submissions that never concluded.
-func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
-	report.Outcomes = map[string]int64{}
+func (c *cycleAudit) finishAudit(end *historyEnd, result *PartResult) {
+	result.Outcomes = map[string]int64{}
 	var records []*submission
 	for index := range c.shards {
 		shard := &c.shards[index]
@@ -77,17 +77,17 @@ func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
 			records = append(records, *record)
 		}
 		for status, count := range shard.outcomeCounts {
-			report.Outcomes[strings.TrimPrefix(status.String(), "CYCLE_STATUS_")] += count
+			result.Outcomes[strings.TrimPrefix(status.String(), "CYCLE_STATUS_")] += count
 		}
 	}
 	slices.SortFunc(records, func(a, b *submission) int { return cmp.Compare(a.id, b.id) })
 	for _, record := range records {
-		isSplit := c.checkAllOrNothing(record, end, report)
+		isSplit := c.checkAllOrNothing(record, end, result)
 		c.compareClaimedAttempt(record)
 		switch record.reportedStatus {
 		case pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED:
 			if c.checkOutcomeBound(record, end.nowMS, false) {
-				report.InFlightCycleCount++
+				result.InFlightCycleCount++
 			}
 		case pb.CycleStatus_CYCLE_STATUS_SETTLED:
 			if !record.fullyClaimed && record.lacksClaimOnReadLedger(end) {
@@ -103,7 +103,7 @@ func (c *cycleAudit) finishAudit(end *historyEnd, report *Report) {
 }
 
 // checkAllOrNothing reports whether an attempt of record is split.
-func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, report *Report) (hasSplit bool) {
+func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, result *PartResult) (hasSplit bool) {
 	for index := range record.attempts {
 		current := &record.attempts[index]
 		losers, isSplit := current.findLosers(end)
@@ -116,7 +116,7 @@ func (c *cycleAudit) checkAllOrNothing(record *submission, end *historyEnd, repo
 		if len(losers) == 0 || slices.ContainsFunc(losers, func(loser string) bool { return !end.deviations[loser] }) {
 			c.findings.addFinding(checkAllOrNothing, "%s", description)
 		} else {
-			report.DeviationLosses = append(report.DeviationLosses, description)
+			result.DeviationLosses = append(result.DeviationLosses, description)
 		}
 	}
 	return hasSplit
@@ -132,7 +132,7 @@ func (s *submission) lacksClaimOnReadLedger(end *historyEnd) bool {
 			slices.ContainsFunc(ledgers, func(ledger uint32) bool { return end.areLedgersComplete([]uint32{ledger}) })
 	}
 	for legIndex, ledger := range claimed.ledgers[:claimed.hopCount] {
-		if claimed.getState(legIndex) != pb.LegState_LEG_STATE_CLAIMED && end.ledgers[ledger-1].complete {
+		if claimed.getState(legIndex) != pb.LegState_LEG_STATE_CLAIMED && end.ledgers[ledger-1].IsComplete {
 			return true
 		}
 	}
@@ -143,7 +143,7 @@ func (s *submission) lacksClaimOnReadLedger(end *historyEnd) bool {
 // empty, was read to its end.
 func (e *historyEnd) areLedgersComplete(ledgers []uint32) bool {
 	for index, ledger := range e.ledgers[:e.ledgerCount] {
-		if !ledger.complete && (len(ledgers) == 0 || slices.Contains(ledgers, uint32(index+1))) {
+		if !ledger.IsComplete && (len(ledgers) == 0 || slices.Contains(ledgers, uint32(index+1))) {
 			return false
 		}
 	}

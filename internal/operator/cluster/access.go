@@ -5,6 +5,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -88,6 +89,19 @@ func (a *Access) GetCAFile() string {
 // IssueToken signs a token for the public API.
 func (a *Access) IssueToken(scope auth.Scope, subject string, lifetime time.Duration) (string, auth.Claims, error) {
 	return a.issuer.IssueToken(scope, subject, lifetime)
+}
+
+// NewOperatorTLS returns the configurations with which the operator's tools connect to each other, and to no node.
+func (a *Access) NewOperatorTLS() (serverConfig, clientConfig *tls.Config) {
+	serverConfig = a.credentials.NewServerConfig()
+	serverConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		identity, err := auth.GetConnectionIdentity(state)
+		if err == nil && identity.NodeID != auth.AdminID {
+			err = fmt.Errorf("the peer is %s, expected %s", identity, auth.AdminID)
+		}
+		return err
+	}
+	return serverConfig, a.credentials.NewClientConfig(auth.AdminID)
 }
 
 // GetTokenIssuer returns the signer of IssueToken.

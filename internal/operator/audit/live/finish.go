@@ -19,7 +19,7 @@ const statusRetryInterval = 200 * time.Millisecond
 // Result is the end of an audit.
 type Result struct {
 	Report *audit.Report
-	// Accounts holds the final accounts, the issuer's included, by ledger.
+	// Accounts holds the final accounts, the issuer's included, of the ledgers that this part audits.
 	Accounts []*pb.Account
 }
 
@@ -42,41 +42,30 @@ func (f *Follower) Finish(ctx context.Context) (*Result, error) {
 	return result, err
 }
 
+// readToEnd keeps the order that Auditor.ObserveFinalState explains, across every part of the audit.
 func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
-	f.addStreamsOfNetwork(ctx)
-	// A ledger that does not answer within the timeout is left out from here on.
-	status, err := f.readStatus(ctx, slices.Repeat([]bool{true}, len(f.ledgers)))
+	readable, err := f.readLastOutcomes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for index, shard := range status.Shards {
-		f.shards[index].waitForCursor(ctx, shard.GetStatus().GetEventCursor(), f.options.UnreachableTimeout)
-	}
-	readable := f.waitForLedgers(ctx, status)
-	f.resolveOutcomes(ctx)
-	f.outcomes.stopTasks()
 	endMS := time.Now().UnixMilli()
-
-	// Auditor.ObserveFinalState explains the order of these readings.
 	finalStatus, err := f.readStatus(ctx, readable)
 	if err != nil {
 		return nil, err
+	}
+	partition := f.auditor.GetConfig().Partition
+	for index, ledger := range finalStatus.Ledgers {
+		if !partition.HasLedger(uint32(index + 1)) {
+			ledger.Status = nil
+		}
 	}
 	accounts, err := f.readAccounts(ctx, finalStatus)
 	if err != nil {
 		return nil, err
 	}
-	if status, err = f.readStatus(ctx, readable); err != nil {
+	if readable, err = f.readLastEvents(ctx, readable); err != nil {
 		return nil, err
 	}
-	readable = f.waitForLedgers(ctx, status)
-	f.events.stopTasks()
-	if recording := f.options.Recording; recording != nil {
-		if err := recording.replayRemainder(f.auditor); err != nil {
-			return nil, err
-		}
-	}
-
 	var rereads errgroup.Group
 	for index, ledger := range finalStatus.Ledgers {
 		if ledger.Status == nil || !readable[index] {
@@ -90,7 +79,45 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	if err := rereads.Wait(); err != nil {
 		return nil, err
 	}
-	return &Result{Report: f.auditor.Finish(endMS), Accounts: slices.Concat(accounts...)}, nil
+	report, err := f.buildReport(ctx, endMS)
+	return &Result{Report: report, Accounts: slices.Concat(accounts...)}, err
+}
+
+// readLastOutcomes stops the shards' streams, and reports which ledgers can be read.
+func (f *Follower) readLastOutcomes(ctx context.Context) (readable []bool, err error) {
+	f.addStreamsOfNetwork(ctx)
+	// A ledger that does not answer within the timeout is left out from here on.
+	status, err := f.readStatus(ctx, slices.Repeat([]bool{true}, len(f.ledgers)))
+	if err != nil {
+		return nil, err
+	}
+	for index, shard := range status.Shards {
+		f.shards[index].waitForCursor(ctx, shard.GetStatus().GetEventCursor(), f.options.UnreachableTimeout)
+	}
+	readable = f.waitForLedgers(ctx, status)
+	if err := f.options.Exchange.WaitForParts(ctx); err != nil {
+		return nil, err
+	}
+	f.resolveOutcomes(ctx)
+	f.outcomes.stopTasks()
+	return readable, f.options.Exchange.WaitForParts(ctx)
+}
+
+// readLastEvents stops the ledgers' streams, and reports which of them have reached their end.
+func (f *Follower) readLastEvents(ctx context.Context, expected []bool) (readable []bool, err error) {
+	if err := f.options.Exchange.WaitForParts(ctx); err != nil {
+		return nil, err
+	}
+	status, err := f.readStatus(ctx, expected)
+	if err != nil {
+		return nil, err
+	}
+	readable = f.waitForLedgers(ctx, status)
+	f.events.stopTasks()
+	if recording := f.options.Recording; recording != nil {
+		err = recording.replayRemainder(f.auditor)
+	}
+	return readable, err
 }
 
 // readStatus repeats the reading until every expected ledger answers or the

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/operator/audit"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,7 +20,11 @@ import (
 // DefaultUnreachableTimeout covers the restart of a whole group.
 const DefaultUnreachableTimeout = 30 * time.Second
 
-const growthPollInterval = 2 * time.Second
+const (
+	growthPollInterval = 2 * time.Second
+	// maxQueuedBatches lets one core receive a ledger's batches while another audits them.
+	maxQueuedBatches = 4
+)
 
 // Options tunes a Follower.
 type Options struct {
@@ -33,6 +39,8 @@ type Options struct {
 	StreamClients []*client.Client
 	// Recording, if set, is that of traffic that has ended. The auditor gets its acknowledgements and times of receipt.
 	Recording *Recording
+	// Exchange is set if the auditor has a Partition. The follower then reads only its share of the streams.
+	Exchange Exchange
 	// OnStreamedOutcome, if set, receives each outcome as it arrives, before any check. It must not keep cycle.
 	OnStreamedOutcome func(cycle *pb.Cycle)
 }
@@ -100,14 +108,21 @@ func (f *Follower) addStreams(ledgerCount, shardCount int) {
 	f.streamMutex.Lock()
 	defer f.streamMutex.Unlock()
 	f.auditor.ObserveLedgerCount(ledgerCount)
+	partition := f.auditor.GetConfig().Partition
 	for number := len(f.ledgers) + 1; number <= ledgerCount; number++ {
 		position := newStreamPosition()
-		f.ledgers = append(f.ledgers, position)
+		if f.ledgers = append(f.ledgers, position); !partition.HasLedger(uint32(number)) {
+			position.markRemote()
+			continue
+		}
 		f.events.startTask(func(ctx context.Context) error { return f.followLedger(ctx, uint32(number), position) })
 	}
 	for number := len(f.shards) + 1; number <= shardCount; number++ {
 		position := newStreamPosition()
-		f.shards = append(f.shards, position)
+		if f.shards = append(f.shards, position); !f.hasShard(number) {
+			position.markRemote()
+			continue
+		}
 		f.outcomes.startTask(func(ctx context.Context) error { return f.followShard(ctx, uint32(number), position) })
 	}
 }
@@ -145,21 +160,45 @@ func (f *Follower) followLedger(ctx context.Context, ledger uint32, position *st
 	position.startCursor = startCursor
 	position.cursor.Store(startCursor)
 	request := &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: startCursor}
-	api := selectClient(f.options.StreamClients, ledger)
-	err = api.FollowEncodedLedger(ctx, request, func(batch *pb.LedgerEventBatch, events [][]byte) error {
-		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
+	batches := make(chan encodedBatch, maxQueuedBatches)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error {
+		defer close(batches)
+		api := selectClient(f.options.StreamClients, ledger)
+		return api.FollowEncodedLedger(ctx, request, func(header *pb.LedgerEventBatch, events [][]byte) error {
+			select {
+			case batches <- encodedBatch{header, events}:
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		})
+	})
+	stages.Go(func() error { return f.auditBatches(ctx, ledger, position, batches) })
+	return fmt.Errorf("read the events of ledger=%d: %w", ledger, stages.Wait())
+}
+
+type encodedBatch struct {
+	header *pb.LedgerEventBatch
+	events [][]byte
+}
+
+func (f *Follower) auditBatches(
+	ctx context.Context, ledger uint32, position *streamPosition, batches <-chan encodedBatch,
+) error {
+	for batch := range batches {
+		if err := f.waitForSlowerStreams(ctx, position, batch.header.TimeMs); err != nil {
 			return err
 		}
 		if recording := f.options.Recording; recording != nil {
-			if err := recording.replayAcknowledgements(f.auditor, ledger, batch.Cursor); err != nil {
+			if err := recording.replayAcknowledgements(f.auditor, ledger, batch.header.Cursor); err != nil {
 				return err
 			}
 		}
-		f.auditor.ObserveEncodedBatch(batch, events)
-		position.cursor.Store(batch.Cursor)
-		return nil
-	})
-	return fmt.Errorf("read the events of ledger=%d: %w", ledger, err)
+		f.auditor.ObserveEncodedBatch(batch.header, batch.events)
+		position.cursor.Store(batch.header.Cursor)
+	}
+	return nil
 }
 
 func selectClient(clients []*client.Client, group uint32) *client.Client {
@@ -186,7 +225,7 @@ func (f *Follower) followShard(ctx context.Context, shard uint32, position *stre
 
 func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *streamPosition) error {
 	request := &pb.StreamCyclesRequest{Shard: shard, AfterCursor: position.cursor.Load()}
-	api, cycle := selectClient(f.options.StreamClients, shard), &pb.Cycle{}
+	api := selectClient(f.options.StreamClients, shard)
 	return api.FollowEncodedCycles(ctx, request, func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
 		nowMS, recordedAtMS := time.Now().UnixMilli(), int64(0)
 		if err := f.waitForSlowerStreams(ctx, position, batch.TimeMs); err != nil {
@@ -198,27 +237,15 @@ func (f *Follower) readOutcomes(ctx context.Context, shard uint32, position *str
 				return err
 			}
 		}
-		err := decodeCycles(cycles, cycle, func([]byte) {
+		err := f.auditor.ObserveEncodedOutcomes(cycles, func(cycle *pb.Cycle) int64 {
 			if f.options.OnStreamedOutcome != nil {
 				f.options.OnStreamedOutcome(cycle)
 			}
-			f.auditor.ObserveOutcome(cycle, cmp.Or(recordedAtMS, f.getReceiptTime(cycle, nowMS)))
+			return cmp.Or(recordedAtMS, f.getReceiptTime(cycle, nowMS))
 		})
 		position.cursor.Store(batch.Cursor)
 		return err
 	})
-}
-
-// decodeCycles calls handle with each of cycles, after it has decoded that into cycle.
-func decodeCycles(cycles [][]byte, cycle *pb.Cycle, handle func(encoded []byte)) error {
-	for _, encoded := range cycles {
-		cycle.ResetVT()
-		if err := cycle.UnmarshalVTUnsafe(encoded); err != nil {
-			return err
-		}
-		handle(encoded)
-	}
-	return nil
 }
 
 // getReceiptTime returns nowMS only if this client could have been waiting for cycle, and 0 otherwise.

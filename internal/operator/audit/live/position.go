@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,12 @@ func newStreamPosition() *streamPosition {
 	position := &streamPosition{}
 	position.activeAtMS.Store(time.Now().UnixMilli())
 	return position
+}
+
+// markRemote makes no other stream wait for this one, which another part of the audit reads.
+func (p *streamPosition) markRemote() {
+	p.cursor.Store(math.MaxUint64)
+	p.timeMS.Store(math.MaxInt64)
 }
 
 func (p *streamPosition) getSilence() time.Duration {

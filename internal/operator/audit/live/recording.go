@@ -74,10 +74,15 @@ func (s *shardRecording) recordOutcomes(ctx context.Context, shard uint32, optio
 		if len(cycles) > 0 {
 			s.receipts = append(s.receipts, receipt{cursor: batch.Cursor, digest: hashCycles(cycles), receivedAtMS: nowMS})
 		}
-		err := decodeCycles(cycles, cycle, func([]byte) { options.OnStreamedOutcome(cycle) })
+		for _, encoded := range cycles {
+			if err := audit.DecodeCycle(encoded, cycle); err != nil {
+				return err
+			}
+			options.OnStreamedOutcome(cycle)
+		}
 		s.position.activeAtMS.Store(nowMS)
 		s.position.cursor.Store(batch.Cursor)
-		return err
+		return nil
 	}
 	return selectClient(options.StreamClients, shard).FollowEncodedCycles(ctx, &pb.StreamCyclesRequest{Shard: shard}, handle)
 }
