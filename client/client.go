@@ -47,6 +47,10 @@ type Config struct {
 	// item is still retried. Zero selects DefaultRetryTimeout, and a negative
 	// value disables retries.
 	RetryTimeout time.Duration
+	// CompressStreams asks for compressed streams of ledgers and shards, at under half their size.
+	// It is off because it costs both ends CPU time. Turn it on if the network limits a
+	// stream; see journal/stream-scaling.md.
+	CompressStreams bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -75,6 +79,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transport := newFailoverTransport(config.Addresses, trust)
+	transport.compressStreams = config.CompressStreams
 	return newClient(transport, config.Token, cmp.Or(config.RetryTimeout, DefaultRetryTimeout)), nil
 }
 
@@ -87,6 +92,10 @@ func newClient(transport *failoverTransport, token string, retryTimeout time.Dur
 		connect.WithCodec(wire.BinaryCodec{}),
 		connect.WithInterceptors(newRetryInterceptor(retryTimeout)),
 	)
+	if transport.compressStreams {
+		options = connect.WithClientOptions(options,
+			connect.WithAcceptCompression(wire.StreamCompression, wire.NewStreamDecompressor, wire.NewStreamCompressor))
+	}
 	return &Client{
 		ClearingServiceClient: cervanev1connect.NewClearingServiceClient(httpClient, baseURL, options),
 		transport:             transport, retryTimeout: retryTimeout,

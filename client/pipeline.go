@@ -293,8 +293,9 @@ func (p *Pipeline[Item, Result]) countResults(resultCount int) {
 	}
 }
 
-// scheduleRetry reports whether an entry that ended with err is sent again.
-func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], err *pb.Error, now time.Time) bool {
+// scheduleRetry reports whether an entry that ended with result is sent again.
+func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], result Result, now time.Time) bool {
+	err := result.GetError()
 	isOverloaded := err.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
 	if entry.retry == nil {
 		if !err.GetRetryable() || isOverloaded && p.reportOverload {
@@ -311,7 +312,7 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], err
 		retry.releasedBy = nil
 		p.wakeSender()
 	}
-	if isOverloaded {
+	if isOverloaded && !isApplied(result) {
 		expired = p.handleRefusalLocked(entry, isRetried, now)
 	} else if isRetried {
 		// Resending at a fixed rate would multiply the load that caused a refusal.
@@ -334,7 +335,7 @@ func (p *Pipeline[Item, Result]) completeEntries(
 ) {
 	now, resultCount := time.Now(), 0
 	for index, entry := range entries {
-		if result := getResult(index); !p.scheduleRetry(entry, result.GetError(), now) {
+		if result := getResult(index); !p.scheduleRetry(entry, result, now) {
 			entry.handle(result)
 			resultCount++
 		}

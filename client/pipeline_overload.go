@@ -101,6 +101,13 @@ func (p *Pipeline[Item, Result]) limitEntriesLocked(
 	return entries
 }
 
+// isApplied reports whether a ledger has judged the item. OVERLOADED then names a
+// limit on its state, such as one debtor's open obligations, which other items may pass.
+func isApplied(result pipelineResult) bool {
+	written, _ := result.(*pb.WriteResult)
+	return written.GetCursor() != 0
+}
+
 // getWriteLedger returns 0 for a write without a kind.
 func getWriteLedger(write *pb.Write) uint32 {
 	if post := write.GetPost(); post != nil {

@@ -15,6 +15,9 @@ import (
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
+// fullDebtor has reached its limit of open obligations.
+const fullDebtor = "full"
+
 // overloadedGateway refuses the posts to ledger 1 while isOverloaded is set.
 type overloadedGateway struct {
 	cervanev1connect.UnimplementedClearingServiceHandler
@@ -34,6 +37,9 @@ func (g *overloadedGateway) WriteStream(
 			result := &pb.WriteResult{Index: index}
 			if index++; isOverloaded && write.GetPost().Ledger == 1 {
 				result.Error = pb.NewError(codeOverloaded, "ledger=1 is overloaded")
+			}
+			if write.GetPost().Debtor == fullDebtor {
+				result.Error, result.Cursor = pb.NewError(codeOverloaded, "the debtor has too many obligations"), 1
 			}
 			response.Results = append(response.Results, result)
 		}
@@ -88,7 +94,11 @@ func (f *overloadFixture) sendPosts(count int) {
 func (f *overloadFixture) waitForOtherLedger() {
 	answered := make(chan struct{})
 	f.sendPost(2, func(*pb.WriteResult) { close(answered) })
-	<-answered
+	select {
+	case <-answered:
+	case <-time.After(time.Minute):
+		f.t.Fatal("the post to ledger=2 has no result")
+	}
 }
 
 func (f *overloadFixture) flushWriter() {
@@ -106,6 +116,21 @@ func TestRefusedWritesPrecedeNewOnes(t *testing.T) {
 		t.Errorf("code_counts=%v and the first results are those of %v, expected %d successes, from the refused posts on",
 			f.codeCounts, f.answeredNumbers[:100], f.sentCount)
 	}
+}
+
+func TestLimitOfOneDebtorHoldsNoOtherWrite(t *testing.T) {
+	f := newOverloadFixture(t, time.Hour)
+	f.gateway.isOverloaded.Store(false)
+	f.flushWriter()
+	write := &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: 2, Debtor: fullDebtor}}}
+	for range 20_000 {
+		if err := f.writer.Send(t.Context(), write, func(*pb.WriteResult) {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// The second post follows the refusals.
+	f.waitForOtherLedger()
+	f.waitForOtherLedger()
 }
 
 func TestHeldWritesEndAtTheRetryTimeout(t *testing.T) {

@@ -7,14 +7,19 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
 // failoverTransport sends each request to the current gateway, and selects the
 // next one when a request gets no response or loses it.
 type failoverTransport struct {
-	base         *http.Transport
-	addresses    []string
-	currentIndex atomic.Int64
+	// bulk opens a connection for each ledger's stream. Outcomes and results then do not queue
+	// behind events, and the limit of one TCP connection applies to each ledger alone.
+	base, bulk      *http.Transport
+	compressStreams bool
+	addresses       []string
+	currentIndex    atomic.Int64
 }
 
 func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransport {
@@ -24,19 +29,20 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 	}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
-	return &failoverTransport{
-		addresses: slices.Clone(addresses),
-		base: &http.Transport{
-			Protocols:       &protocols,
-			DialTLSContext:  (&gatewayDialer{trust: trust, liveness: liveness}).dialTLS,
-			IdleConnTimeout: time.Minute,
+	newTransport := func(isSingleUse bool) *http.Transport {
+		return &http.Transport{
+			Protocols:         &protocols,
+			DialTLSContext:    (&gatewayDialer{trust: trust, liveness: liveness}).dialTLS,
+			IdleConnTimeout:   time.Minute,
+			DisableKeepAlives: isSingleUse,
 			HTTP2: &http.HTTP2Config{
 				SendPingTimeout:  liveness.pingInterval,
 				PingTimeout:      maxPingDelay,
 				MaxReadFrameSize: 1 << 20,
 			},
-		},
+		}
 	}
+	return &failoverTransport{addresses: slices.Clone(addresses), base: newTransport(false), bulk: newTransport(true)}
 }
 
 func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, error) {
@@ -51,7 +57,11 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	target.Host = t.addresses[index]
 	routed := *request
 	routed.URL, routed.Host = &target, target.Host
-	response, err := t.base.RoundTrip(&routed)
+	transport := t.base
+	if target.Path == cervanev1connect.ClearingServiceStreamLedgerEventsProcedure {
+		transport = t.bulk
+	}
+	response, err := transport.RoundTrip(&routed)
 	if err != nil {
 		reportFailure()
 		return nil, err

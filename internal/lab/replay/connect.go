@@ -18,6 +18,7 @@ func (r *run) getTokenLifetime() time.Duration {
 
 func (r *run) connectClients() (err error) {
 	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), CAFile: r.access.GetCAFile()}
+	clientConfig.CompressStreams = !r.access.IsLocal()
 	if clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime()); err != nil {
 		return err
 	}

@@ -90,12 +90,18 @@ func (g *Gateway) newHandler() http.Handler {
 		connect.WithCompressMinBytes(math.MaxInt32),
 	)
 	mux := http.NewServeMux()
-	path, service := cervanev1connect.NewClearingServiceHandler(g, options,
-		connect.WithConditionalHandlerOptions(getSizeLimit), connect.WithInterceptors(resultInterceptor{g.metrics}))
-	service = explainMediaType(service)
-	errorWriter := connect.NewErrorWriter(options)
-	mux.Handle(path, g.requireToken(service, errorWriter))
-	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure, g.requireToken(coalesceWrites(service), errorWriter))
+	newService := func(extraOptions ...connect.HandlerOption) http.Handler {
+		_, service := cervanev1connect.NewClearingServiceHandler(g, options,
+			connect.WithConditionalHandlerOptions(getSizeLimit), connect.WithInterceptors(resultInterceptor{g.metrics}),
+			connect.WithHandlerOptions(extraOptions...))
+		return explainMediaType(service)
+	}
+	service, errorWriter := newService(), connect.NewErrorWriter(options)
+	bulkService := offerCompression(service, newService)
+	mux.Handle("/"+cervanev1connect.ClearingServiceName+"/", g.requireToken(service, errorWriter))
+	mux.Handle(cervanev1connect.ClearingServiceStreamCyclesProcedure, g.requireToken(bulkService, errorWriter))
+	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
+		g.requireToken(coalesceWrites(bulkService), errorWriter))
 	mux.Handle("/", limitAnonymousResponse(g.newAnonymousHandler(options)))
 	return limitBody(mux, getBodyLimits)
 }

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/cervane/cervane/internal/api/wire"
+)
+
+// minCompressedBytes leaves heartbeats and the batches of a quiet ledger as they are.
+const minCompressedBytes = 4 << 10
+
+// offerCompression serves a client that accepts wire.StreamCompression with a handler that uses it. Most
+// clients accept gzip unasked, which costs more than all other handling, so that must not select compression.
+func offerCompression(plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler) http.Handler {
+	compressing := newHandler(connect.WithCompressMinBytes(minCompressedBytes),
+		connect.WithCompression(wire.StreamCompression, wire.NewStreamDecompressor, wire.NewStreamCompressor))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler := plain
+		for _, name := range [...]string{"Grpc-Accept-Encoding", "Connect-Accept-Encoding"} {
+			if strings.Contains(request.Header.Get(name), wire.StreamCompression) {
+				request.Header.Set(name, wire.StreamCompression)
+				handler = compressing
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
