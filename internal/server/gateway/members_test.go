@@ -175,6 +175,23 @@ func TestOperatorPostAddsNoMember(t *testing.T) {
 	}
 }
 
+func TestRejectedDepositAddsNoMember(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	ctx := newTestContext(t)
+	deposit := func(name, requestID string, amount int64) error {
+		return getError(f.operator.Deposit(ctx,
+			&pb.FundsRequest{Ledger: 1, Participant: name, RequestId: requestID, Amount: amount}))
+	}
+	for index := range 4 {
+		requireNoError(t, deposit("alice", fmt.Sprint("wire-", index), 1e18))
+	}
+	expectError(t, deposit("alcie", "wire-0", 1e18), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+	expectError(t, deposit("bob", "beyond-the-supply", 1e18), pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
+	if actual := fmt.Sprint(listMemberNames(t, f.operator)); actual != "[alice]" {
+		t.Errorf("members=%s, expected [alice]", actual)
+	}
+}
+
 func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
 	f := startFixture(t, append(singleProcessGroups, "gateway_count=2", "operator_posts_add_members=false")...)
 	ctx, first, second := newTestContext(t), f.newGatewayClient(t, 0), f.newGatewayClient(t, 1)

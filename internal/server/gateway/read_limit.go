@@ -53,7 +53,8 @@ func isLookup(query pb.Marshaler) bool {
 	case *pb.LedgerQuery:
 		obligations := query.GetObligations()
 		return query.GetStatus() != nil || query.GetSubmissions() != nil || query.GetAccounts().GetParticipant() != "" ||
-			obligations.GetId() != "" && obligations.GetDebtor() != "" || query.GetDay() != nil
+			obligations.GetId() != "" && obligations.GetDebtor() != "" || query.GetDay() != nil ||
+			query.GetDeposits() != nil
 	case *pb.CoordinatorQuery:
 		return query.GetStatus() != nil || query.GetCycles() != nil && query.GetCycles().CycleId == ""
 	case *pb.TokensQuery:

@@ -17,6 +17,8 @@ type deferredWrite struct {
 	routedCommand
 	index      uint64
 	references [2]memberReference
+	// rejection is set by checkDeposits.
+	rejection *pb.Error
 }
 
 // getMemberReferences returns the names that write can give an account or funds. Unused elements are zero.
@@ -41,13 +43,14 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	if len(p.deferred) == 0 {
 		return
 	}
+	p.gateway.checkDeposits(ctx, p.deferred)
 	references := make([]memberReference, 0, 2*len(p.deferred))
 	for index := range p.deferred {
 		references = append(references, p.deferred[index].references[:]...)
 	}
 	checkMember := p.gateway.members.resolveMembers(ctx, references)
 	for _, write := range p.deferred {
-		err := getFirstError(checkMember(write.references[0]), checkMember(write.references[1]))
+		err := getFirstError(write.rejection, checkMember(write.references[0]), checkMember(write.references[1]))
 		if write.command == nil && err.GetCode() == codeNotFound {
 			// Unless the ledger records the rejection, a delayed duplicate succeeds once the member exists.
 			post := write.post.BuildMessage()

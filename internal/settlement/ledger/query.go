@@ -74,6 +74,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.readPositions(kind.Positions, result)
 	case *pb.LedgerQuery_Posts:
 		step = l.checkPosts(kind.Posts, result)
+	case *pb.LedgerQuery_Deposits:
+		step = l.checkDeposits(kind.Deposits, result)
 	case *pb.LedgerQuery_OpenSwaps:
 		step = l.listOpenSwaps(kind.OpenSwaps, result)
 	case *pb.LedgerQuery_Reveals:

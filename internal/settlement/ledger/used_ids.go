@@ -125,7 +125,7 @@ func (l *Ledger) applyOnce(
 		return result
 	}
 	if record.Digest != digest {
-		return l.rejectConflict(owner, requestID)
+		return rejectConflict(l.config.ID, owner, requestID)
 	}
 	result := loadMessage[pb.RequestRecord](l, l.buildKey(keyRequest, owner, requestID)).GetResult()
 	if result == nil {
@@ -135,9 +135,9 @@ func (l *Ledger) applyOnce(
 	return result
 }
 
-func (l *Ledger) rejectConflict(owner, id string) *pb.LedgerResult {
+func rejectConflict(ledgerID uint32, owner, id string) *pb.LedgerResult {
 	return newRejection(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-		"%q has used the ID %q with other fields on ledger=%d", owner, id, l.config.ID)
+		"%q has used the ID %q with other fields on ledger=%d", owner, id, ledgerID)
 }
 
 // rebuildResult replaces a result that has expired from history. It has the
@@ -185,12 +185,12 @@ func (l *Ledger) repeatPost(command *wire.Post, record machine.IDRecord) *pb.Led
 		if closed, _ := l.findObligation(command.Debtor, command.ID); closed != nil {
 			return l.rejectOtherDebt(command, closed)
 		}
-		return l.rejectConflict(command.Debtor, command.ID)
+		return rejectConflict(l.config.ID, command.Debtor, command.ID)
 	}
 	if command.Attempt > record.Detail {
 		return nil
 	}
-	result := l.rejectConflict(command.Debtor, command.ID)
+	result := rejectConflict(l.config.ID, command.Debtor, command.ID)
 	if code := pb.ErrorCode(record.Verdict); record.Digest == computeAttemptDigest(command) {
 		result = newRejection(code, "attempt=%d of id=%q of debtor=%q was rejected with %s on ledger=%d",
 			record.Detail, command.ID, command.Debtor, formatCode(code), l.config.ID)

@@ -1896,6 +1896,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Payments
 	//	*LedgerQuery_Positions
 	//	*LedgerQuery_Posts
+	//	*LedgerQuery_Deposits
 	//	*LedgerQuery_OperatorActions
 	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
@@ -2058,6 +2059,15 @@ func (x *LedgerQuery) GetPosts() *PostsQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetDeposits() *DepositsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Deposits); ok {
+			return x.Deposits
+		}
+	}
+	return nil
+}
+
 func (x *LedgerQuery) GetOperatorActions() *OperatorActionsQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerQuery_OperatorActions); ok {
@@ -2153,6 +2163,11 @@ type LedgerQuery_Posts struct {
 	Posts *PostsQuery `protobuf:"bytes,35,opt,name=posts,proto3,oneof"`
 }
 
+type LedgerQuery_Deposits struct {
+	// Answered with post_results.
+	Deposits *DepositsQuery `protobuf:"bytes,36,opt,name=deposits,proto3,oneof"`
+}
+
 type LedgerQuery_OperatorActions struct {
 	// Answered with operator_actions.
 	OperatorActions *OperatorActionsQuery `protobuf:"bytes,70,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
@@ -2193,6 +2208,8 @@ func (*LedgerQuery_Payments) isLedgerQuery_Kind() {}
 func (*LedgerQuery_Positions) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Posts) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Deposits) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_OperatorActions) isLedgerQuery_Kind() {}
 
@@ -2281,6 +2298,51 @@ func (x *PostsQuery) GetPosts() []*PostCommand {
 	return nil
 }
 
+// DepositsQuery asks whether each deposit would be rejected or be a duplicate.
+type DepositsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deposits      []*TransferCommand     `protobuf:"bytes,1,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositsQuery) Reset() {
+	*x = DepositsQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositsQuery) ProtoMessage() {}
+
+func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
+func (*DepositsQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DepositsQuery) GetDeposits() []*TransferCommand {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
 type OpenStateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer with debt_graph instead of accounts and obligations.
@@ -2291,7 +2353,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2365,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2378,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2338,7 +2400,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2412,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2425,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2412,7 +2474,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2486,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2499,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2527,7 +2589,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2601,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2614,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2578,7 +2640,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2652,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2665,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2624,7 +2686,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2698,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2711,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2679,7 +2741,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2753,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2766,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2747,7 +2809,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2821,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2834,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2810,7 +2872,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2884,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2897,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2876,7 +2938,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2950,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2963,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2949,7 +3011,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3023,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3036,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2998,7 +3060,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3072,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3085,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3068,7 +3130,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3142,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3155,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3158,7 +3220,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3232,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3245,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3369,7 +3431,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3443,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3456,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3564,7 +3626,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3638,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3651,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3628,7 +3690,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3702,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3715,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3707,7 +3769,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3781,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3794,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3940,7 +4002,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xfc\a\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb5\b\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3956,7 +4018,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\raccount_names\x18\x14 \x01(\v2\x1d.cervane.v1.AccountNamesQueryH\x00R\faccountNames\x127\n" +
 	"\bpayments\x18\x15 \x01(\v2\x19.cervane.v1.PaymentsQueryH\x00R\bpayments\x12:\n" +
 	"\tpositions\x18\x16 \x01(\v2\x1a.cervane.v1.PositionsQueryH\x00R\tpositions\x12.\n" +
-	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x12M\n" +
+	"\x05posts\x18# \x01(\v2\x16.cervane.v1.PostsQueryH\x00R\x05posts\x127\n" +
+	"\bdeposits\x18$ \x01(\v2\x19.cervane.v1.DepositsQueryH\x00R\bdeposits\x12M\n" +
 	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03dayB\x06\n" +
@@ -3964,7 +4027,9 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11LedgerStatusQuery\";\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
-	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"4\n" +
+	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"H\n" +
+	"\rDepositsQuery\x127\n" +
+	"\bdeposits\x18\x01 \x03(\v2\x1b.cervane.v1.TransferCommandR\bdeposits\"4\n" +
 	"\x0eOpenStateQuery\x12\"\n" +
 	"\ras_debt_graph\x18\x01 \x01(\bR\vasDebtGraph\"f\n" +
 	"\rAccountsQuery\x12 \n" +
@@ -4117,7 +4182,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4143,43 +4208,44 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
 	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
 	(*PostsQuery)(nil),              // 23: cervane.v1.PostsQuery
-	(*OpenStateQuery)(nil),          // 24: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 25: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 26: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 27: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 28: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 29: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 30: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 31: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 32: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 33: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 34: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 35: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 36: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 37: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 38: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 39: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 40: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 41: cervane.v1.LegRecord
-	nil,                             // 42: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 43: cervane.v1.DayCommand
-	(*Error)(nil),                   // 44: cervane.v1.Error
-	(*Obligation)(nil),              // 45: cervane.v1.Obligation
-	(*Account)(nil),                 // 46: cervane.v1.Account
-	(*LegStatus)(nil),               // 47: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 48: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 49: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 50: cervane.v1.DayResult
-	(*SwapTerms)(nil),               // 51: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 52: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 53: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 54: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 55: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 56: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 57: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 58: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 59: cervane.v1.Position
-	(*OperatorAction)(nil),          // 60: cervane.v1.OperatorAction
+	(*DepositsQuery)(nil),           // 24: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 25: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 26: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 27: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 28: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 29: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 30: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 31: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 32: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 33: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 34: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 35: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 36: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 37: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 38: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 39: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 40: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 41: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 42: cervane.v1.LegRecord
+	nil,                             // 43: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 44: cervane.v1.DayCommand
+	(*Error)(nil),                   // 45: cervane.v1.Error
+	(*Obligation)(nil),              // 46: cervane.v1.Obligation
+	(*Account)(nil),                 // 47: cervane.v1.Account
+	(*LegStatus)(nil),               // 48: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 49: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 50: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 51: cervane.v1.DayResult
+	(*SwapTerms)(nil),               // 52: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 53: cervane.v1.Leg
+	(*OperatorActionsQuery)(nil),    // 54: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 55: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 56: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 57: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 58: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 59: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 60: cervane.v1.Position
+	(*OperatorAction)(nil),          // 61: cervane.v1.OperatorAction
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4195,74 +4261,76 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	43, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	44, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	16, // 14: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
 	17, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
 	18, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	19, // 17: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
 	20, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	15, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	44, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	45, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	46, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	47, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	48, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	49, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	50, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	44, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	46, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	48, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	51, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	52, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	51, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	48, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
+	45, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	46, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	47, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	48, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	49, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	50, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	51, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	45, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	47, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	49, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	52, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
+	53, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
+	52, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
+	49, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
 	22, // 34: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	25, // 35: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	26, // 36: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	29, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	30, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	31, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	24, // 40: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	32, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	33, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	34, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	35, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	36, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	26, // 35: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	27, // 36: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	30, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	31, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	32, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	25, // 40: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	33, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	34, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	35, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	36, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	37, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
 	23, // 46: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	53, // 47: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	28, // 48: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	54, // 49: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	4,  // 50: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	49, // 51: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	55, // 52: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	27, // 53: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	44, // 54: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	38, // 55: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	46, // 56: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	45, // 57: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	39, // 58: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 59: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	56, // 60: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	57, // 61: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	58, // 62: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	59, // 63: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	59, // 64: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 65: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	60, // 66: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	50, // 67: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	42, // 68: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 69: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	40, // 70: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	48, // 71: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	51, // 72: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	41, // 73: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	52, // 74: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	47, // 75: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	24, // 47: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	54, // 48: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	29, // 49: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	55, // 50: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	4,  // 51: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	9,  // 52: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	50, // 53: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	56, // 54: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	28, // 55: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	45, // 56: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	39, // 57: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	47, // 58: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	46, // 59: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	40, // 60: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 61: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	57, // 62: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	58, // 63: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	59, // 64: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	60, // 65: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	60, // 66: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 67: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	61, // 68: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	51, // 69: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	43, // 70: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 71: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	41, // 72: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	49, // 73: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	52, // 74: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	42, // 75: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	53, // 76: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	48, // 77: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4311,6 +4379,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Payments)(nil),
 		(*LedgerQuery_Positions)(nil),
 		(*LedgerQuery_Posts)(nil),
+		(*LedgerQuery_Deposits)(nil),
 		(*LedgerQuery_OperatorActions)(nil),
 		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),
@@ -4321,7 +4390,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
