@@ -19,3 +19,14 @@ number, and a statement had no reference. None of this may slow posting or legs.
 not among the listed actions.
 
 **Cost.** Rendering a posting's event takes 81 ns and 110 bytes with its actor, against 75 ns and 69 bytes. Legs have none.
+
+**Searches.** `BenchmarkStoredDay` stores 3 million debts. These are the means of 10 complete searches by the busiest firm on all
+14 ledgers, in two runs on 32 cores with load averages of 80 to 110 from other work:
+
+| Search | First run | Second run |
+|---|---|---|
+| Its own invoice number, settled or open | 22-24 ms | 9-10 ms |
+| An ordinary counterparty | 243 ms | 25 ms |
+
+Two busy firms share most batches, so their closed debts take several pages. An index of closings by pair would remove that, at
+the cost of one more index entry for every closing on the ledger's apply loop; it was not built.
