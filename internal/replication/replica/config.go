@@ -120,6 +120,8 @@ type Config struct {
 	IDRetention time.Duration
 	// SnapshotBytes is the growth of the log that triggers a snapshot.
 	SnapshotBytes int64
+	// FastHistory is that of storage.Options.
+	FastHistory bool
 	// ClockSkew is added to the median of the members' wall clocks.
 	ClockSkew time.Duration
 	// ClockDriftPPM is the rate error of the group's clock, in parts per
@@ -153,7 +155,9 @@ func (c *Config) validateAndFillDefaults() error {
 }
 
 func (c *Config) getStorageOptions() storage.Options {
-	return storage.Options{FS: c.FS, Directory: c.Directory, Group: c.Group, Member: c.MemberID}
+	return storage.Options{
+		FS: c.FS, Directory: c.Directory, Group: c.Group, Member: c.MemberID, FastHistory: c.FastHistory,
+	}
 }
 
 // ClientConfig describes a connection to a group.

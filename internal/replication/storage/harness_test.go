@@ -12,7 +12,9 @@ import (
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage"
+	"github.com/cervane/cervane/internal/replication/storage/columnar/columnartest"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -23,9 +25,12 @@ const (
 	// Each entry advances the time by one second.
 	retentionSeconds   = 150
 	idRetentionSeconds = 200
+	firstColumnarIndex = 40
 )
 
 var requireNoError = require.NoError
+
+var journalTraffic = columnartest.Traffic{IntervalMS: 1000, SwapCount: 1, MaxDelay: 1}
 
 func requireError(t testing.TB, actual, expected error) {
 	t.Helper()
@@ -79,6 +84,10 @@ func applyEntry(index uint64, target machine.History) {
 	for stream := range machine.StreamCount {
 		if random.IntN(3) > int(stream) {
 			padding := bytes.Repeat(fmt.Append(nil, random.Uint64()), random.IntN(400))
+			if stream == machine.StreamEvents {
+				// The bytes after the batch do not parse, and are stored all the same.
+				observed = append(journalTraffic.BuildBatch(index), observed...)
+			}
 			target.Append(stream, slices.Concat(observed, padding))
 		}
 	}
@@ -145,6 +154,7 @@ func (r *testReplica) restoreState() error {
 
 func (r *testReplica) applyNext() error {
 	r.appliedIndex++
+	r.History.AllowColumnarSegments(r.appliedIndex >= firstColumnarIndex)
 	beginEntry(r.appliedIndex, r.History)
 	applyEntry(r.appliedIndex, r.History)
 	return r.History.EndEntry()
@@ -222,7 +232,8 @@ func dumpHistory(reader machine.HistoryReader, lastIndex uint64) (lines []string
 	for stream := range machine.StreamCount {
 		for _, age := range []uint64{lastIndex, retentionSeconds + 2, retentionSeconds + 1, 3} {
 			readError := reader.ReadRecords(stream, lastIndex-min(age, lastIndex), func(cursor uint64, record []byte) bool {
-				lines = append(lines, fmt.Sprintf("record %d/%d: %d bytes %.200s", stream, cursor, len(record), record))
+				lines = append(lines, fmt.Sprintf("record %d/%d: %d bytes, hash=%x", stream, cursor, len(record),
+					xxhash.Sum64(record)))
 				return true
 			})
 			if errors.Is(readError, machine.ErrCursorExpired) {

@@ -30,7 +30,7 @@ type stateWriter struct {
 
 func (w *stateWriter) Write(data []byte) (writtenCount int, err error) {
 	for block := range slices.Chunk(data, stateBlockBytes) {
-		w.frame = disk.EncodeBlock(w.frame, block)
+		w.frame = disk.AppendBlock(w.frame[:0], block)
 		if err := w.file.AppendWithWriteback(w.frame); err != nil {
 			return writtenCount, err
 		}

@@ -60,6 +60,8 @@ type Options struct {
 	// Group and Member are recorded in a new directory and must match in an existing one.
 	Group  string
 	Member uint64
+	// FastHistory compresses new records with S2 alone, and writes no columnar segments.
+	FastHistory bool
 	// Synchronous makes the store start no goroutines, so that a crash
 	// test repeats exactly. It is off in production because each flush and
 	// merge then stalls Apply (journal/history-layout.md).
@@ -148,6 +150,7 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 		MemtableBytes: cmp.Or(options.MemtableBytes, defaultMemtableBytes),
 		SegmentBytes:  recordSegmentFactor * segmentBytes,
 		TailBytes:     bufferBytes,
+		IsPlain:       options.FastHistory,
 		Synchronous:   options.Synchronous,
 		Schedule:      options.Schedule,
 	})

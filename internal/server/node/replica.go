@@ -137,6 +137,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Identify:      identifyCaller,
 		BatchWindow:   e.GetSettings().GetBatchWindow(e.ID),
 		SnapshotBytes: int64(e.GetSettings().SnapshotBytes),
+		FastHistory:   e.GetSettings().FastHistory,
 		Faults:        e.getReplicaFaults(),
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,

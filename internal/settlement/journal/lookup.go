@@ -13,11 +13,12 @@ import (
 
 const (
 	// maxReadCost bounds the work of one page to some tens of milliseconds. Reading
-	// a batch costs its size, and at least that of the block that is decompressed
-	// for it. Building an event's message costs eventCost.
-	maxReadCost  = 16 << 20
-	minBatchCost = 64 << 10
-	eventCost    = 2 << 10
+	// a batch costs decodingFactor times the bytes that are decoded for it, and at least
+	// minBatchCost, the size of a block. Building an event's message costs eventCost.
+	maxReadCost    = 16 << 20
+	minBatchCost   = 64 << 10
+	eventCost      = 2 << 10
+	decodingFactor = 4
 	// maxCachedBytes bounds the batches that one Lookup holds.
 	maxCachedBytes = 64 << 20
 )
@@ -58,7 +59,8 @@ type Lookup struct {
 	// claimBlocks is indexed by the first ID of each block.
 	claimBlocks map[SubmissionID]*claimBlock
 	// cost is the work so far, in the unit of maxReadCost.
-	cost int
+	cost           int
+	lastReadCursor uint64
 }
 
 // GetLookup returns a Lookup for the current entry, whose own records it includes.
@@ -96,7 +98,10 @@ func (l *Lookup) readBatch(cursor uint64) ([]byte, error) {
 		return nil, nil
 	}
 	batch, err := l.Source.GetRecord(machine.StreamEvents, cursor)
-	l.cost += max(len(batch), minBatchCost)
+	// The batches between this one and the last are taken to have its size. Those in one block are decoded once.
+	distance := int(min(max(cursor, l.lastReadCursor)-min(cursor, l.lastReadCursor), minBatchCost))
+	decodedBytes := max(len(batch), min(distance*len(batch), minBatchCost))
+	l.cost, l.lastReadCursor = l.cost+max(decodingFactor*decodedBytes, minBatchCost), cursor
 	return batch, err
 }
 

@@ -81,6 +81,7 @@ func BenchmarkHistory(b *testing.B) {
 	directory := b.TempDir()
 	store, err := storage.Open(storage.Options{Directory: directory})
 	require.NoError(b, err)
+	store.History.AllowColumnarSegments(true)
 	l := &storedLedger{largeLedger: newLargeLedger(), store: store}
 	for b.Loop() {
 		l.applyStoredTraffic(b)

@@ -114,14 +114,14 @@ func ReadAt(reader io.ReaderAt, buffer []byte, offset, size int64) ([]byte, erro
 	return appendFromReader(buffer[:0], io.NewSectionReader(reader, offset, size), int(size))
 }
 
-// EncodeBlock returns a frame that holds data compressed with S2, in the
-// storage of buffer.
-func EncodeBlock(buffer, data []byte) []byte {
-	maxSize := FrameOverhead + s2.MaxEncodedLen(len(data))
-	frame := slices.Grow(buffer[:0], maxSize)[:maxSize]
+// AppendBlock appends a frame that holds data compressed with S2 to buffer.
+func AppendBlock(buffer, data []byte) []byte {
+	start, maxSize := len(buffer), FrameOverhead+s2.MaxEncodedLen(len(data))
+	buffer = slices.Grow(buffer, maxSize)
+	frame := buffer[start : start+maxSize]
 	frame = frame[:FrameOverhead+len(s2.Encode(frame[FrameOverhead:], data))]
 	sealFrame(frame)
-	return frame
+	return buffer[:start+len(frame)]
 }
 
 // DecodeBlock decompresses the payload of a block into the storage of buffer.

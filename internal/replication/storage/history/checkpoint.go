@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -181,5 +182,9 @@ func loadSegment(file *disk.File, stored *pb.StoredSegment, previousCursor uint6
 		return segment{}, disk.NewCorruptionError("%s has an invalid cursor index after cursor=%d", file.GetPath(), previousCursor)
 	}
 	loaded := segment{file: file, size: file.GetSize(), lastCursors: cursors, offsets: stored.Offsets, newestTimeMS: stored.NewestTimeMs}
-	return loaded, file.CheckFormat(segmentFormat)
+	err := file.CheckFormat(segmentFormat)
+	if errors.Is(err, disk.ErrUnsupportedVersion) {
+		loaded.isColumnar, err = true, file.CheckFormat(columnarSegmentFormat)
+	}
+	return loaded, err
 }

@@ -29,6 +29,8 @@ type Options struct {
 	SegmentBytes int64
 	// TailBytes of each stream, at least, stay in memory. It also scales the blocks of records.
 	TailBytes int
+	// IsPlain overrides AllowColumnarSegments. Existing columnar segments are still read.
+	IsPlain bool
 	// Synchronous flushes and merges on the applying goroutine.
 	Synchronous bool
 	// Schedule is that of storage.Options.
@@ -58,9 +60,12 @@ type History struct {
 	entry     position
 	writers   [machine.StreamCount]streamWriter
 	lastFlush *worker
+	// allowsColumnar is set by AllowColumnarSegments.
+	allowsColumnar bool
 
 	workers        workerGroup
 	isMergeAborted atomic.Bool
+	blocks         blockCache
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex    sync.RWMutex
@@ -98,6 +103,12 @@ func (h *History) BeginEntry(index uint64, timeMS, horizonMS int64) {
 	}
 }
 
+// AllowColumnarSegments tells whether every member of the group can read columnar segments, which a snapshot may
+// carry to it. It changes no answer.
+func (h *History) AllowColumnarSegments(isAllowed bool) {
+	h.allowsColumnar = isAllowed && !h.options.IsPlain
+}
+
 // Get implements machine.History.
 func (h *History) Get(key []byte) []byte {
 	found, err := h.findItem(key)
@@ -119,7 +130,7 @@ func (h *History) Put(key, value []byte) {
 
 // Append implements machine.History.
 func (h *History) Append(stream machine.Stream, data []byte) {
-	h.writers[stream].unpublished = &record{cursor: h.entry.index, timeMS: h.entry.timeMS, data: data}
+	h.writers[stream].unpublished = &record{Cursor: h.entry.index, TimeMS: h.entry.timeMS, Data: data}
 }
 
 // EndEntry publishes the entry's records. After an error the replica must stop

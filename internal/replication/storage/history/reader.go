@@ -125,14 +125,14 @@ func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visi
 		if err != nil {
 			return err
 		}
-		if len(records) > 0 && records[0].timeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
+		if len(records) > 0 && records[0].TimeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
 			return machine.ErrCursorExpired
 		}
 		for _, next := range records {
-			if !visit(next.cursor, next.timeMS, next.data) {
+			if !visit(next.Cursor, next.TimeMS, next.Data) {
 				return nil
 			}
-			afterCursor = next.cursor
+			afterCursor = next.Cursor
 		}
 		if isTail {
 			return nil
@@ -160,6 +160,6 @@ func (h *History) readNextRecords(streamID machine.Stream, cursor uint64) (recor
 		return records, isTail, err
 	}
 	defer stored.file.Release()
-	records, err = stored.readRecordsAfter(cursor)
+	records, err = stored.readRecordsAfter(cursor, &h.blocks)
 	return records, false, h.recordFailure(err)
 }

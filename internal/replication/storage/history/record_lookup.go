@@ -9,25 +9,25 @@ import (
 // GetRecord implements machine.History.
 func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
 	found, _ := h.findRecord(stream, cursor) // EndEntry reports the failure.
-	if found.timeMS < stream.GetHorizonMS(h.entry.horizonMS) {
+	if found.TimeMS < stream.GetHorizonMS(h.entry.horizonMS) {
 		return nil
 	}
-	return found.data
+	return found.Data
 }
 
 // GetRecord implements machine.HistoryReader.
 func (r Reader) GetRecord(stream machine.Stream, cursor uint64) ([]byte, error) {
 	found, err := r.history.findRecord(stream, cursor)
-	if found.timeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
+	if found.TimeMS < stream.GetHorizonMS(r.history.getAppliedHorizonMS()) {
 		return nil, err
 	}
-	return found.data, err
+	return found.Data, err
 }
 
 // findRecord returns the record at cursor, expired or not. Its data is nil if there is none.
 func (h *History) findRecord(stream machine.Stream, cursor uint64) (record, error) {
 	records, _, err := h.readNextRecords(stream, cursor-1)
-	if len(records) > 0 && records[0].cursor == cursor {
+	if len(records) > 0 && records[0].Cursor == cursor {
 		return records[0], nil
 	}
 	if errors.Is(err, machine.ErrCursorExpired) {

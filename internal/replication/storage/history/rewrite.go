@@ -31,16 +31,16 @@ func (h *History) copyRecords(
 		}
 		isTail = hasReachedTail
 		for _, next := range records {
-			if cursor = next.cursor; next.timeMS < h.entry.horizonMS {
+			if cursor = next.Cursor; next.TimeMS < h.entry.horizonMS {
 				target.deletedCursor, target.tailBaseCursor = cursor, cursor
 				continue
 			}
-			if next.data, err = convert(cursor, next.data); err != nil {
+			if next.Data, err = convert(cursor, next.Data); err != nil {
 				return err
 			}
 			writer.unpublished = &next
 			writer.publishRecord(target, h.options.TailBytes)
-			if len(writer.items) >= h.getRecordBlockBytes() {
+			if writer.queuedBytes >= h.getRecordBlockBytes() {
 				if err := h.writeRecordBlock(writer, target); err != nil {
 					return err
 				}

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/replication/storage/columnar"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
 
@@ -23,15 +24,16 @@ const (
 	cachedSegmentBytes = 16 << 20
 	// recordOverheadBytes is charged for each record in the tail on top of its data.
 	recordOverheadBytes = 64
+	recordHeaderBytes   = 18
 )
 
-var segmentFormat = disk.Format{Name: "cervane-records", Version: 1}
+// The blocks of a segment are S2-compressed items or, in a columnar segment, those of package columnar.
+var (
+	segmentFormat         = disk.Format{Name: "cervane-records", Version: 1}
+	columnarSegmentFormat = disk.Format{Name: "cervane-records", Version: 2}
+)
 
-type record struct {
-	cursor uint64
-	timeMS int64
-	data   []byte
-}
+type record = columnar.Record
 
 // segment is a file of record blocks. A copy describes a prefix of the file, and
 // stays valid while the file grows.
@@ -41,6 +43,7 @@ type segment struct {
 	lastCursors  []uint64
 	offsets      []int64
 	newestTimeMS int64
+	isColumnar   bool
 }
 
 func (s segment) getLastCursor() uint64 {
@@ -68,16 +71,23 @@ func (s *stream) findSegment(cursor uint64) segment {
 type streamWriter struct {
 	unpublished *record
 	tailBytes   int
-	// pending, if not nil, and then items hold the records after writtenCursor, the last of which is lastRecord.
-	pending *blockWrite
-	items   []byte
+	// The records after writtenCursor are in the waiting blocks of encoder, in pending, and in queued.
+	// encoder is nil until the stream is columnar. A pending write owns it.
+	encoder     *columnar.Encoder
+	pending     *blockWrite
+	queued      []record
+	queuedBytes int
 	// spare has the buffers of the last finished write.
 	spare         blockBuffers
 	writtenCursor uint64
-	lastRecord    record
 	// activeFile is the file of the last segment if that takes more blocks.
 	activeFile        *disk.File
 	activeStartTimeMS int64
+}
+
+// hasWaitingBlocks requires that no write is pending.
+func (w *streamWriter) hasWaitingBlocks() bool {
+	return w.encoder != nil && w.encoder.HasWaitingBlocks()
 }
 
 // publishRecord adds the current entry's record, if any, to target.
@@ -85,18 +95,19 @@ func (w *streamWriter) publishRecord(target *stream, minTailBytes int) {
 	if w.unpublished == nil {
 		return
 	}
-	w.lastRecord, w.unpublished = *w.unpublished, nil
-	var key [8]byte
-	binary.BigEndian.PutUint64(key[:], w.lastRecord.cursor)
-	w.items = appendItem(w.items, item{key: key[:], value: w.lastRecord.data, timeMS: w.lastRecord.timeMS})
-	target.tail = append(target.tail, w.lastRecord)
-	w.tailBytes += cap(w.lastRecord.data) + recordOverheadBytes
-	for w.tailBytes > minTailBytes && target.tail[0].cursor <= w.writtenCursor &&
-		(w.tailBytes > maxTailBytes || target.tail[0].timeMS < w.lastRecord.timeMS-tailDurationMS) {
-		w.tailBytes -= cap(target.tail[0].data) + recordOverheadBytes
-		target.tailBaseCursor, target.tail = target.tail[0].cursor, target.tail[1:]
+	published := *w.unpublished
+	w.unpublished, w.queued, w.queuedBytes = nil, append(w.queued, published), w.queuedBytes+getStoredSize(published)
+	target.tail = append(target.tail, published)
+	w.tailBytes += cap(published.Data) + recordOverheadBytes
+	for w.tailBytes > minTailBytes && target.tail[0].Cursor <= w.writtenCursor &&
+		(w.tailBytes > maxTailBytes || target.tail[0].TimeMS < published.TimeMS-tailDurationMS) {
+		w.tailBytes -= cap(target.tail[0].Data) + recordOverheadBytes
+		target.tailBaseCursor, target.tail = target.tail[0].Cursor, target.tail[1:]
 	}
 }
+
+// getStoredSize approximates the size of a record's item.
+func getStoredSize(stored record) int { return len(stored.Data) + recordHeaderBytes }
 
 func (h *History) getRecordBlockBytes() int { return h.options.TailBytes / blocksPerTail }
 
@@ -105,15 +116,18 @@ func (h *History) getRecordBlockBytes() int { return h.options.TailBytes / block
 func (h *History) maintainStream(streamID machine.Stream) {
 	writer, target := &h.writers[streamID], &h.streams[streamID]
 	blockBytes := h.getRecordBlockBytes()
-	if writer.pending != nil && !writer.pending.isDone() && len(writer.items) < maxPendingBlocks*blockBytes {
+	if writer.pending != nil && !writer.pending.isDone() && writer.queuedBytes < maxPendingBlocks*blockBytes {
 		return
 	}
 	h.finishRecordBlock(writer, target)
-	if len(target.segments) > 0 && target.segments[0].newestTimeMS < streamID.GetHorizonMS(h.entry.horizonMS) {
+	hasExpired := len(target.segments) > 0 && target.segments[0].newestTimeMS < streamID.GetHorizonMS(h.entry.horizonMS)
+	// The waiting blocks may refer to those of the active segment, which must therefore take them first.
+	endsSegment := hasExpired && target.segments[0].file == writer.activeFile && writer.hasWaitingBlocks()
+	if hasExpired && !endsSegment {
 		h.deleteOldestSegment(writer, target)
 	}
-	if len(writer.items) >= blockBytes {
-		h.startRecordBlock(writer)
+	if endsSegment || writer.queuedBytes >= blockBytes {
+		h.startRecordBlock(writer, endsSegment)
 	}
 	if h.options.Synchronous {
 		h.finishRecordBlock(writer, target)
@@ -134,17 +148,33 @@ func (h *History) deleteOldestSegment(writer *streamWriter, target *stream) {
 }
 
 // readRecordsAfter returns the records after cursor in the first block that has any.
-func (s segment) readRecordsAfter(cursor uint64) (records []record, err error) {
+func (s segment) readRecordsAfter(cursor uint64, cache *blockCache) (records []record, err error) {
 	blockIndex := sort.Search(len(s.lastCursors), func(index int) bool { return s.lastCursors[index] > cursor })
+	if s.isColumnar {
+		records, err = s.readColumnarBlock(blockIndex, cache)
+	} else {
+		records, err = s.readPlainBlock(blockIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return selectRecordsAfter(records, cursor), nil
+}
+
+func (s segment) readPlainBlock(blockIndex int) ([]record, error) {
 	// The records keep the buffers, so each block needs its own reader.
 	items, err := new(blockReader).readBlock(s.file, s.offsets[blockIndex], getBlockEnd(s.offsets, blockIndex, s.size))
 	if err != nil {
 		return nil, err
 	}
-	if records, err = parseRecords(items, s.lastCursors[blockIndex]); err != nil {
-		return nil, s.file.WrapError(err)
-	}
-	return selectRecordsAfter(records, cursor), nil
+	records, err := parseRecords(items, s.lastCursors[blockIndex])
+	return records, s.file.WrapError(err)
+}
+
+func appendRecordItem(items []byte, stored record) []byte {
+	var key [8]byte
+	binary.BigEndian.PutUint64(key[:], stored.Cursor)
+	return appendItem(items, item{key: key[:], value: stored.Data, timeMS: stored.TimeMS})
 }
 
 // parseRecords decodes a block, whose cursors must ascend to lastCursor.
@@ -159,7 +189,7 @@ func parseRecords(items []byte, lastCursor uint64) (records []record, err error)
 			return nil, disk.NewCorruptionError("record has key=%.16x after cursor=%d", parsed.key, cursor)
 		}
 		cursor = binary.BigEndian.Uint64(parsed.key)
-		records = append(records, record{cursor: cursor, timeMS: parsed.timeMS, data: parsed.value})
+		records = append(records, record{Cursor: cursor, TimeMS: parsed.timeMS, Data: parsed.value})
 	}
 	if cursor != lastCursor {
 		return nil, disk.NewCorruptionError("block ends at cursor=%d, expected %d", cursor, lastCursor)
@@ -168,5 +198,5 @@ func parseRecords(items []byte, lastCursor uint64) (records []record, err error)
 }
 
 func selectRecordsAfter(records []record, cursor uint64) []record {
-	return records[sort.Search(len(records), func(index int) bool { return records[index].cursor > cursor }):]
+	return records[sort.Search(len(records), func(index int) bool { return records[index].Cursor > cursor }):]
 }

@@ -29,9 +29,9 @@ type tableJob struct {
 
 type tableWriter struct {
 	table
-	job                   tableJob
-	items, frame, pending []byte
-	lastKey               []byte
+	job            tableJob
+	items, pending []byte
+	lastKey        []byte
 }
 
 // writeTable returns a table whose file the caller has to release. The file is
@@ -107,7 +107,6 @@ func (w *tableWriter) finishBlock() {
 	}
 	w.index.LastKeys = append(w.index.LastKeys, bytes.Clone(w.lastKey))
 	w.index.Offsets = append(w.index.Offsets, w.getOffset())
-	w.frame = disk.EncodeBlock(w.frame, w.items)
-	w.pending = append(w.pending, w.frame...)
+	w.pending = disk.AppendBlock(w.pending, w.items)
 	w.items = w.items[:0]
 }

@@ -1,0 +1,241 @@
+package columnar
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/s2"
+)
+
+// Locks is the part of a block that its own and later claims refer to. It is immutable.
+type Locks struct {
+	legs        []decodedLock
+	terms       []terms
+	allocations []obligation
+	// hashes and secretBits are the two halves of partHashes.
+	hashes, secretBits []byte
+}
+
+type decodedLock struct {
+	leg
+	swapIndex, firstAllocationIndex uint32
+}
+
+func (l *Locks) getAllocations(lock *decodedLock) []obligation {
+	return l.allocations[lock.firstAllocationIndex:][:lock.getObligationCount()]
+}
+
+func (l *Locks) getHash(lock *decodedLock) *hash {
+	return (*hash)(l.hashes[int(lock.swapIndex)*sha256.Size:])
+}
+
+// decoder holds the state of one call.
+type decoder struct {
+	records     section
+	claims      legSection
+	scratch     huff0.Scratch
+	allocations [maxShortCount]obligation
+	opaque      row
+	// output collects the data of all records, and body the current journal record.
+	output []byte
+	body   row
+	// referenced holds the results of getLocks by distance.
+	referenced    [maxDistance + 1]*Locks
+	getLocks      func(distance int) (*Locks, error)
+	nextLockIndex int
+	// hashlock is the SHA-256 of secret, unless that is nil.
+	secret   *hash
+	hashlock hash
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+
+func (d *decoder) release() {
+	d.records.resetSection()
+	d.claims.resetSection()
+	clear(d.allocations[:])
+	clear(d.referenced[:])
+	d.output, d.getLocks, d.nextLockIndex, d.secret = nil, nil, 0, nil
+	decoderPool.Put(d)
+}
+
+func splitParts(block []byte) (parts [partCount][]byte, isValid bool) {
+	source := row{data: block}
+	for index := range parts {
+		source.codeString(&parts[index])
+	}
+	return parts, source.hasEndedAt(len(block))
+}
+
+// DecodeLocks returns the locks of a block. They do not alias it.
+func DecodeLocks(block []byte) (*Locks, error) {
+	d := decoderPool.Get().(*decoder)
+	defer d.release()
+	parts, isValid := splitParts(block)
+	source, hashes := &d.claims, parts[partHashes]
+	if source.loadColumns(parts[partLocks], &d.scratch); !isValid || source.hasFailed {
+		return nil, ErrMalformed
+	}
+	legCount := len(source.symbols[columnStates])
+	locks := &Locks{
+		legs: make([]decodedLock, legCount), terms: make([]terms, 0, len(hashes)/sha256.Size),
+		allocations: make([]obligation, len(source.symbols[columnFlags])+maxShortCount),
+	}
+	allocationCount := 0
+	for index := 0; index < legCount && !source.hasFailed; index++ {
+		var isNewSwap byte
+		var shared terms
+		lock := &locks.legs[index]
+		if source.codeLock(&lock.leg, &isNewSwap, &shared, locks.allocations[allocationCount:]); isNewSwap != 0 {
+			locks.terms = append(locks.terms, shared)
+		}
+		lock.swapIndex, lock.firstAllocationIndex = uint32(len(locks.terms)-1), uint32(allocationCount)
+		allocationCount += lock.getObligationCount()
+		source.hasFailed = source.hasFailed || len(locks.terms) == 0
+	}
+	hashBytes := len(locks.terms) * sha256.Size
+	if source.hasFailed || len(hashes) != hashBytes+(len(locks.terms)+7)/8 {
+		return nil, ErrMalformed
+	}
+	hashes = bytes.Clone(hashes)
+	locks.hashes, locks.secretBits = hashes[:hashBytes], hashes[hashBytes:]
+	return locks, nil
+}
+
+// DecodeRecords returns the records of a block, which do not alias it. getLocks returns the result of DecodeLocks
+// for the block that is distance blocks earlier, or for block itself at distance 0.
+func DecodeRecords(block []byte, getLocks func(distance int) (*Locks, error)) ([]Record, error) {
+	d := decoderPool.Get().(*decoder)
+	defer d.release()
+	d.getLocks = getLocks
+	header, isValid := d.loadBlock(block)
+	if !isValid {
+		return nil, ErrMalformed
+	}
+	d.output = make([]byte, 0, header.dataBytes)
+	records := make([]Record, header.recordCount)
+	var previous Record
+	for index := range records {
+		record, start := &records[index], len(d.output)
+		d.records.codeRecordHeader(record, &previous)
+		if err := d.decodeRuns(uint64(record.TimeMS)); err != nil {
+			return nil, err
+		}
+		record.Data, previous = d.output[start:len(d.output):len(d.output)], *record
+	}
+	if computeChecksum(records) != header.checksum {
+		return nil, ErrMalformed
+	}
+	return records, nil
+}
+
+func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
+	parts, isValid := splitParts(block)
+	if size, err := s2.DecodedLen(parts[partOpaque]); !isValid || err != nil || size > maxDecodedBytes {
+		return header, false
+	}
+	opaque, err := s2.Decode(d.opaque.data[:cap(d.opaque.data)], parts[partOpaque])
+	d.opaque = row{data: opaque}
+	d.claims.loadColumns(parts[partClaims], &d.scratch)
+	if d.records.loadColumns(parts[partRecords], &d.scratch); err != nil || d.claims.hasFailed || d.records.hasFailed {
+		return header, false
+	}
+	d.records.codeBlockHeader(&header)
+	return header, header.dataBytes <= maxDecodedBytes &&
+		header.recordCount <= uint64(len(d.records.symbols[columnRun]))
+}
+
+// decodeRuns appends the data of one record to output.
+func (d *decoder) decodeRuns(timeMS uint64) (err error) {
+	for err == nil && !d.records.hasFailed && !d.claims.hasFailed && !d.opaque.hasFailed {
+		d.body = row{data: d.body.data[:0], isWriting: true}
+		switch d.records.readSymbol(columnRun) {
+		case runEnd:
+			if !d.records.hasFailed {
+				return nil
+			}
+		case runOpaque:
+			var size uint64
+			d.records.codeNumber(columnOpaqueSize, &size)
+			d.output = append(d.output, d.opaque.readBytes(size)...)
+		case runChange:
+			var decoded change
+			var changed obligation
+			d.records.codeChange(&decoded, &changed)
+			d.body.codeChange(&decoded, &changed)
+			d.appendBody(kindObligation)
+		case runLock:
+			err = d.decodeLock(timeMS)
+		case runClaim:
+			err = d.decodeClaim(timeMS)
+		default:
+			err = ErrMalformed
+		}
+	}
+	if err == nil {
+		err = ErrMalformed
+	}
+	return err
+}
+
+func (d *decoder) appendBody(kind byte) {
+	if len(d.output)+len(d.body.data) > cap(d.output) {
+		d.records.hasFailed = true
+		return
+	}
+	d.output = append(binary.AppendUvarint(append(d.output, kind), uint64(len(d.body.data))), d.body.data...)
+}
+
+func (d *decoder) findLock(reference lockReference) (lock *decodedLock, locks *Locks, err error) {
+	if locks = d.referenced[reference.distance]; locks == nil {
+		if locks, err = d.getLocks(int(reference.distance)); err != nil {
+			return nil, nil, err
+		}
+		d.referenced[reference.distance] = locks
+	}
+	if reference.legIndex >= uint64(len(locks.legs)) {
+		return nil, nil, ErrMalformed
+	}
+	return &locks.legs[reference.legIndex], locks, nil
+}
+
+func (d *decoder) decodeLock(timeMS uint64) error {
+	lock, locks, err := d.findLock(lockReference{legIndex: uint64(d.nextLockIndex)})
+	if d.nextLockIndex++; err != nil {
+		return err
+	}
+	shared, hashlock := &locks.terms[lock.swapIndex], locks.getHash(lock)
+	if hasSecret(locks.secretBits, int(lock.swapIndex)) {
+		if d.secret != hashlock {
+			d.secret, d.hashlock = hashlock, sha256.Sum256(hashlock[:])
+		}
+		hashlock = &d.hashlock
+	}
+	d.body.codeLeg(&lock.leg, shared, hashlock, timeMS)
+	d.body.codeAllocations(locks.getAllocations(lock), shared.amount)
+	d.appendBody(kindLeg)
+	return nil
+}
+
+func (d *decoder) decodeClaim(timeMS uint64) error {
+	var reference lockReference
+	d.claims.codeLockReference(&reference)
+	lock, locks, err := d.findLock(reference)
+	if err != nil {
+		return err
+	}
+	claim := leg{payer: lock.payer, payee: lock.payee}
+	if d.claims.codeFlags(&claim); claim.getObligationCount() != lock.getObligationCount() {
+		return ErrMalformed
+	}
+	shared, allocations := &locks.terms[lock.swapIndex], append(d.allocations[:0], locks.getAllocations(lock)...)
+	locked := getLockState(&lock.leg, allocations)
+	d.claims.codeClaim(&claim, shared.amount, allocations, &locked)
+	d.body.codeLeg(&claim, shared, locks.getHash(lock), timeMS)
+	d.body.codeAllocations(allocations, shared.amount)
+	d.appendBody(kindLeg)
+	return nil
+}
