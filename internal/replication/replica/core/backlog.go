@@ -15,10 +15,17 @@ const (
 	minThrottledBytes = 4 << 20
 	// backlogSurcharge is the share of its rate by which a throttled follower reduces an earlier backlog.
 	backlogSurcharge = 1.0 / 16
-	// A follower that is slower than minRelativeRate of the unthrottled log, or has finished no entry for
+	// A follower that is slower than minRelativeRate of its log, or has finished no entry for
 	// maxApplySilence, has failed. It requests nothing, and the group carries on without it.
 	minRelativeRate = 0.5
 	maxApplySilence = 200 * time.Millisecond
+	// retainedGrowthShare is the part of the limit that such a follower still counts.
+	retainedGrowthShare = 0.9
+	// maxThrottledShare bounds the share of the time for which a follower stops new work. Clients resend what was
+	// refused, so the share that is needed exceeds the follower's deficit.
+	maxThrottledShare = 0.75
+	// The average of that share stays above recentThrottlingShare for about 2 s after the last request.
+	recentThrottlingShare = 0.05
 	// throttleDuration is the effect of one request. It exceeds the interval between requests.
 	throttleDuration = fencedQuestionInterval * 3 / 2
 )
@@ -29,7 +36,7 @@ type backlog struct {
 	queuedBytes int
 	// progressAt is the last time at which an entry was applied or none was queued.
 	progressAt time.Duration
-	// growthBytes is the growth of the backlog since the member was last idle, failed or catching up.
+	// growthBytes is the growth of the backlog since the member was last idle or catching up.
 	growthBytes float64
 
 	// These are moving sums over rateWindow, as of updatedAt.
@@ -88,12 +95,18 @@ func (b *backlog) observeApplied(now time.Duration, entries []*raftpb.Entry) {
 func (c *Core) updateThrottling() {
 	b, now := &c.backlog, c.now.Monotonic
 	b.decaySums(now)
-	isTooSlow := b.appliedBytes*(1-b.throttledShare) < minRelativeRate*b.receivedBytes
-	if b.queuedBytes == 0 || isTooSlow || c.IsFenced() || c.leadership.isLeading {
-		b.growthBytes = 0
-	}
 	limitBytes := max(b.appliedBytes*float64(maxBacklogGrowth)/float64(rateWindow), minThrottledBytes)
-	b.requestsThrottling = b.growthBytes > limitBytes && now-b.progressAt < maxApplySilence
+	isTooSlow := b.appliedBytes < minRelativeRate*b.receivedBytes
+	switch {
+	case b.queuedBytes == 0 || c.IsFenced() || c.leadership.isLeading:
+		b.growthBytes = 0
+	case isTooSlow && b.throttledShare < recentThrottlingShare:
+		// The rates are noisy, most of all when clients resend what throttling has refused. Forgetting all of the
+		// growth at each dip would let a slow follower fall behind.
+		b.growthBytes = min(b.growthBytes, retainedGrowthShare*limitBytes)
+	}
+	b.requestsThrottling = b.growthBytes > limitBytes && !isTooSlow && now-b.progressAt < maxApplySilence &&
+		b.throttledShare < maxThrottledShare
 }
 
 // getCampaignDelay returns the time that the member needed for its queued entries at its recent rate, up to the
