@@ -1,26 +1,36 @@
 package gateway_test
 
 import (
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/server/config"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // BenchmarkCloseDay closes the stored day, reads and verifies it, and then closes another that pays
-// the million open debts. Run it with -benchtime 1x -v.
+// the million open debts. Run it with -benchtime 1x.
 func BenchmarkCloseDay(b *testing.B) {
 	c, ctx := startStoredDay(b), b.Context()
 	measure := func(name string, run func() error) {
-		start := time.Now()
+		meter := c.StartUsageMeter(ctx)
+		defer meter.Stop()
 		if err := run(); err != nil {
 			b.Fatal(err)
 		}
-		b.Logf("%s: %s", name, time.Since(start).Round(time.Millisecond))
+		report, cpuSeconds := meter.GetUsage(ctx), 0.0
+		for _, usage := range report.ByRole {
+			cpuSeconds += usage.CPUSeconds
+		}
+		gateway := report.ByRole[config.RoleGateway]
+		fmt.Printf("%s: %s; CPU: %.1f s in all, %.1f s in the gateway, which has %d MiB\n",
+			name, report.Elapsed.Round(time.Millisecond), cpuSeconds, gateway.CPUSeconds, gateway.PeakMemoryBytes>>20)
 	}
+	measure("idle", func() error { time.Sleep(5 * time.Second); return nil })
 	dates := []string{"2026-03-02", "2026-03-03"}
 	for index, date := range dates {
 		request := &pb.CloseDayRequest{Date: date, PayDue: index == 1}
@@ -37,7 +47,7 @@ func BenchmarkCloseDay(b *testing.B) {
 				byteCount += uint64(block.Location.Size)
 			}
 		}
-		b.Logf("%d entries, %d payments, %d unpaid debts, %d MB", entryCount, paidCount, unpaidCount, byteCount/1e6)
+		fmt.Printf("%d entries, %d payments, %d unpaid debts, %d MB\n", entryCount, paidCount, unpaidCount, byteCount/1e6)
 	}
 	for _, number := range []int{7, 20_000, 0} {
 		request := &pb.GetDayStatementRequest{

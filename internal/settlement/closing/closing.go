@@ -147,6 +147,8 @@ func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 			Ledger: uint32(index + 1), Phase: day.GetPhase(),
 			CutOffCursor: day.GetCutOffCursor(), CutOffAtMs: day.GetCutOffAtMs(),
 			Totals: day.GetSeal().GetTotals(), IndexSha256: hex.EncodeToString(day.GetSeal().GetIndexSha256()),
+			PreviousCutOffCursor: state.FindPreviousDay(date).GetCutOffCursor(),
+			LastCursor:           day.GetSeal().GetLastCursor(), NextAfterCursor: day.GetSeal().GetNextAfterCursor(),
 		})
 	}
 	return described

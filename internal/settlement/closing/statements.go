@@ -46,6 +46,7 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	collector.writeAccounts(writer, state.Accounts, unpaid)
 	seal := &pb.DaySeal{
 		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor, NextFromMs: collector.nextFromMS,
+		LastCursor: collector.lastCursor,
 	}
 	// The writer's only error is that of the store, which is in err.
 	if seal.Index, seal.IndexSha256, _ = writer.FinishDay(); err != nil {

@@ -224,9 +224,15 @@ type BusinessDayLedger struct {
 	// These two are set once the phase is CLOSED, and not for a participant's token.
 	Totals *DayTotals `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
 	// The SHA-256 of the ledger's ArchiveIndex, in hexadecimal.
-	IndexSha256   string `protobuf:"bytes,6,opt,name=index_sha256,json=indexSha256,proto3" json:"index_sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IndexSha256 string `protobuf:"bytes,6,opt,name=index_sha256,json=indexSha256,proto3" json:"index_sha256,omitempty"`
+	// The cut_off_cursor of the previous day, or 0.
+	PreviousCutOffCursor uint64 `protobuf:"varint,7,opt,name=previous_cut_off_cursor,json=previousCutOffCursor,proto3" json:"previous_cut_off_cursor,omitempty"`
+	// Once the phase is CLOSED: no payment of the day follows last_cursor, and every payment of a later day follows
+	// next_after_cursor.
+	LastCursor      uint64 `protobuf:"varint,8,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	NextAfterCursor uint64 `protobuf:"varint,9,opt,name=next_after_cursor,json=nextAfterCursor,proto3" json:"next_after_cursor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BusinessDayLedger) Reset() {
@@ -299,6 +305,27 @@ func (x *BusinessDayLedger) GetIndexSha256() string {
 		return x.IndexSha256
 	}
 	return ""
+}
+
+func (x *BusinessDayLedger) GetPreviousCutOffCursor() uint64 {
+	if x != nil {
+		return x.PreviousCutOffCursor
+	}
+	return 0
+}
+
+func (x *BusinessDayLedger) GetLastCursor() uint64 {
+	if x != nil {
+		return x.LastCursor
+	}
+	return 0
+}
+
+func (x *BusinessDayLedger) GetNextAfterCursor() uint64 {
+	if x != nil {
+		return x.NextAfterCursor
+	}
+	return 0
 }
 
 // DayTotals sums one ledger's day. An amount stops at 2^63 - 1.
@@ -1246,8 +1273,10 @@ type DaySeal struct {
 	// Every record of a later day has a cursor above next_after_cursor, and a time of at least next_from_ms.
 	NextAfterCursor uint64 `protobuf:"varint,5,opt,name=next_after_cursor,json=nextAfterCursor,proto3" json:"next_after_cursor,omitempty"`
 	NextFromMs      int64  `protobuf:"varint,6,opt,name=next_from_ms,json=nextFromMs,proto3" json:"next_from_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last batch that was read for the statements.
+	LastCursor    uint64 `protobuf:"varint,7,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DaySeal) Reset() {
@@ -1318,6 +1347,13 @@ func (x *DaySeal) GetNextAfterCursor() uint64 {
 func (x *DaySeal) GetNextFromMs() int64 {
 	if x != nil {
 		return x.NextFromMs
+	}
+	return 0
+}
+
+func (x *DaySeal) GetLastCursor() uint64 {
+	if x != nil {
+		return x.LastCursor
 	}
 	return 0
 }
@@ -1972,7 +2008,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\rprevious_date\x18\x02 \x01(\tR\fpreviousDate\x12*\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\x127\n" +
-	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\"\xf2\x01\n" +
+	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\"\xf6\x02\n" +
 	"\x11BusinessDayLedger\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12$\n" +
@@ -1980,7 +2016,11 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\rcut_off_at_ms\x18\x04 \x01(\x03R\n" +
 	"cutOffAtMs\x12-\n" +
 	"\x06totals\x18\x05 \x01(\v2\x15.cervane.v1.DayTotalsR\x06totals\x12!\n" +
-	"\findex_sha256\x18\x06 \x01(\tR\vindexSha256\"\xb4\x01\n" +
+	"\findex_sha256\x18\x06 \x01(\tR\vindexSha256\x125\n" +
+	"\x17previous_cut_off_cursor\x18\a \x01(\x04R\x14previousCutOffCursor\x12\x1f\n" +
+	"\vlast_cursor\x18\b \x01(\x04R\n" +
+	"lastCursor\x12*\n" +
+	"\x11next_after_cursor\x18\t \x01(\x04R\x0fnextAfterCursor\"\xb4\x01\n" +
 	"\tDayTotals\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
@@ -2069,7 +2109,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0elease_until_ms\x18\n" +
 	" \x01(\x03R\fleaseUntilMs\x12'\n" +
 	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
-	"\fis_reapplied\x18\f \x01(\bR\visReapplied\"\xf0\x01\n" +
+	"\fis_reapplied\x18\f \x01(\bR\visReapplied\"\x91\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2077,7 +2117,9 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x06totals\x18\x04 \x01(\v2\x15.cervane.v1.DayTotalsR\x06totals\x12*\n" +
 	"\x11next_after_cursor\x18\x05 \x01(\x04R\x0fnextAfterCursor\x12 \n" +
 	"\fnext_from_ms\x18\x06 \x01(\x03R\n" +
-	"nextFromMs\"\xb7\x02\n" +
+	"nextFromMs\x12\x1f\n" +
+	"\vlast_cursor\x18\a \x01(\x04R\n" +
+	"lastCursor\"\xb7\x02\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +

@@ -122,6 +122,21 @@ func (m *BusinessDayLedger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextAfterCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAfterCursor))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.LastCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCursor))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.PreviousCutOffCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousCutOffCursor))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.IndexSha256) > 0 {
 		i -= len(m.IndexSha256)
 		copy(dAtA[i:], m.IndexSha256)
@@ -1003,6 +1018,11 @@ func (m *DaySeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCursor))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NextFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextFromMs))
 		i--
@@ -1705,6 +1725,15 @@ func (m *BusinessDayLedger) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PreviousCutOffCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousCutOffCursor))
+	}
+	if m.LastCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCursor))
+	}
+	if m.NextAfterCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAfterCursor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2080,6 +2109,9 @@ func (m *DaySeal) SizeVT() (n int) {
 	}
 	if m.NextFromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextFromMs))
+	}
+	if m.LastCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2710,6 +2742,63 @@ func (m *BusinessDayLedger) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IndexSha256 = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCutOffCursor", wireType)
+			}
+			m.PreviousCutOffCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousCutOffCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCursor", wireType)
+			}
+			m.LastCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAfterCursor", wireType)
+			}
+			m.NextAfterCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextAfterCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5167,6 +5256,25 @@ func (m *DaySeal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCursor", wireType)
+			}
+			m.LastCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
