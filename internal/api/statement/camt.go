@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -18,6 +19,7 @@ import (
 const (
 	maxAccountIDLength = 34
 	maxReferenceLength = 35
+	maxLineLength      = 140
 	maxFractionDigits  = 5
 	maxTotalDigits     = 18
 	// noCurrency is the ISO 4217 code that stands in for a ledger's own. The account's name has that.
@@ -106,13 +108,24 @@ func (p *camtPart) writeEntry(index int, entry *pb.StatementEntry) {
 	fmt.Fprintf(p.output, "%s<RltdPties><%s><Pty><Nm>%s</Nm></Pty></%[2]s></RltdPties>",
 		amount, role, escapeText(entry.Counterparty))
 	if entry.ObligationId != "" {
-		fmt.Fprintf(p.output, "<RmtInf><Ustrd>%s</Ustrd></RmtInf>", escapeText(entry.ObligationId))
+		p.writeRemittance(entry.ObligationId, entry.CounterpartyId, entry.Reference)
 	}
 	source := "cycle_id=" + entry.CycleId
 	if entry.CycleId == "" {
 		source = "request_id=" + escapeText(entry.RequestId)
 	}
 	fmt.Fprintf(p.output, "</TxDtls></NtryDtls><AddtlNtryInf>%s</AddtlNtryInf></Ntry>\n", source)
+}
+
+// writeRemittance writes each text that is not empty as one or more lines.
+func (p *camtPart) writeRemittance(texts ...string) {
+	p.output.WriteString("<RmtInf>")
+	for _, text := range texts {
+		for line := range slices.Chunk([]rune(text), maxLineLength) {
+			fmt.Fprintf(p.output, "<Ustrd>%s</Ustrd>", escapeText(string(line)))
+		}
+	}
+	p.output.WriteString("</RmtInf>")
 }
 
 // formatAmount returns the elements Amt and CdtDbtInd. It never rounds.

@@ -114,6 +114,7 @@ func TestConsoleInBrowser(t *testing.T) {
 		t.Run("member's home page", test.checkMemberHomePage) &&
 		t.Run("member's actions", test.checkMemberActions) &&
 		t.Run("statement", test.checkStatement) &&
+		t.Run("closed days", test.checkClosedDays) &&
 		t.Run("owner of a shortfall", test.checkShortfallOwner) &&
 		t.Run("paging", test.checkSearchPaging) &&
 		t.Run("suspended payee", test.checkSuspendedPayee) &&

@@ -15,18 +15,22 @@ const issuerNumber = 0
 // movement is one payment of the day. It has no pointer, so millions cost the garbage collector nothing.
 type movement struct {
 	timeMS, amount int64
-	// The obligation's ID is at textOffset. It is followed by the request's ID, or by the hashlock if isLeg.
-	textOffset             int
-	payer, payee           uint32
-	idLength, sourceLength uint16
-	payerKind, payeeKind   uint8
-	isLeg                  bool
+	// The obligation's ID is at textOffset. It is followed by the request's ID, or by the hashlock if isLeg,
+	// and by the operator's name.
+	textOffset                             int
+	payer, payee                           uint32
+	idLength, sourceLength, operatorLength uint16
+	payerKind, payeeKind                   uint8
+	isLeg                                  bool
 }
 
 type obligationKey struct {
 	debtor uint32
 	id     string
 }
+
+// debtReferences are the attributes of an obligation that its entries repeat.
+type debtReferences struct{ reference, counterpartyID string }
 
 // laterPayments sums what later days have paid of an obligation.
 type laterPayments struct {
@@ -45,8 +49,10 @@ type dayCollector struct {
 	// changes and laterChanges are indexed by account number.
 	changes, laterChanges []int64
 	laterPayments         map[obligationKey]*laterPayments
-	paidCount             uint64
-	paidAmount            money.Total
+	// references has the obligations with any, closed ones and then open ones.
+	references map[obligationKey]debtReferences
+	paidCount  uint64
+	paidAmount money.Total
 	// nextAfterCursor and nextFromMS are the fields of pb.DaySeal.
 	nextAfterCursor uint64
 	nextFromMS      int64
@@ -61,7 +67,8 @@ func newDayCollector(day, previous *pb.LedgerDay, accountCount int) *dayCollecto
 	return &dayCollector{
 		day: day, previous: previous, lastCursor: previous.GetSeal().GetNextAfterCursor(),
 		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
-		laterPayments: map[obligationKey]*laterPayments{}, nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs,
+		laterPayments: map[obligationKey]*laterPayments{}, references: map[obligationKey]debtReferences{},
+		nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs,
 	}
 }
 
@@ -136,15 +143,21 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 		c.addLaterMovement(paid, transfer.ObligationID)
 	case cursor > c.previous.GetCutOffCursor():
 		addMovement(c, paid, transfer.ObligationID, transfer.RequestID)
+		if actor := c.reader.Actor; transfer.ObligationID == "" && actor.IsOperator() {
+			c.setOperator(actor.Subject)
+		}
 	}
 }
 
 func (c *dayCollector) collectChange(cursor uint64) {
 	var change journal.ObligationChange
 	c.reader.DecodeObligation(&change)
-	if change.Operator == swap.CloseOperator && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
-		c.paidCount++
-		c.paidAmount.Add(change.Paid)
+	// The record of a direct payment follows that of its transfer.
+	if change.Paid > 0 && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
+		if c.setOperator(change.Operator); change.Operator == swap.CloseOperator {
+			c.paidCount++
+			c.paidAmount.Add(change.Paid)
+		}
 	}
 	c.collectClosing(change.Debtor, change.Creditor, &change.Obligation)
 }
@@ -156,6 +169,18 @@ func addMovement[Text string | []byte](c *dayCollector, paid movement, obligatio
 	c.movements = append(c.movements, paid)
 	c.changes[paid.payer] -= paid.amount
 	c.changes[paid.payee] += paid.amount
+}
+
+// setOperator completes the last movement.
+func (c *dayCollector) setOperator(name string) {
+	c.movements[len(c.movements)-1].operatorLength, c.texts = uint16(len(name)), append(c.texts, name...)
+}
+
+func (c *dayCollector) addReferences(debtor uint32, id, reference, counterpartyID string) {
+	if reference != "" || counterpartyID != "" {
+		c.references[obligationKey{debtor, strings.Clone(id)}] =
+			debtReferences{strings.Clone(reference), strings.Clone(counterpartyID)}
+	}
 }
 
 func (c *dayCollector) addLaterMovement(paid movement, obligationID string) {
@@ -171,11 +196,12 @@ func (c *dayCollector) addLaterMovement(paid movement, obligationID string) {
 	c.laterPayments[key].amount += paid.amount
 }
 
-// collectClosing keeps an obligation that a later day has paid, because the open state no longer has it.
+// collectClosing keeps what the statements need of an obligation that the open state no longer has.
 func (c *dayCollector) collectClosing(debtor, creditor uint32, obligation *journal.Obligation) {
 	if !obligation.IsClosed {
 		return
 	}
+	c.addReferences(debtor, obligation.ID, obligation.Reference, obligation.CounterpartyID)
 	if later := c.laterPayments[obligationKey{debtor, obligation.ID}]; later != nil {
 		later.closed, later.creditor = new(*obligation), creditor
 	}

@@ -26,6 +26,7 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	if err := c.collectJournal(ctx, ledger, state.Cursor, collector); err != nil {
 		return err
 	}
+	collector.addOpenReferences(state)
 	unpaid := collector.listUnpaidDebts(state)
 	description := c.environment.ListLedgers()[ledger-1]
 	index := &pb.ArchiveIndex{
@@ -67,6 +68,18 @@ func (c *Closer) collectJournal(ctx context.Context, ledger uint32, lastCursor u
 			if err := collector.collectBatch(cursor, result.Day.Batches[index]); err != nil {
 				return pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "cursor=%d of ledger=%d: %v", cursor, ledger, err)
 			}
+		}
+	}
+}
+
+func (c *dayCollector) addOpenReferences(state *pb.LedgerQueryResult) {
+	numbers := make(map[string]uint32, len(state.Accounts))
+	for number, account := range state.Accounts {
+		numbers[account.Participant] = uint32(number)
+	}
+	for _, debt := range state.Obligations {
+		if debt.Settled > 0 {
+			c.addReferences(numbers[debt.Debtor], debt.Id, debt.Reference, debt.CounterpartyId)
 		}
 	}
 }
@@ -146,16 +159,19 @@ func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Acco
 }
 
 func (c *dayCollector) buildEntry(paid *movement, owner uint32, accounts []*pb.Account) *pb.StatementEntry {
-	text := c.texts[paid.textOffset:][:paid.idLength+paid.sourceLength]
+	text, sourceEnd := c.texts[paid.textOffset:], paid.idLength+paid.sourceLength
 	entry := &pb.StatementEntry{
 		TimeMs: paid.timeMS, Kind: pb.EntryKind(paid.payeeKind), Counterparty: accounts[paid.payer].Participant,
 		Amount: paid.amount, BalanceChange: paid.amount, ObligationId: string(text[:paid.idLength]),
+		Operator: string(text[sourceEnd:][:paid.operatorLength]),
 	}
+	references := c.references[obligationKey{paid.payer, entry.ObligationId}]
+	entry.Reference, entry.CounterpartyId = references.reference, references.counterpartyID
 	if owner == paid.payer {
 		entry.Kind, entry.Counterparty = pb.EntryKind(paid.payerKind), accounts[paid.payee].Participant
 		entry.BalanceChange = -paid.amount
 	}
-	if source := text[paid.idLength:]; paid.isLeg {
+	if source := text[paid.idLength:sourceEnd]; paid.isLeg {
 		entry.CycleId = hex.EncodeToString(source)
 	} else {
 		entry.RequestId = string(source)

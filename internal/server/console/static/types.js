@@ -54,6 +54,7 @@
 /** @typedef {'amount' | 'balanceChange' | 'balance'} EntryAmount */
 /** @typedef {{timeMs: number} & Record<'kind' | 'counterparty' | EntryText | EntryAmount, string>} StatementEntry */
 /** @typedef {{openingBalance: string, entries: StatementEntry[], closingBalance: string}} Statement */
+/** @typedef {{date: string, phase: string, ledgers: {cutOffAtMs: number}[]}} BusinessDay */
 
 /**
  * @typedef {object} OperatorAction
@@ -168,6 +169,8 @@
  * @property {ListResponse & {statement: Statement}} GetStatement
  * @property {ListResponse & {actions: OperatorAction[]}} ListOperatorActions
  * @property {WriteResult} AmendObligation
+ * @property {{days: BusinessDay[], nextFromDate: string}} ListDays
+ * @property {{text: string, nextPageToken: string}} GetDayStatement
  * @property {WriteResult} HoldObligation
  * @property {WriteResult} PayObligation
  * @property {object} InjectFault

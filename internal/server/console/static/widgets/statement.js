@@ -54,38 +54,53 @@ async function readStatementCsv(participant, ledger, date) {
 
 /** @param {Element} button */
 function showDownloadState(button) {
-  button.textContent = isDownloading ? 'Preparing the statement…' : 'Download statement';
+  button.textContent = isDownloading ? 'Preparing the statement…' : button.getAttribute('data-label');
   button.ariaDisabled = String(isDownloading);
   return button;
+}
+
+/** @param {string} name @param {string} label */
+export function createDownloadButton(name, label) {
+  return showDownloadState(createElement('button', {name, 'data-label': label}));
 }
 
 /** @param {boolean} value */
 function setDownloading(value) {
   isDownloading = value;
-  document.querySelectorAll('button[name=statement]').forEach(showDownloadState);
+  document.querySelectorAll('button[data-label]').forEach(showDownloadState);
 }
 
-/** @param {string} participant @param {HTMLFormElement} form */
-async function downloadStatement(participant, form) {
+/**
+ * Saves the result of readText as a file, or shows its error beside input.
+ * @param {HTMLInputElement} input
+ * @param {string} download The file's name.
+ * @param {string} type
+ * @param {() => Promise<string>} readText
+ */
+export async function downloadFile(input, download, type, readText) {
   if (isDownloading) {
     return;
   }
   setDownloading(true);
-  const [date, ledger] = [getFormInput(form, 'date'), getFormInput(form, 'ledger')];
-  const download = `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`;
   try {
-    const text = await readStatementCsv(participant, Number(ledger.value), date.value);
-    const href = URL.createObjectURL(new Blob([text], {type: 'text/csv'}));
+    const href = URL.createObjectURL(new Blob([await readText()], {type}));
     createElement('a', {href, download}).click();
     URL.revokeObjectURL(href);
   } catch (error) {
-    date.setCustomValidity(getErrorMessage(error));
-    date.reportValidity();
+    input.setCustomValidity(getErrorMessage(error));
+    input.reportValidity();
     for (const eventName of ['input', 'focusout']) {
-      form.addEventListener(eventName, () => date.setCustomValidity(''), {once: true});
+      input.form?.addEventListener(eventName, () => input.setCustomValidity(''), {once: true});
     }
   }
   setDownloading(false);
+}
+
+/** @param {string} participant @param {HTMLFormElement} form */
+function downloadStatement(participant, form) {
+  const [date, ledger] = [getFormInput(form, 'date'), getFormInput(form, 'ledger')];
+  return downloadFile(date, `statement-${participant}-ledger-${ledger.value}-${date.value}.csv`, 'text/csv',
+    () => readStatementCsv(participant, Number(ledger.value), date.value));
 }
 
 /** @param {string} participant @param {number[]} ledgers */
@@ -97,5 +112,5 @@ export function createStatementForm(participant, ledgers) {
       {type: 'date', name: 'date', required: '', value: today, max: today, 'aria-label': 'Day (UTC)'}),
     createElement('select', {name: 'ledger', 'aria-label': 'Ledger'}, ...ledgers.map((value) =>
       createElement('option', {value}, `ledger ${value} · ${session.network.ledgers[value - 1].currency}`))),
-    showDownloadState(createElement('button', {name: 'statement'})));
+    createDownloadButton('statement', 'Download statement'));
 }

@@ -1,0 +1,166 @@
+package closing_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/settlement/archive"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// requireStatements verifies the days from monday on, and compares alice's accounts
+// with expected, each as "OPENING CHANGE... CLOSING" and then its unpaid debts.
+func (f *fixture) requireStatements(expected ...string) {
+	f.t.Helper()
+	var dates, actual []string
+	for _, day := range f.readCalendar().ListDays() {
+		dates = append(dates, day.Date)
+	}
+	_, err := days.VerifyDays(f.t.Context(), f.readArchive, dates)
+	require.NoError(f.t, err)
+	for part, err := range archive.Source(f.readArchive).IterateStatements(f.t.Context(), dates, "alice") {
+		require.NoError(f.t, err)
+		text := fmt.Sprint(part.OpeningBalance)
+		for _, entry := range part.Entries {
+			text += fmt.Sprintf(" %+d%s", entry.BalanceChange, entry.Reference)
+		}
+		text += fmt.Sprint(" ", part.ClosingBalance)
+		for _, debt := range part.Unpaid {
+			text += fmt.Sprintf(" unpaid=%d%s", debt.Amount, debt.Reference)
+		}
+		actual = append(actual, text)
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Errorf("statements = %q, expected %q", actual, expected)
+	}
+}
+
+func TestCycleAcrossTheCutOffIsInItsOwnDay(t *testing.T) {
+	f := newFixture(t)
+	for number := range uint32(2) {
+		f.lockLeg(number+1, "old", 0, 30)
+		f.lockLeg(number+1, "new", monday+1, 70)
+	}
+	// Each cycle has one claim on either side of the cut-off.
+	f.claimLeg(2, "old")
+	f.claimLeg(2, "new")
+	f.closeDay(monday)
+	if day := f.readCalendar().ListDays()[0]; day.Phase != pb.DayFenced || day.Ledgers[1].Phase != pb.DayClosed {
+		t.Fatalf("day = {%v}, expected only ledger 1 to wait for its open leg", day)
+	}
+	// A later day also closes the debt, which was unpaid at the cut-off all the same.
+	f.claimLeg(1, "new")
+	f.applyText(1, `transfer {request_id: "late" payer: "$issuer" payee: "alice" amount: 5}`,
+		`post {debtor: "alice" id: "late" creditor: "bob" amount: 9}`)
+	f.claimLeg(1, "old")
+	f.advanceCloses()
+	f.closeDay(monday + 1)
+	f.requireStatements(
+		"0 +100 -30rent 70 unpaid=70rent", "0 +30 30 unpaid=70", "70 -70rent +5 5 unpaid=9", "30 +70 100")
+}
+
+func TestOpenLegDoesNotDelayTheNextCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.lockLeg(1, "slow", 0, 30)
+	f.lockLeg(2, "slow", 0, 30)
+	f.closeDay(monday)
+	f.applyText(1, `transfer {request_id: "second" payer: "$issuer" payee: "alice" amount: 2}`)
+	f.closeDay(monday + 1)
+	f.applyText(1, `transfer {request_id: "third" payer: "$issuer" payee: "alice" amount: 3}`)
+	f.claimLeg(2, "slow")
+	f.claimLeg(1, "slow")
+	f.advanceCloses()
+	f.requireStatements("0 +100 -30rent 70 unpaid=70rent", "0 +30 30 unpaid=70", "70 +2 72 unpaid=70rent", "30 30 unpaid=70")
+}
+
+func TestClosedDayAcceptsNoLeg(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday)
+	for date, expected := range map[uint32]pb.LegState{0: pb.LegRefused, monday: pb.LegRefused, monday + 1: pb.LegLocked} {
+		if actual := f.lockLeg(1, fmt.Sprint("cycle-", date), date, 1); actual != expected {
+			t.Errorf("a leg with business_date=%d has state=%s, expected %s", date, actual, expected)
+		}
+	}
+}
+
+func TestFirstDayLeavesOutCyclesThatHavePartlyExpired(t *testing.T) {
+	f := newFixture(t)
+	f.lockLeg(1, "old", 0, 30)
+	f.lockLeg(2, "old", 0, 30)
+	f.claimLeg(2, "old")
+	f.timeMS += 40_000
+	f.claimLeg(1, "old")
+	for _, history := range f.histories {
+		history.BeginEntry(f.index, f.timeMS, f.timeMS-1)
+	}
+	f.closeDay(monday)
+	f.requireStatements("70 70 unpaid=70rent", "30 30 unpaid=70")
+}
+
+func TestRepeatedCutOffWaitsForEachPausedLedger(t *testing.T) {
+	const cutOff = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`
+	f := newFixture(t)
+	f.applyText(2, `set_paused {request_id: "restored" paused: true}`)
+	f.applyText(1, cutOff)
+	f.advanceCloses()
+	f.applyText(2, `transfer {request_id: "lost" payer: "$issuer" payee: "alice" amount: 5}`, cutOff)
+	f.advanceCloses()
+	f.requireStatements("0 +100 100 unpaid=100rent", "0 +5 5 unpaid=100")
+}
+
+func TestAuditFindsHalfOfCycle(t *testing.T) {
+	f := newFixture(t)
+	f.lockLeg(1, "half", 0, 30)
+	f.claimLeg(1, "half")
+	f.closeDay(monday)
+	_, err := days.VerifyDays(t.Context(), f.readArchive, []string{swap.FormatDate(monday)})
+	if err == nil || !strings.Contains(err.Error(), "is not whole") {
+		t.Errorf("VerifyDays returned %v, expected an error for the cycle", err)
+	}
+}
+
+func TestScheduleClosesTheLatestDueDate(t *testing.T) {
+	testCases := []struct{ name, schedule, now, expectedDate string }{
+		{"before the time", `time: "17:00"`, "2027-01-04T16:59:59Z", ""},
+		{"at the time", `time: "17:00"`, "2027-01-04T17:00:00Z", "2027-01-04"},
+		{"end of the day", `time: "24:00"`, "2027-01-05T00:00:00Z", "2027-01-04"},
+		{"zone behind UTC", `time: "20:00" time_zone: "America/New_York"`, "2027-01-05T01:00:00Z", "2027-01-04"},
+		{"zone ahead of UTC", `time: "08:00" time_zone: "Asia/Tokyo"`, "2027-01-04T23:00:00Z", "2027-01-05"},
+		{"summer time", `time: "17:00" time_zone: "Europe/London"`, "2027-07-01T16:00:00Z", "2027-07-01"},
+		{"weekend", `time: "17:00" weekdays: [1, 2, 3, 4, 5]`, "2027-01-10T18:00:00Z", "2027-01-08"},
+		{"Sunday", `time: "17:00" weekdays: 7`, "2027-01-11T18:00:00Z", "2027-01-10"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			f := newFixture(t)
+			// The schedule is set after the previous date's cut-off in each zone, so it must not close that date.
+			f.timeMS += 2 * time.Hour.Milliseconds()
+			f.applyText(1, `day {set_schedule {request_id: "daily" schedule {`+testCase.schedule+`}}}`)
+			now, err := time.Parse(time.RFC3339, testCase.now)
+			require.NoError(t, err)
+			f.timeMS = now.UnixMilli()
+			f.applyText(1, `transfer {request_id: "tick" payer: "$issuer" payee: "alice" amount: 1}`)
+			if f.advanceCloses(); swap.FormatDate(f.closer.GetClosedDate()) != testCase.expectedDate {
+				t.Errorf("days = %v, expected the close of %q", f.readCalendar().ListDays(), testCase.expectedDate)
+			}
+		})
+	}
+}
+
+func TestInvalidScheduleNamesItsField(t *testing.T) {
+	for expected, schedule := range map[string]*pb.CloseSchedule{
+		`time="5pm"`: {Time: "5pm"}, `time="00:00"`: {Time: "00:00"},
+		`time_zone="Local"`: {Time: "17:00", TimeZone: "Local"}, "weekdays=[0]": {Time: "17:00", Weekdays: []uint32{0}},
+	} {
+		if err := closing.ValidateSchedule(schedule); !strings.Contains(err.GetMessage(), expected) {
+			t.Errorf("ValidateSchedule({%v}) = %v, expected an error with %s", schedule, err, expected)
+		}
+	}
+}
