@@ -47,7 +47,8 @@ func (e *example) waitForLine(expected string) {
 		}
 		skipped = append(skipped, e.lines.Text())
 	}
-	e.t.Fatalf("output = %q and exit = %v, expected the line %q", strings.Join(skipped, "\n"), e.command.Wait(), expected)
+	e.t.Fatalf("output = %q and exit = %v, expected the line %q", strings.Join(skipped, "\n"), e.command.Wait(),
+		expected)
 }
 
 // postCounterDebt lets the finder net amount of acme's invoice-1, and waits until it has settledAmount in all.

@@ -50,7 +50,8 @@ func (camtRenderer) AppendHeader(buffer []byte, first *pb.AccountStatement, last
 	digest := sha256.Sum256(fmt.Append(nil, first.Participant, first.Date, lastDate, first.CutOffAtMs))
 	return fmt.Appendf(buffer, xml.Header+
 		`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>`+"\n"+
-		"<GrpHdr><MsgId>%s-%x</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", lastDate, digest[:12], formatTime(first.CutOffAtMs))
+		"<GrpHdr><MsgId>%s-%x</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", lastDate, digest[:12],
+		formatTime(first.CutOffAtMs))
 }
 
 func (camtRenderer) AppendFooter(buffer []byte) []byte {
@@ -95,8 +96,9 @@ func (p *camtPart) writeBalance(code string, balance int64) {
 
 func (p *camtPart) writeEntry(index int, entry *pb.StatementEntry) {
 	amount := p.formatAmount(entry.BalanceChange)
-	fmt.Fprintf(p.output, "<Ntry>%s<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>%s</DtTm></BookgDt><ValDt><Dt>%s</Dt></ValDt>"+
-		"<AcctSvcrRef>%s-%d-%d-%d</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
+	fmt.Fprintf(p.output,
+		"<Ntry>%s<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>%s</DtTm></BookgDt><ValDt><Dt>%s</Dt></ValDt>"+
+			"<AcctSvcrRef>%s-%d-%d-%d</AcctSvcrRef><BkTxCd><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>",
 		amount, formatTime(entry.TimeMs), p.Date, p.Date, p.Ledger, p.PartIndex, index, formatKind(entry.Kind))
 	if id := cmp.Or(entry.ObligationId, entry.RequestId); utf8.RuneCountInString(id) <= maxReferenceLength {
 		fmt.Fprintf(p.output, "<Refs><EndToEndId>%s</EndToEndId></Refs>", escapeText(id))

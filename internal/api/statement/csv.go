@@ -27,8 +27,9 @@ func (csvRenderer) AppendPart(buffer []byte, part *pb.AccountStatement) ([]byte,
 	}
 	for _, debt := range part.Unpaid {
 		entry := &pb.StatementEntry{
-			Counterparty: debt.Creditor, Amount: debt.Amount, Balance: part.ClosingBalance, ObligationId: debt.ObligationId,
-			Reference: debt.Reference, CounterpartyId: debt.CounterpartyId,
+			Counterparty: debt.Creditor, Amount: debt.Amount, Balance: part.ClosingBalance,
+			ObligationId: debt.ObligationId,
+			Reference:    debt.Reference, CounterpartyId: debt.CounterpartyId,
 		}
 		kind := "UNPAID_PAYABLE"
 		if debt.Debtor != part.Participant {

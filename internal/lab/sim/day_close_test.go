@@ -236,7 +236,9 @@ func (r *closingRun) compareStatements() {
 	for _, payment := range r.payments {
 		payer, date := payment.payer, r.findDate(payment)
 		counts[date][payer]++
-		counts[date][booking{payer.ledger, payer.counterparty, payer.participant, payer.obligation, payer.source, -payer.change}]++
+		payee := payer
+		payee.participant, payee.counterparty, payee.change = payer.counterparty, payer.participant, -payer.change
+		counts[date][payee]++
 	}
 	for part, err := range archive.Source(r.readArchive).IterateStatements(context.Background(), r.dates, "") {
 		r.requireNoError(err)
@@ -249,7 +251,9 @@ func (r *closingRun) compareStatements() {
 	for index, date := range r.dates {
 		// What has expired before the first close is in its opening balances.
 		mayLackEntries := index == 0 && r.reachesHorizon
-		maps.DeleteFunc(counts[date], func(_ booking, count int) bool { return count == 0 || count > 0 && mayLackEntries })
+		maps.DeleteFunc(counts[date], func(_ booking, count int) bool {
+			return count == 0 || count > 0 && mayLackEntries
+		})
 		if len(counts[date]) > 0 {
 			r.failRun("close", "on date=%s, the events less the statements are %+v", date, counts[date])
 		}

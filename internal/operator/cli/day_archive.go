@@ -31,7 +31,8 @@ type archiveFlags struct {
 
 func addArchiveFlags(command *cobra.Command) *archiveFlags {
 	flags := &archiveFlags{connection: addConnectionFlags(command)}
-	command.Flags().StringVar(&flags.directory.Path, "archive", "", "read this `directory` of \"day export\", and no cluster")
+	command.Flags().StringVar(&flags.directory.Path, "archive", "",
+		"read this `directory` of \"day export\", and no cluster")
 	return flags
 }
 
@@ -145,7 +146,8 @@ func newDayUnpaidCommand() *cobra.Command {
 		Use: "unpaid [DATE]", Short: "Print, as CSV, every debt that was due at a close and stayed unpaid",
 		Args: cobra.MaximumNArgs(1),
 	}
-	command.RunE = addArchiveFlags(command).withArchive(func(arguments []string, source archive.Source, dates []string) error {
+	flags := addArchiveFlags(command)
+	command.RunE = flags.withArchive(func(arguments []string, source archive.Source, dates []string) error {
 		dates, err := selectDates(dates, cmp.Or(arguments...), "")
 		if err != nil {
 			return err
@@ -158,9 +160,10 @@ func newDayUnpaidCommand() *cobra.Command {
 			}
 			for _, debt := range part.Unpaid {
 				if debt.Debtor == part.Participant {
-					writer.AddText(part.Date).AddInteger(int64(part.Ledger)).AddText(part.Currency).AddText(debt.Debtor).
-						AddText(debt.ObligationId).AddText(debt.Creditor).AddAmount(debt.Amount, int(part.DecimalPlaces)).
-						AddText(fmt.Sprint(debt.IsHeld)).AddText(debt.Reference).EndRow()
+					writer.AddText(part.Date).AddInteger(int64(part.Ledger)).AddText(part.Currency).
+						AddText(debt.Debtor).AddText(debt.ObligationId).AddText(debt.Creditor).
+						AddAmount(debt.Amount, int(part.DecimalPlaces)).AddText(fmt.Sprint(debt.IsHeld)).
+						AddText(debt.Reference).EndRow()
 				}
 			}
 		}

@@ -39,7 +39,8 @@ func (s *writeSubject) describeClosedDay() string {
 		return "not closed"
 	}
 	closeDay(s.t, s.api, closedDate, false)
-	statement, err := s.api.GetDayStatement(s.ctx, &pb.GetDayStatementRequest{Participant: s.debtor, FromDate: closedDate})
+	statement, err := s.api.GetDayStatement(s.ctx,
+		&pb.GetDayStatementRequest{Participant: s.debtor, FromDate: closedDate})
 	requireNoError(s.t, err)
 	account := statement.Accounts[0]
 	return fmt.Sprintf("closed with %d and %d unpaid", account.ClosingBalance, account.Unpaid[0].Amount)
@@ -48,7 +49,8 @@ func (s *writeSubject) describeClosedDay() string {
 // scheduleClose chooses a weekday that is days away, so that no close follows.
 func (s *writeSubject) scheduleClose(requestID, timeOfDay string) error {
 	schedule := &pb.CloseSchedule{Time: timeOfDay, Weekdays: []uint32{distantWeekday}}
-	return dropResult(s.api.SetCloseSchedule(s.ctx, &pb.SetCloseScheduleRequest{RequestId: requestID, Schedule: schedule}))
+	return dropResult(s.api.SetCloseSchedule(s.ctx,
+		&pb.SetCloseScheduleRequest{RequestId: requestID, Schedule: schedule}))
 }
 
 var distantWeekday = uint32(time.Now().UTC().Weekday()+2)%7 + 1
@@ -91,7 +93,8 @@ func (l *closingLoad) requireEveryCycleOnce(otherCycleCount int64) {
 }
 
 func TestCloseRefusesNoCycle(t *testing.T) {
-	running := &closingLoad{load: startLoad(t, clustertest.Start(t, "finder_count=0", "shard_count=2").NewOperatorClient())}
+	running := &closingLoad{load: startLoad(t,
+		clustertest.Start(t, "finder_count=0", "shard_count=2").NewOperatorClient())}
 	for range 4 {
 		running.closeAround(running.waitForProgress)
 	}
@@ -145,7 +148,8 @@ func readStatementRows(t *testing.T, api *client.Client, participant, fromDate, 
 	t.Helper()
 	var text strings.Builder
 	requireNoError(t, api.WriteDayStatement(t.Context(), &pb.GetDayStatementRequest{
-		Participant: participant, FromDate: fromDate, ThroughDate: throughDate, Format: pb.StatementFormat_STATEMENT_FORMAT_CSV,
+		Participant: participant, FromDate: fromDate, ThroughDate: throughDate,
+		Format: pb.StatementFormat_STATEMENT_FORMAT_CSV,
 	}, &text))
 	for _, line := range strings.Split(strings.TrimSpace(text.String()), "\n")[1:] {
 		cells := strings.Split(line, ",")

@@ -53,7 +53,9 @@ func (d *Directory) ListDates() (dates []string, err error) {
 }
 
 // ReadContent is an archive.Source.
-func (d *Directory) ReadContent(ctx context.Context, date string, ledger uint32, blockNumber int) (_ []byte, err error) {
+func (d *Directory) ReadContent(
+	ctx context.Context, date string, ledger uint32, blockNumber int,
+) (_ []byte, err error) {
 	if blockNumber == archive.IndexNumber {
 		return d.readIndex(date, ledger)
 	}
@@ -105,7 +107,8 @@ func (d *Directory) ExportDay(ctx context.Context, source archive.Source, date s
 	target := filepath.Join(d.Path, date)
 	switch existing, err := os.ReadFile(filepath.Join(target, digestFileName)); {
 	case err == nil && !bytes.Equal(existing, digests):
-		return false, fmt.Errorf("%s holds other statements than the cluster has for that date; move it away first", target)
+		return false,
+			fmt.Errorf("%s holds other statements than the cluster has for that date; move it away first", target)
 	case !errors.Is(err, fs.ErrNotExist):
 		return false, err
 	}

@@ -32,7 +32,9 @@ type dayArchive struct {
 }
 
 // listClosedDays returns the closed days, which are current unless they reach lastDate. That may be empty.
-func (a *dayArchive) listClosedDays(ctx context.Context, lastDate string) ([]*pb.BusinessDay, *closing.Calendar, *pb.Error) {
+func (a *dayArchive) listClosedDays(
+	ctx context.Context, lastDate string,
+) ([]*pb.BusinessDay, *closing.Calendar, *pb.Error) {
 	a.mutex.Lock()
 	days, calendar := a.closedDays, a.calendar
 	a.mutex.Unlock()
@@ -44,7 +46,8 @@ func (a *dayArchive) listClosedDays(ctx context.Context, lastDate string) ([]*pb
 		return nil, nil, err
 	}
 	days = calendar.ListDays()
-	if index := slices.IndexFunc(days, func(day *pb.BusinessDay) bool { return day.Phase != pb.DayClosed }); index >= 0 {
+	index := slices.IndexFunc(days, func(day *pb.BusinessDay) bool { return day.Phase != pb.DayClosed })
+	if index >= 0 {
 		days = days[:index]
 	}
 	a.mutex.Lock()

@@ -34,7 +34,9 @@ func BenchmarkCloseDay(b *testing.B) {
 	dates := []string{"2026-03-02", "2026-03-03"}
 	for index, date := range dates {
 		request := &pb.CloseDayRequest{Date: date, PayDue: index == 1}
-		measure("close of "+request.String(), func() error { return getError(c.operator.CloseDayAndWait(ctx, request)) })
+		measure("close of "+request.String(), func() error {
+			return getError(c.operator.CloseDayAndWait(ctx, request))
+		})
 		indexes, err := archive.Source(c.operator.ReadArchive).ReadIndexes(ctx, date)
 		if err != nil {
 			b.Fatal(err)
@@ -47,13 +49,19 @@ func BenchmarkCloseDay(b *testing.B) {
 				byteCount += uint64(block.Location.Size)
 			}
 		}
-		fmt.Printf("%d entries, %d payments, %d unpaid debts, %d MB\n", entryCount, paidCount, unpaidCount, byteCount/1e6)
+		fmt.Printf("%d entries, %d payments, %d unpaid debts, %d MB\n", entryCount, paidCount, unpaidCount,
+			byteCount/1e6)
 	}
 	for _, number := range []int{7, 20_000, 0} {
 		request := &pb.GetDayStatementRequest{
-			Participant: formatParticipant(number), FromDate: dates[0], Format: pb.StatementFormat_STATEMENT_FORMAT_CAMT053,
+			Participant: formatParticipant(number), FromDate: dates[0],
+			Format: pb.StatementFormat_STATEMENT_FORMAT_CAMT053,
 		}
-		measure("camt.053 of "+request.Participant, func() error { return c.operator.WriteDayStatement(ctx, request, io.Discard) })
+		measure("camt.053 of "+request.Participant, func() error {
+			return c.operator.WriteDayStatement(ctx, request, io.Discard)
+		})
 	}
-	measure("verification of both days", func() error { return getError(days.VerifyDays(ctx, c.operator.ReadArchive, dates)) })
+	measure("verification of both days", func() error {
+		return getError(days.VerifyDays(ctx, c.operator.ReadArchive, dates))
+	})
 }

@@ -65,7 +65,8 @@ func (g *Gateway) GetDayStatement(
 		return nil, statement.NewNoAccountError(request.Participant, request.FromDate, request.ThroughDate)
 	case position.dayIndex < len(days):
 		page.response.NextPageToken = g.sealPageToken(request,
-			&pagePosition{sourceIndex: position.dayIndex, token: binary.AppendUvarint(nil, uint64(position.blockIndex))})
+			&pagePosition{sourceIndex: position.dayIndex,
+				token: binary.AppendUvarint(nil, uint64(position.blockIndex))})
 	case page.renderer != nil:
 		page.text = page.renderer.AppendFooter(page.text)
 	}
@@ -95,7 +96,8 @@ func (g *Gateway) selectClosedDays(
 	if err != nil {
 		return nil, err
 	}
-	request.FromDate, request.ThroughDate = cmp.Or(request.FromDate, dates[first]), cmp.Or(request.ThroughDate, dates[end-1])
+	request.FromDate = cmp.Or(request.FromDate, dates[first])
+	request.ThroughDate = cmp.Or(request.ThroughDate, dates[end-1])
 	return days[first:end], nil
 }
 

@@ -68,7 +68,8 @@ func checkCamt(t *testing.T, file []byte, owner string) (entryCount int) {
 			balance += entry.parseMinorUnits(t)
 		}
 		if closing := statement.Balances[1].parseMinorUnits(t); balance != closing || statement.Owner != owner {
-			t.Errorf("statement %d of %q leads to %d, expected %d and %q", index, statement.Owner, balance, closing, owner)
+			t.Errorf("statement %d of %q leads to %d, expected %d and %q", index, statement.Owner, balance, closing,
+				owner)
 		}
 		entryCount += len(statement.Entries)
 	}
@@ -118,14 +119,16 @@ func TestDayStatementIsWholeInEveryFormat(t *testing.T) {
 	}
 	text := readStatementFile(t, member, pb.StatementFormat_STATEMENT_FORMAT_CSV, "2026-03-01", "2026-03-03")
 	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if expected := 1 + expectedEntryCount + 2*expectedStatementCount; err != nil || len(rows) != expected || rows[1][1] != name {
+	const expected = 1 + expectedEntryCount + 2*expectedStatementCount
+	if err != nil || len(rows) != expected || rows[1][1] != name {
 		t.Errorf("the CSV file has %d rows and error %v, expected %d rows of %q", len(rows), err, expected, name)
 	}
 	text = readStatementFile(t, member, pb.StatementFormat_STATEMENT_FORMAT_CAMT053, "2026-03-01", "2026-03-03")
 	if actual := checkCamt(t, text, name); actual != expectedEntryCount {
 		t.Errorf("the camt.053 file has %d entries, expected %d", actual, expectedEntryCount)
 	}
-	requireNoError(t, getError(days.VerifyDays(t.Context(), f.operator.ReadArchive, []string{"2026-03-02", "2026-03-03"})))
+	requireNoError(t,
+		getError(days.VerifyDays(t.Context(), f.operator.ReadArchive, []string{"2026-03-02", "2026-03-03"})))
 }
 
 func TestCloseOfDayScope(t *testing.T) {
@@ -158,7 +161,8 @@ func TestClosePaysOnlyWhatMayBeCollected(t *testing.T) {
 	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
 	later := newPost(1, "rich", "later", "sink", 1)
 	later.GetPost().ValueDate = "2099-01-01"
-	f.applyWrites(t, newDeposit(1, "rich", "r", 100), newDeposit(1, "own-locks", "o", 100), newDeposit(1, "frozen", "f", 100),
+	f.applyWrites(t, newDeposit(1, "rich", "r", 100), newDeposit(1, "own-locks", "o", 100),
+		newDeposit(1, "frozen", "f", 100),
 		// Only the payment of a later debt funds the oldest.
 		newPost(1, "poor", "oldest", "sink", 50), newPost(1, "poor", "newest", "sink", 50),
 		newPost(1, "rich", "funding", "poor", 70), newPost(1, "rich", "held", "sink", 2), later,
@@ -170,7 +174,8 @@ func TestClosePaysOnlyWhatMayBeCollected(t *testing.T) {
 	requireNoError(t, getError(f.operator.ConfigureParticipant(ctx,
 		&pb.ConfigureParticipantRequest{Participant: "frozen", Suspended: new(true), RequestId: "suspend"})))
 
-	if totals := f.closeDay(t, "2026-03-02", true).Ledgers[0].Totals; totals.PaidAmount != 140 || totals.UnpaidAmount != 44 {
+	totals := f.closeDay(t, "2026-03-02", true).Ledgers[0].Totals
+	if totals.PaidAmount != 140 || totals.UnpaidAmount != 44 {
 		t.Errorf("totals = {%v}, expected paid_amount=140 and unpaid_amount=44", totals)
 	}
 	var unpaid []string
@@ -183,7 +188,8 @@ func TestClosePaysOnlyWhatMayBeCollected(t *testing.T) {
 			}
 		}
 	}
-	expected := []string{"newest 30 false", "held 2 true", "no-mandate 3 false", "by-suspended 4 false", "to-suspended 5 false"}
+	expected := []string{"newest 30 false", "held 2 true", "no-mandate 3 false", "by-suspended 4 false",
+		"to-suspended 5 false"}
 	if !slices.Equal(unpaid, expected) {
 		t.Errorf("unpaid = %q, expected %q", unpaid, expected)
 	}
@@ -197,12 +203,15 @@ func TestScheduleClosesDate(t *testing.T) {
 	if timeOfDay == "00:00" {
 		date, timeOfDay = cutOff.Add(-time.Hour).Format(time.DateOnly), "24:00"
 	}
-	request := &pb.SetCloseScheduleRequest{RequestId: "daily", Schedule: &pb.CloseSchedule{Time: timeOfDay, PayDue: true}}
+	request := &pb.SetCloseScheduleRequest{RequestId: "daily",
+		Schedule: &pb.CloseSchedule{Time: timeOfDay, PayDue: true}}
 	requireNoError(t, getError(f.operator.SetCloseSchedule(ctx, request)))
-	f.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1", ValueMS: time.Until(cutOff).Milliseconds()})
+	f.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1",
+		ValueMS: time.Until(cutOff).Milliseconds()})
 	clustertest.WaitUntil(t, func() error {
 		response, err := f.operator.ListDays(ctx, &pb.ListDaysRequest{})
-		if listed := response.GetDays(); len(listed) != 1 || listed[0].Date != date || listed[0].Phase != pb.DayClosed ||
+		if listed := response.GetDays(); len(listed) != 1 || listed[0].Date != date ||
+			listed[0].Phase != pb.DayClosed ||
 			!listed[0].PayDue || listed[0].Ledgers[0].CutOffAtMs < cutOff.UnixMilli() {
 			return fmt.Errorf("ListDays = {%v}, %w; expected the close of %s after %s", response, err, date, cutOff)
 		}

@@ -89,7 +89,9 @@ func (b Block) GetEntry() *pb.ArchiveBlockEntry { return b.Index.Blocks[b.Number
 
 // FindBlocks returns the blocks that may have a statement of participant, or all blocks if that is empty.
 func (i *Index) FindBlocks(participant string) (blocks []Block) {
-	number := sort.Search(len(i.Blocks), func(number int) bool { return i.Blocks[number].LastParticipant >= participant })
+	number := sort.Search(len(i.Blocks), func(number int) bool {
+		return i.Blocks[number].LastParticipant >= participant
+	})
 	for ; number < len(i.Blocks) && (participant == "" || i.Blocks[number].FirstParticipant <= participant); number++ {
 		blocks = append(blocks, Block{Index: i, Number: number})
 	}

@@ -27,7 +27,8 @@ func SelectDates(closedDates []string, fromDate, throughDate string) (first, end
 		return 0, 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"from_date=%s is after through_date=%s", fromDate, throughDate)
 	case throughDate > latestDate:
-		return 0, 0, pb.NewError(codeNotFound, "%s is not closed yet; the latest closed day is %s", throughDate, latestDate)
+		return 0, 0,
+			pb.NewError(codeNotFound, "%s is not closed yet; the latest closed day is %s", throughDate, latestDate)
 	case first == end:
 		return 0, 0, pb.NewError(codeNotFound, "no day from %s through %s was closed; the next closed day is %s",
 			fromDate, throughDate, closedDates[end])

@@ -94,7 +94,8 @@ func (c *Closer) advanceLedgers(ctx context.Context, day *pb.LedgerDay, phase pb
 
 func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 	return &pb.LedgerDay{
-		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount, CompleteFromMs: day.CompleteFromMs,
+		Date: day.Date, Phase: phase, PayDue: day.PayDue, LedgerCount: day.LedgerCount,
+		CompleteFromMs: day.CompleteFromMs,
 	}
 }
 

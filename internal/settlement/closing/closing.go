@@ -165,7 +165,8 @@ func BeginClose(ctx context.Context, environment Environment, date uint32, payDu
 		if err := calendar.checkNewDate(date); err != nil {
 			return err
 		}
-		begun := &pb.LedgerDay{Date: date, Phase: pb.DayBegun, PayDue: payDue, LedgerCount: uint32(len(calendar.States))}
+		begun := &pb.LedgerDay{Date: date, Phase: pb.DayBegun, PayDue: payDue,
+			LedgerCount: uint32(len(calendar.States))}
 		if day, err = advanceDay(ctx, environment, 1, begun); err != nil {
 			return err
 		}

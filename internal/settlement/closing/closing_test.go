@@ -77,13 +77,15 @@ func TestOpenLegDoesNotDelayTheNextCutOff(t *testing.T) {
 	f.claimLeg(2, "slow")
 	f.claimLeg(1, "slow")
 	f.advanceCloses()
-	f.requireStatements("0 +100 -30rent 70 unpaid=70rent", "0 +30 30 unpaid=70", "70 +2 72 unpaid=70rent", "30 30 unpaid=70")
+	f.requireStatements("0 +100 -30rent 70 unpaid=70rent", "0 +30 30 unpaid=70", "70 +2 72 unpaid=70rent",
+		"30 30 unpaid=70")
 }
 
 func TestClosedDayAcceptsNoLeg(t *testing.T) {
 	f := newFixture(t)
 	f.closeDay(monday)
-	for date, expected := range map[uint32]pb.LegState{0: pb.LegRefused, monday: pb.LegRefused, monday + 1: pb.LegLocked} {
+	for date, expected := range map[uint32]pb.LegState{0: pb.LegRefused, monday: pb.LegRefused,
+		monday + 1: pb.LegLocked} {
 		if actual := f.lockLeg(1, fmt.Sprint("cycle-", date), date, 1); actual != expected {
 			t.Errorf("a leg with business_date=%d has state=%s, expected %s", date, actual, expected)
 		}

@@ -90,7 +90,8 @@ func (f *fixture) applyText(number uint32, texts ...string) {
 func (f *fixture) lockLeg(number uint32, id string, businessDate uint32, amount int64) pb.LegState {
 	secret, names := sha256.Sum256([]byte(id)), []string{"alice", "bob", "alice"}
 	return f.applySwapCommand(number, &wire.Command{
-		Kind: wire.CommandReserve, LegIndex: uint8(number - 1), Lock: true, Payer: names[number-1], Payee: names[number],
+		Kind: wire.CommandReserve, LegIndex: uint8(number - 1), Lock: true, Payer: names[number-1],
+		Payee:       names[number],
 		Allocations: wire.AppendAllocation(nil, "debt", amount),
 		Terms: wire.Terms{
 			Hashlock: sha256.Sum256(secret[:]), SubmissionID: id, Amount: amount, BusinessDate: businessDate,
@@ -101,7 +102,8 @@ func (f *fixture) lockLeg(number uint32, id string, businessDate uint32, amount 
 }
 
 func (f *fixture) claimLeg(number uint32, id string) {
-	claim := &wire.Command{Kind: wire.CommandClaim, Secret: sha256.Sum256([]byte(id)), Terms: wire.Terms{SubmissionID: id}}
+	claim := &wire.Command{Kind: wire.CommandClaim, Secret: sha256.Sum256([]byte(id)),
+		Terms: wire.Terms{SubmissionID: id}}
 	if state := f.applySwapCommand(number, claim); state != pb.LegClaimed {
 		f.t.Fatalf("the leg of id=%s has state=%s, expected %s", id, state, pb.LegClaimed)
 	}
@@ -150,7 +152,9 @@ func (f *fixture) ListLedgers() []*pb.LedgerDescription {
 	return []*pb.LedgerDescription{{Ledger: 1, Currency: "USD"}, {Ledger: 2, Currency: "USD"}}
 }
 
-func (f *fixture) QueryLedger(_ context.Context, number uint32, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+func (f *fixture) QueryLedger(
+	_ context.Context, number uint32, query *pb.LedgerQuery,
+) (*pb.LedgerQueryResult, *pb.Error) {
 	request := machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)}
 	encoded, err := f.ledgers[number-1].Query(request)(f.histories[number-1].GetReader())
 	require.NoError(f.t, err)
@@ -159,7 +163,9 @@ func (f *fixture) QueryLedger(_ context.Context, number uint32, query *pb.Ledger
 	return result, result.Error
 }
 
-func (f *fixture) ExecuteOnLedger(_ context.Context, number uint32, command *pb.LedgerCommand) (*pb.LedgerResult, *pb.Error) {
+func (f *fixture) ExecuteOnLedger(
+	_ context.Context, number uint32, command *pb.LedgerCommand,
+) (*pb.LedgerResult, *pb.Error) {
 	result := f.applyCommand(number, command)
 	return result, result.Error
 }

@@ -40,7 +40,8 @@ func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.
 	}
 	var err error
 	if parsed.location, err = time.LoadLocation(schedule.TimeZone); err != nil || schedule.TimeZone == "Local" {
-		return parsed, pb.NewError(codeInvalid, "time_zone=%.64q, expected a name such as Europe/London", schedule.TimeZone)
+		return parsed,
+			pb.NewError(codeInvalid, "time_zone=%.64q, expected a name such as Europe/London", schedule.TimeZone)
 	}
 	isInvalid := func(weekday uint32) bool { return weekday < 1 || weekday > daysPerWeek }
 	if len(schedule.Weekdays) > daysPerWeek || slices.ContainsFunc(schedule.Weekdays, isInvalid) {
@@ -67,7 +68,8 @@ func findScheduledDate(state *pb.DayState, nowMS int64) uint32 {
 		switch {
 		case cutOff.UnixMilli() < state.ScheduleSetAtMs:
 			return 0
-		case cutOff.UnixMilli() <= nowMS && (len(schedule.Weekdays) == 0 || slices.Contains(schedule.Weekdays, weekday)):
+		case cutOff.UnixMilli() <= nowMS &&
+			(len(schedule.Weekdays) == 0 || slices.Contains(schedule.Weekdays, weekday)):
 			return date
 		}
 	}

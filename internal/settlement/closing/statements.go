@@ -46,18 +46,22 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 	})
 	collector.writeAccounts(writer, state.Accounts, unpaid)
 	seal := &pb.DaySeal{
-		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor, NextFromMs: collector.nextFromMS,
+		Date: day.Date, Totals: index.Totals, NextAfterCursor: collector.nextAfterCursor,
+		NextFromMs: collector.nextFromMS,
 		LastCursor: collector.lastCursor,
 	}
 	// The writer's only error is that of the store, which is in err.
 	if seal.Index, seal.IndexSha256, _ = writer.FinishDay(); err != nil {
 		return err
 	}
-	_, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(&pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}}))
+	command := &pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}}
+	_, err = c.environment.ExecuteOnLedger(ctx, ledger, pb.NewDayCommand(command))
 	return err
 }
 
-func (c *Closer) collectJournal(ctx context.Context, ledger uint32, lastCursor uint64, collector *dayCollector) *pb.Error {
+func (c *Closer) collectJournal(
+	ctx context.Context, ledger uint32, lastCursor uint64, collector *dayCollector,
+) *pb.Error {
 	for {
 		page := &pb.JournalRange{AfterCursor: collector.lastCursor, LastCursor: lastCursor}
 		result, err := queryDay(ctx, c.environment, ledger, &pb.DayQuery{Kind: &pb.DayQuery_Journal{Journal: page}})
@@ -92,8 +96,9 @@ func (c *dayCollector) listUnpaidDebts(state *pb.LedgerQueryResult) (unpaid []*p
 		laterAmounts[[2]string{debtor, key.id}] = later.amount
 		if closed := later.closed; closed != nil {
 			debts = append(debts, &pb.Obligation{
-				Debtor: debtor, Id: key.id, Creditor: state.Accounts[later.creditor].Participant, Sequence: closed.Sequence,
-				DueAtMs: closed.DueAtMS, Reference: closed.Reference, CounterpartyId: closed.CounterpartyID,
+				Debtor: debtor, Id: key.id, Creditor: state.Accounts[later.creditor].Participant,
+				Sequence: closed.Sequence,
+				DueAtMs:  closed.DueAtMS, Reference: closed.Reference, CounterpartyId: closed.CounterpartyID,
 			})
 		}
 	}
@@ -117,7 +122,8 @@ func (c *dayCollector) buildTotals(unpaid []*pb.UnpaidDebt) *pb.DayTotals {
 		unpaidAmount.Add(debt.Amount)
 	}
 	return &pb.DayTotals{
-		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount, PaidAmount: c.paidAmount.GetCapped(math.MaxInt64),
+		EntryCount: 2 * uint64(len(c.movements)), PaidCount: c.paidCount,
+		PaidAmount:  c.paidAmount.GetCapped(math.MaxInt64),
 		UnpaidCount: uint64(len(unpaid)), UnpaidAmount: unpaidAmount.GetCapped(math.MaxInt64),
 	}
 }

@@ -99,14 +99,16 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 	switch last := l.days.GetLastDay(); {
 	case command.Date < last.GetDate():
-		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "date=%s, expected a date after %s, the latest close",
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"date=%s, expected a date after %s, the latest close",
 			swap.FormatDate(command.Date), swap.FormatDate(last.Date))
 	case last.GetPhase() == pb.DayBegun:
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"date=%s has yet to reach its cut-off on ledger=%d", swap.FormatDate(last.Date), l.config.ID)
 	}
 	state := l.replaceDayState()
-	state.Days = append(state.Days, &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied})
+	state.Days = append(state.Days,
+		&pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied})
 	return nil
 }
 

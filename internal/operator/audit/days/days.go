@@ -85,8 +85,11 @@ func (v *dayVerifier) verifyDay(ctx context.Context, date string) error {
 
 // findCycleID reads the day again, because a million IDs would fill the memory for nothing.
 func (v *dayVerifier) findCycleID(ctx context.Context, date string, key uint64) string {
-	for part := range v.source.IterateStatements(ctx, []string{date}, "") {
-		for _, entry := range part.GetEntries() {
+	for part, err := range v.source.IterateStatements(ctx, []string{date}, "") {
+		if err != nil {
+			break
+		}
+		for _, entry := range part.Entries {
 			if maphash.String(v.seed, entry.CycleId) == key {
 				return entry.CycleId
 			}
@@ -109,7 +112,8 @@ func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) er
 		// A member's statement is found through these two names.
 		if entry := block.GetEntry(); len(parts) == 0 || parts[0].Participant != entry.FirstParticipant ||
 			parts[len(parts)-1].Participant != entry.LastParticipant {
-			return fmt.Errorf("block=%d does not range from %q to %q", block.Number, entry.FirstParticipant, entry.LastParticipant)
+			return fmt.Errorf("block=%d does not range from %q to %q", block.Number, entry.FirstParticipant,
+				entry.LastParticipant)
 		}
 		for _, part := range parts {
 			if err := v.verifyPart(day, part); err != nil {
@@ -128,7 +132,7 @@ func (d *ledgerDay) checkTotals() error {
 	case d.last.GetHasNextPart():
 		return fmt.Errorf("the statement of participant=%q lacks its last part", d.last.Participant)
 	case d.closingTotal != swap.Supply:
-		return fmt.Errorf("the closing balances sum to %d, expected the supply of %d", d.closingTotal, int64(swap.Supply))
+		return fmt.Errorf("the closing balances sum to %d, expected the supply of %d", d.closingTotal, swap.Supply)
 	case d.mirrorSum != 0:
 		return errors.New("an entry or unpaid debt differs between the statements of its two parties")
 	case d.entryCount != totals.GetEntryCount() || d.unpaidCount != totals.GetUnpaidCount():
@@ -174,12 +178,14 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		}
 		day.mirrorSum += maphash.Comparable(v.seed, parties) * uint64(change)
 		if entry.CycleId != "" {
-			v.cycleSums[maphash.String(v.seed, entry.CycleId)] += maphash.String(v.seed, part.Participant) * uint64(change)
+			cycleKey := maphash.String(v.seed, entry.CycleId)
+			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(change)
 		}
 	}
 	day.entryCount += uint64(len(part.Entries))
 	for _, debt := range part.Unpaid {
-		term := maphash.Comparable(v.seed, [...]string{debt.Debtor, debt.Creditor, debt.ObligationId}) * uint64(debt.Amount)
+		key := [...]string{debt.Debtor, debt.Creditor, debt.ObligationId}
+		term := maphash.Comparable(v.seed, key) * uint64(debt.Amount)
 		if debt.Debtor == part.Participant {
 			day.unpaidCount++
 			term = -term

@@ -33,8 +33,10 @@ func newDay(dayIndex int) *storedDay {
 		}
 	}
 	return &storedDay{
-		index:  &pb.ArchiveIndex{Date: dates[dayIndex], Ledger: 1, LedgerCount: 1, Totals: &pb.DayTotals{EntryCount: 2}},
-		issuer: newAccount(swap.Issuer, "alice", swap.Supply-opening, -10), alice: newAccount("alice", swap.Issuer, opening, 10),
+		index: &pb.ArchiveIndex{Date: dates[dayIndex], Ledger: 1, LedgerCount: 1,
+			Totals: &pb.DayTotals{EntryCount: 2}},
+		issuer: newAccount(swap.Issuer, "alice", swap.Supply-opening, -10),
+		alice:  newAccount("alice", swap.Issuer, opening, 10),
 	}
 }
 

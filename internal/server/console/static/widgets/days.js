@@ -1,7 +1,9 @@
 // The closed business days, and the download of a member's final statements.
 
 import {callApi} from '../api.js';
-import {createBadge, createCard, createElement, createForm, createMutedText, createTable, getFormInput} from '../dom.js';
+import {
+  createBadge, createCard, createElement, createForm, createMutedText, createTable, getFormInput,
+} from '../dom.js';
 import {hasErrorCode} from '../errors.js';
 import {formatTime} from '../format.js';
 import {createDownloadButton, downloadFile} from './statement.js';
