@@ -1,14 +1,11 @@
 package compact
 
-// mapShardBits splits a Map into tables that grow one at a time, which bounds the pause of one insertion.
-const mapShardBits = 6
-
 // Map is a hash table with nonzero integer keys and inline values, so that an
 // operation reads one cache line. A pointer to a value is valid until the next
 // Insert or Remove. Its layout differs between processes, so it has no iterator.
 // The zero value is empty.
 type Map[V any] struct {
-	shards [1 << mapShardBits]mapShard[V]
+	shards [shardCount]mapShard[V]
 	count  int
 	// LocalBitCount is the number of low key bits that the hash ignores. Keys that
 	// differ only in those bits are stored together.
@@ -47,7 +44,7 @@ func (s *mapShard[V]) findSlot(key, hash uint64) int {
 // Find returns the value of key, or nil.
 func (m *Map[V]) Find(key uint64) *V {
 	hash := m.hashKey(key)
-	if shard := &m.shards[hash>>(64-mapShardBits)]; shard.slots != nil {
+	if shard := &m.shards[selectShard(hash)]; shard.slots != nil {
 		if slot := &shard.slots[shard.findSlot(key, hash)]; slot.key != 0 {
 			return &slot.value
 		}
@@ -58,7 +55,7 @@ func (m *Map[V]) Find(key uint64) *V {
 // Insert returns the value of key, which it adds with the zero value if it is absent.
 func (m *Map[V]) Insert(key uint64) *V {
 	hash := m.hashKey(key)
-	shard := &m.shards[hash>>(64-mapShardBits)]
+	shard := &m.shards[selectShard(hash)]
 	if 8*(shard.count+1) > 5*len(shard.slots) {
 		old := shard.slots
 		shard.slots = make([]mapSlot[V], max(2*len(old), 8))
@@ -80,7 +77,7 @@ func (m *Map[V]) Insert(key uint64) *V {
 // Remove deletes a key that is present.
 func (m *Map[V]) Remove(key uint64) {
 	hash := m.hashKey(key)
-	shard := &m.shards[hash>>(64-mapShardBits)]
+	shard := &m.shards[selectShard(hash)]
 	slots, hole, mask := shard.slots, shard.findSlot(key, hash), len(shard.slots)-1
 	// Move back each later slot of the run that the hole would cut off from its home position.
 	for position := (hole + 1) & mask; slots[position].key != 0; position = (position + 1) & mask {
@@ -96,7 +93,7 @@ func (m *Map[V]) Remove(key uint64) {
 // Prefetch queues the cache line that an operation with key reads first. It may run concurrently with Remove.
 func (m *Map[V]) Prefetch(prefetcher *Prefetcher, key uint64) {
 	hash := m.hashKey(key)
-	if slots := m.shards[hash>>(64-mapShardBits)].slots; slots != nil {
+	if slots := m.shards[selectShard(hash)].slots; slots != nil {
 		Prefetch(prefetcher, &slots[int(hash)&(len(slots)-1)])
 	}
 }

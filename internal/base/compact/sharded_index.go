@@ -2,15 +2,23 @@ package compact
 
 import "iter"
 
-const indexShardBits = 6
+// shardCount splits a large hash table into parts that grow one at a time, which bounds the pause of one insertion.
+const shardCount = 64
 
-// ShardedIndex is a HashIndex for millions of elements. Its shards grow one at a time,
-// which bounds the pause of one insertion. It needs all 64 bits of a hash. The zero value is ready.
-type ShardedIndex struct {
-	shards [1 << indexShardBits]HashIndex
+// selectShard gives the last shard twice the share of the first. Equal shards would all double within a few
+// thousand insertions; these do so at evenly spread sizes of the table. It uses the high 16 bits of hash.
+func selectShard(hash uint64) uint64 {
+	// For x from 0 to 1, x(4-x)/3 also runs from 0 to 1, and its slope halves.
+	x := hash >> 48
+	return x * (4<<16 - x) * (1 << 16 * shardCount / 3) >> 48 % shardCount
 }
 
-func (s *ShardedIndex) getShard(hash uint64) *HashIndex { return &s.shards[hash>>(64-indexShardBits)] }
+// ShardedIndex is a HashIndex for millions of elements. It needs all 64 bits of a hash. The zero value is ready.
+type ShardedIndex struct {
+	shards [shardCount]HashIndex
+}
+
+func (s *ShardedIndex) getShard(hash uint64) *HashIndex { return &s.shards[selectShard(hash)] }
 
 // Insert is HashIndex.Insert.
 func (s *ShardedIndex) Insert(hash uint64, index int32) { s.getShard(hash).Insert(hash, index) }

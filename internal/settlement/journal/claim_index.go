@@ -64,7 +64,7 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 		block := claim{number: next.number >> claimBlockBits << claimBlockBits, prefixIndex: next.prefixIndex}
 		if current == nil || current.first != block {
 			if current = runByBlock[block]; current == nil {
-				current = &run{first: block}
+				current = &run{first: block, entries: make([]byte, 0, 4<<claimBlockBits)}
 				runByBlock[block], runs = current, append(runs, current)
 			}
 		}

@@ -161,6 +161,7 @@ func (q *Queue) finishRecord(kind Kind) {
 			for block := range blocks {
 				block.writeRecords(writer)
 				blockPool.Put(block)
+				writer.indexActivity()
 			}
 		})
 	}

@@ -1,7 +1,9 @@
 package journal
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 )
@@ -67,7 +69,9 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	target.entries, target.lastCursor = appendUint(appendUint(target.entries, difference), term>>bucketBits), cursor
 }
 
+// storeChunks sorts the chunks, because their order depends on the calls of indexActivity.
 func (w *Writer) storeChunks() {
+	slices.SortFunc(w.fullChunks, func(left, right fullChunk) int { return bytes.Compare(left.key, right.key) })
 	for _, chunk := range w.fullChunks {
 		w.history.Put(chunk.key, chunk.entries)
 	}

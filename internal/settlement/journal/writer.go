@@ -30,8 +30,9 @@ type Writer struct {
 	fullChunks   []fullChunk
 	// operatorCursor is the last cursor of termOperator.
 	operatorCursor uint64
-	// activeAccounts lists the set bits of isActive.
+	// activeAccounts lists the set bits of isActive. The activity index has the first indexedCount.
 	activeAccounts []uint32
+	indexedCount   int
 	isActive       []uint64
 	lookup         *Lookup
 }
@@ -152,6 +153,15 @@ func (w *Writer) markActive(account uint32) {
 	*word |= 1 << (account % 64)
 }
 
+// indexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
+// depend on when it is called, provided that a call precedes each other term of that index.
+func (w *Writer) indexActivity() {
+	for _, account := range w.activeAccounts[w.indexedCount:] {
+		w.addTerm(&w.activity, uint64(account))
+	}
+	w.indexedCount = len(w.activeAccounts)
+}
+
 func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - hashTermBits) }
 
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
@@ -180,11 +190,11 @@ func (w *Writer) FinishEntry(escrowTotal int64, openObligationCount int) {
 // FinishBatch returns the entry's batch, or nil if it has no record. Unlike
 // FinishEntry, it leaves the stream and its time index to the caller.
 func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte {
+	w.indexActivity()
 	for _, account := range w.activeAccounts {
 		w.isActive[account/64] = 0
-		w.addTerm(&w.activity, uint64(account))
 	}
-	w.activeAccounts = w.activeAccounts[:0]
+	w.activeAccounts, w.indexedCount = w.activeAccounts[:0], 0
 	w.storeChunks()
 	history := w.history
 	if w.history, w.lookup = nil, nil; w.encoder.GetSize() == 0 {

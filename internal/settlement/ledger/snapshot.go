@@ -67,13 +67,14 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 			open.accounts.records.Get(number).fillMessage(message, 0, open.accounts.getName(number))
 			writer.writeMessage(fieldSnapshotAccounts, message)
 		}
+		// Each view is released as early as possible, because the ledger copies the chunks that an open one shares.
+		open.accounts.records.Release()
 		writer.writeObligations(open)
 		open.obligations.releaseViews()
 		for _, source := range swaps.sortSubmissions(func(*submission) bool { return true }) {
 			writer.writeMessage(fieldSnapshotSubmissions, swaps.buildRecord(source))
 		}
 		swaps.releaseViews()
-		open.releaseViews()
 		for _, bucket := range buckets {
 			writer.writeMessage(fieldSnapshotTombstones, bucket)
 		}

@@ -19,6 +19,7 @@ var unstoredFields = []string{
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
+	"Writer.indexedCount",
 	// Positions in memory. The text that they refer to is stored.
 	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",
 	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",

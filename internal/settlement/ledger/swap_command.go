@@ -61,7 +61,7 @@ func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *leg) sw
 // A malformed command ends the batch, so the shard gets fewer results than it expects.
 func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, needsResponse bool) (response []byte) {
 	if needsResponse {
-		response = wire.StartResults(make([]byte, 0, len(request.Payload)/4), l.timeMS)
+		response = wire.StartResults(make([]byte, 0, len(request.Payload)/3), l.timeMS)
 	}
 	if request.Caller != machine.RoleCoordinator {
 		return wire.AppendResult(response, wire.Result{ErrorCode: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
