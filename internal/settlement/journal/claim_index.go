@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
@@ -87,14 +88,14 @@ type claimBlock [1 << claimBlockBits]uint64
 // readStoredClaims returns the block of id without the pending claims.
 func readStoredClaims(source Source, id SubmissionID) (*claimBlock, error) {
 	value, err := source.Get(buildClaimKey(id))
-	d, block := decoder{data: value}, new(claimBlock)
-	for d.hasMore() {
-		for count, cursor := d.readUint(), uint64(0); count > 0 && d.hasMore(); count-- {
-			cursor += d.readUint()
-			block[d.readUint()%uint64(len(block))] = cursor
+	d, block := flat.Decoder{Data: value}, new(claimBlock)
+	for d.HasMore() {
+		for count, cursor := d.ReadUint(), uint64(0); count > 0 && d.HasMore(); count-- {
+			cursor += d.ReadUint()
+			block[d.ReadUint()%uint64(len(block))] = cursor
 		}
 	}
-	return block, cmp.Or(err, d.getError())
+	return block, cmp.Or(err, getDecodingError(&d))
 }
 
 // findClaimCursor returns the cursor of the last claim of id, or 0.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/bits"
 	"unsafe"
+
+	"github.com/cervane/cervane/internal/base/flat"
 )
 
 // ErrMalformed reports bytes that no Encoder has written.
@@ -41,15 +43,6 @@ func appendString(buffer []byte, text string) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
-func selectFlag(isSet bool, flag byte) byte {
-	var bit byte
-	if isSet {
-		bit = 1
-	}
-	// The compiler emits no branch for this form.
-	return -bit & flag
-}
-
 // finishSized sets the byte before buffer[start:] to the size of that part, which moves if the size needs more bytes.
 func finishSized(buffer []byte, start int) []byte {
 	if size := len(buffer) - start; size < 0x80 {
@@ -68,65 +61,11 @@ func finishLongSized(buffer []byte, start int) []byte {
 	return buffer
 }
 
-// decoder reads data from offset on. Past its end it returns zeros, and isMalformed is true.
-type decoder struct {
-	data   []byte
-	offset int
-}
-
-func (d *decoder) hasMore() bool { return d.offset < len(d.data) }
-
-func (d *decoder) isMalformed() bool { return d.offset > len(d.data) }
-
-func (d *decoder) markMalformed() { d.offset = len(d.data) + 1 }
-
-func (d *decoder) getError() error {
-	if d.isMalformed() {
+func getDecodingError(d *flat.Decoder) error {
+	if d.IsMalformed() {
 		return ErrMalformed
 	}
 	return nil
 }
-
-func (d *decoder) readByte() (value byte) {
-	if uint(d.offset) < uint(len(d.data)) {
-		value = d.data[d.offset]
-	}
-	d.offset++
-	return value
-}
-
-func (d *decoder) readUint() (value uint64) {
-	for shift, offset := uint(0), d.offset; uint(offset) < uint(len(d.data)); shift, offset = shift+7, offset+1 {
-		next := d.data[offset]
-		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
-			d.offset = offset + 1
-			return value
-		}
-	}
-	d.offset = len(d.data) + 1
-	return 0
-}
-
-// readAmount reads what appendUint wrote for an int64.
-func (d *decoder) readAmount() int64 { return int64(d.readUint()) }
-
-// readSigned reads what binary.AppendVarint wrote.
-func (d *decoder) readSigned() int64 {
-	value := d.readUint()
-	return int64(value>>1) ^ -int64(value&1)
-}
-
-func (d *decoder) readFixed(size uint64) []byte {
-	if d.isMalformed() || size > uint64(len(d.data)-d.offset) {
-		d.markMalformed()
-		return nil
-	}
-	start := d.offset
-	d.offset += int(size)
-	return d.data[start:d.offset]
-}
-
-// readString returns a string that aliases data.
-func (d *decoder) readString() string { return aliasString(d.readFixed(d.readUint())) }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

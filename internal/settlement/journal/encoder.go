@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -91,9 +92,10 @@ func (e *Encoder) AddAccountOpened(number uint32, name string) {
 func (e *Encoder) AddAccount(account *Account) {
 	buffer, start := e.startRecord(KindAccount)
 	buffer = append(appendUint(buffer, account.Number),
-		selectFlag(account.SelfLocking, flagSelfLocking)|selectFlag(account.Suspended, flagSuspended)|
-			selectFlag(account.HasLockRecord, flagLockRecord)|selectFlag(account.Unresponsive, flagUnresponsive)|
-			selectFlag(account.IsResumed, flagResumed))
+		flat.SelectFlag(account.SelfLocking, flagSelfLocking)|flat.SelectFlag(account.Suspended, flagSuspended)|
+			flat.SelectFlag(account.HasLockRecord, flagLockRecord)|
+			flat.SelectFlag(account.Unresponsive, flagUnresponsive)|
+			flat.SelectFlag(account.IsResumed, flagResumed))
 	buffer = appendUint(appendUint(buffer, account.Balance), account.Reserved)
 	buffer = appendUint(appendUint(buffer, account.Escrowed), account.EscrowCap)
 	if account.HasLockRecord {
@@ -111,7 +113,7 @@ func (e *Encoder) AddPair(payer, payee uint32, nettable int64) {
 // AddPaused adds a record of KindPaused.
 func (e *Encoder) AddPaused(isPaused bool) {
 	buffer, start := e.startRecord(KindPaused)
-	e.buffer = finishSized(append(buffer, selectFlag(isPaused, 1)), start)
+	e.buffer = finishSized(append(buffer, flat.SelectFlag(isPaused, 1)), start)
 }
 
 // AddTransfer adds a record of KindTransfer.
@@ -127,7 +129,8 @@ func (e *Encoder) AddObligation(change *ObligationChange) {
 	buffer, start := e.startRecord(KindObligation)
 	obligation, hasExtra := &change.Obligation, change.Operator != "" || change.Paid != 0
 	buffer = appendUint(appendUint(buffer, change.Debtor), change.Creditor)
-	buffer = appendUint(append(buffer, byte(change.Action)|selectFlag(hasExtra, flagChangeExtra)), obligation.Amount)
+	buffer = append(buffer, byte(change.Action)|flat.SelectFlag(hasExtra, flagChangeExtra))
+	buffer = appendUint(buffer, obligation.Amount)
 	buffer = appendSigned(buffer, change.NettableChange-obligation.Amount)
 	if hasExtra {
 		buffer = appendUint(appendString(buffer, change.Operator), change.Paid)
@@ -137,7 +140,7 @@ func (e *Encoder) AddObligation(change *ObligationChange) {
 }
 
 func getAmountCode(amount, reference int64) byte {
-	return selectFlag(amount != 0, codeReference+selectFlag(amount != reference, codeExplicit-codeReference))
+	return flat.SelectFlag(amount != 0, codeReference+flat.SelectFlag(amount != reference, codeExplicit-codeReference))
 }
 
 // appendExplicit adds amount if it has codeExplicit.
@@ -150,18 +153,19 @@ func appendExplicit(buffer []byte, amount int64, code byte) []byte {
 
 // appendObligation adds the fields that follow IsClosed only if isComplete.
 func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64, isComplete, isPayment bool) []byte {
-	extra := selectFlag(o.PreviousPaymentCursor != 0 && (isPayment || o.IsClosed), flagPreviousPayment)
+	extra := flat.SelectFlag(o.PreviousPaymentCursor != 0 && (isPayment || o.IsClosed), flagPreviousPayment)
 	if isComplete {
-		extra |= selectFlag(o.PostedAmount != o.Amount || o.Cancelled != 0, flagAmended) |
-			selectFlag(o.CancelRequested, flagCancelRequested) |
-			selectFlag(o.IsHeldByDebtor, flagHeldByDebtor) | selectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
-			selectFlag(!o.IsEmpty(), flagAttributes)
+		extra |= flat.SelectFlag(o.PostedAmount != o.Amount || o.Cancelled != 0, flagAmended) |
+			flat.SelectFlag(o.CancelRequested, flagCancelRequested) |
+			flat.SelectFlag(o.IsHeldByDebtor, flagHeldByDebtor) |
+			flat.SelectFlag(o.IsHeldByCreditor, flagHeldByCreditor) |
+			flat.SelectFlag(!o.IsEmpty(), flagAttributes)
 	}
 	free := o.Amount - o.Pending - o.Settled
 	pendingCode, settledCode := getAmountCode(o.Pending, reference), getAmountCode(o.Settled, reference)
 	freeCode := getAmountCode(free, reference)
 	buffer = append(appendString(buffer, o.ID), pendingCode<<pendingShift|settledCode<<settledShift|freeCode<<freeShift|
-		selectFlag(o.IsClosed, flagClosed)|selectFlag(extra != 0, flagObligationExtra))
+		flat.SelectFlag(o.IsClosed, flagClosed)|flat.SelectFlag(extra != 0, flagObligationExtra))
 	buffer = appendExplicit(appendExplicit(buffer, o.Pending, pendingCode), o.Settled, settledCode)
 	buffer = appendExplicit(buffer, free, freeCode)
 	if isComplete {
@@ -204,9 +208,9 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 	hasExtra := terms.Attempt != 0 || leg.Reason != 0 || leg.AwaitsPayer || leg.AwaitedLedgers != 0
 	buffer = append(buffer,
 		byte(leg.State)|byte(leg.PreviousState)<<previousStateShift|
-			selectFlag(leg.SetOff, flagSetOff)|selectFlag(leg.IsCredited, flagCredited),
+			flat.SelectFlag(leg.SetOff, flagSetOff)|flat.SelectFlag(leg.IsCredited, flagCredited),
 		leg.LegIndex|(terms.HopCount-1)<<hopCountShift|
-			selectFlag(leg.LockedAtMS == e.timeMS, flagLockedNow)|selectFlag(hasExtra, flagLegExtra),
+			flat.SelectFlag(leg.LockedAtMS == e.timeMS, flagLockedNow)|flat.SelectFlag(hasExtra, flagLegExtra),
 		byte(leg.Cause)|byte(min(len(leg.Allocations), maxShortCount))<<countShift)
 	buffer = appendUint(appendUint(buffer, terms.Amount), leg.PayerBalance)
 	buffer = appendUint(appendUint(buffer, leg.PayerReserved), leg.PayeeBalance)
@@ -220,7 +224,7 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 		buffer = appendUint(buffer, e.timeMS-leg.LockedAtMS)
 	}
 	if hasExtra {
-		buffer = append(buffer, terms.Attempt, byte(leg.Reason), selectFlag(leg.AwaitsPayer, 1))
+		buffer = append(buffer, terms.Attempt, byte(leg.Reason), flat.SelectFlag(leg.AwaitsPayer, 1))
 		buffer = appendUint(buffer, uint64(leg.AwaitedLedgers))
 	}
 	if len(leg.Allocations) >= maxShortCount {
@@ -255,6 +259,6 @@ func (e *Encoder) shareTerms(terms *wire.Terms, prefix string) {
 	if next != e.schedule {
 		buffer, start := e.startRecord(kindSchedule)
 		buffer = appendUint(appendUint(appendUint(buffer, next.staggerMS), next.leaseGapMS), next.businessDate)
-		e.buffer, e.schedule = finishSized(append(buffer, selectFlag(next.refundGuard, 1)), start), next
+		e.buffer, e.schedule = finishSized(append(buffer, flat.SelectFlag(next.refundGuard, 1)), start), next
 	}
 }

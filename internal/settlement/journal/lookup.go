@@ -111,7 +111,7 @@ func (l *Lookup) searchBatch(cursor uint64, visit func(*Reader) bool) error {
 	if err != nil {
 		return err
 	}
-	startOffset := reader.records.offset
+	startOffset := reader.records.Offset
 	for reader.ReadRecord() {
 		if !visit(reader) {
 			return reader.GetError()
@@ -120,8 +120,8 @@ func (l *Lookup) searchBatch(cursor uint64, visit func(*Reader) bool) error {
 	if err := reader.GetError(); err != nil {
 		return err
 	}
-	reader.Reset(reader.records.data)
-	for reader.records.offset < startOffset && reader.ReadRecord() && visit(reader) {
+	reader.Reset(reader.records.Data)
+	for reader.records.Offset < startOffset && reader.ReadRecord() && visit(reader) {
 	}
 	return reader.GetError()
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -72,7 +73,7 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 		event, start := startField(event, 5) // account
 		return finishSized(r.appendAccount(event, reader), start)
 	case KindPaused:
-		return append(event, 6<<3, selectFlag(reader.DecodePaused(), 1)) // paused
+		return append(event, 6<<3, flat.SelectFlag(reader.DecodePaused(), 1)) // paused
 	default:
 		return buffer
 	}

@@ -30,5 +30,5 @@ func (r *Reader) ResetWithRequests(batch []byte) {
 // DecodeRequest returns the command in a record of KindRequest. It does not alias the batch.
 func (r *Reader) DecodeRequest() (*pb.LedgerCommand, error) {
 	command := &pb.LedgerCommand{}
-	return command, command.UnmarshalVT(r.body.data[r.body.offset:])
+	return command, command.UnmarshalVT(r.body.Data[r.body.Offset:])
 }

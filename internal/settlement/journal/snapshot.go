@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/cervane/cervane/internal/base/flat"
 )
 
 func (s *state) listIndexes() []*termIndex {
@@ -49,14 +51,14 @@ func (s *state) encodeState() []byte {
 
 // RestoreWriter returns the writer whose state CaptureState has encoded.
 func RestoreWriter(ledger uint32, encoded []byte) (*Writer, error) {
-	w, d := NewWriter(ledger), &decoder{data: encoded}
-	w.lastCursor, w.eventCursor, w.lastTimeMS, w.lastSequence = d.readUint(), d.readUint(), d.readAmount(), d.readUint()
+	w, d := NewWriter(ledger), &flat.Decoder{Data: encoded}
+	w.lastCursor, w.eventCursor, w.lastTimeMS, w.lastSequence = d.ReadUint(), d.ReadUint(), d.ReadInt(), d.ReadUint()
 	w.names = NameTable{}
-	for count := d.readUint(); count > 0 && d.hasMore(); count-- {
-		w.names.AddName(d.readString())
+	for count := d.ReadUint(); count > 0 && d.HasMore(); count-- {
+		w.names.AddName(d.ReadString())
 	}
 	for _, index := range w.listIndexes() {
-		for position := d.readUint(); position != 0; position = d.readUint() {
+		for position := d.ReadUint(); position != 0; position = d.ReadUint() {
 			if position > bucketCount {
 				return nil, ErrMalformed
 			}
@@ -64,21 +66,21 @@ func RestoreWriter(ledger uint32, encoded []byte) (*Writer, error) {
 				index.buckets = make([]bucket, bucketCount)
 			}
 			index.buckets[position-1] = bucket{
-				storedCursor: d.readUint(), lastCursor: d.readUint(), entries: bytes.Clone(d.readFixed(d.readUint())),
+				storedCursor: d.ReadUint(), lastCursor: d.ReadUint(), entries: bytes.Clone(d.ReadBytes()),
 			}
 		}
 	}
-	for count := d.readUint(); count > 0 && d.hasMore(); count-- {
-		w.claims.prefixes = append(w.claims.prefixes, strings.Clone(d.readString()))
+	for count := d.ReadUint(); count > 0 && d.HasMore(); count-- {
+		w.claims.prefixes = append(w.claims.prefixes, strings.Clone(d.ReadString()))
 	}
-	for d.hasMore() {
-		pending := claim{number: d.readAmount(), cursor: d.readUint(), prefixIndex: int(d.readUint())}
+	for d.HasMore() {
+		pending := claim{number: d.ReadInt(), cursor: d.ReadUint(), prefixIndex: int(d.ReadUint())}
 		if uint(pending.prefixIndex) >= uint(len(w.claims.prefixes)) {
 			return nil, ErrMalformed
 		}
 		w.claims.pending = append(w.claims.pending, pending)
 	}
-	return w, d.getError()
+	return w, getDecodingError(d)
 }
 
 // ImportAccounts gives names the next account numbers, without records. It serves a migration.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
@@ -105,9 +106,9 @@ func (v *bucketView) visitEntries(
 ) error {
 	isDone := afterCursor >= v.lastCursor
 	visitChunk := func(_, entries []byte) bool {
-		for d, cursor := (decoder{data: entries}), uint64(0); d.hasMore() && !isDone; {
-			cursor += d.readUint()
-			tag := d.readUint()
+		for d, cursor := (flat.Decoder{Data: entries}), uint64(0); d.HasMore() && !isDone; {
+			cursor += d.ReadUint()
+			tag := d.ReadUint()
 			isDone = cursor > afterCursor && !visit(cursor, tag)
 		}
 		return !isDone

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -82,32 +82,26 @@ func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
 
 // loadObligations adds a block that appendObligation has encoded.
 func (d *Loader) loadObligations(block []byte) error {
-	isTruncated := false
-	readNumber := func() int64 {
-		value, size := binary.Uvarint(block)
-		block, isTruncated = block[max(size, 0):], isTruncated || size <= 0
-		return int64(value)
-	}
 	d.decoded = d.decoded[:0]
-	for previous := (obligation{}); len(block) > 0; {
-		flags := readNumber()
+	fields := flat.Decoder{Data: block}
+	for previous := (obligation{}); fields.HasMore(); {
+		flags := fields.ReadUint()
 		loaded := obligation{
 			flags:    obligationFlags(flags >> 1),
-			sequence: previous.sequence + uint64(readNumber()), postedAtMS: previous.postedAtMS + readNumber(),
-			debtor: int32(readNumber()), creditor: int32(readNumber()), postedAmount: readNumber(),
+			sequence: previous.sequence + fields.ReadUint(), postedAtMS: previous.postedAtMS + fields.ReadInt(),
+			debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
 		}
-		idLength, attributesLength := int(uint8(readNumber())), int(min(uint64(readNumber()), compact.MaxTextBytes/2))
+		idLength, attributesLength := uint8(fields.ReadUint()), min(fields.ReadUint(), compact.MaxTextBytes/2)
 		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
-			loaded.amount, loaded.pending, loaded.settled = readNumber(), readNumber(), readNumber()
-			loaded.cancelled, loaded.lastPaymentCursor = readNumber(), uint64(readNumber())
+			loaded.amount, loaded.pending, loaded.settled = fields.ReadInt(), fields.ReadInt(), fields.ReadInt()
+			loaded.cancelled, loaded.lastPaymentCursor = fields.ReadInt(), fields.ReadUint()
 		}
-		if isTruncated || idLength+attributesLength > len(block) {
+		id, attributes := compact.AliasString(fields.ReadFixed(uint64(idLength))), fields.ReadFixed(attributesLength)
+		if fields.IsMalformed() {
 			return errors.New("a block ends within an obligation")
 		}
-		d.decoded = append(d.decoded, loadedObligation{
-			obligation: loaded, id: compact.AliasString(block[:idLength]), attributes: block[idLength:][:attributesLength],
-		})
-		block, previous = block[idLength+attributesLength:], loaded
+		d.decoded = append(d.decoded, loadedObligation{obligation: loaded, id: id, attributes: attributes})
+		previous = loaded
 	}
 	return d.addObligations(d.decoded)
 }

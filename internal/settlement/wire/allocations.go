@@ -28,8 +28,8 @@ func AppendAllocationMessages(encoded Allocations, messages []*pb.Allocation) Al
 // allocation is the last, and has amount 0, which no validation accepts.
 func (a Allocations) Iterate() iter.Seq2[string, int64] {
 	return func(yield func(string, int64) bool) {
-		for d := (decoder{data: a}); d.hasItem(); {
-			if !yield(d.readString(), d.readInt()) {
+		for d := newFieldDecoder(a); d.HasMore(); {
+			if !yield(d.ReadString(), d.ReadInt()) {
 				return
 			}
 		}

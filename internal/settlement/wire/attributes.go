@@ -38,7 +38,7 @@ func DecodeAttributes(encoded []byte) Attributes {
 	if len(encoded) == 0 {
 		return Attributes{}
 	}
-	d := decoder{data: encoded}
+	d := newFieldDecoder(encoded)
 	return d.readAttributes()
 }
 
@@ -52,17 +52,17 @@ func DecodePostedAttributes(encoded []byte) Attributes {
 	if len(encoded) == 0 {
 		return Attributes{}
 	}
-	d := decoder{data: encoded}
+	d := newFieldDecoder(encoded)
 	attributes := d.readAttributes()
-	if d.offset < len(encoded) {
-		attributes.ValueDate = uint32(d.readUint())
+	if d.HasMore() {
+		attributes.ValueDate = uint32(d.ReadUint())
 	}
 	return attributes
 }
 
 func (d *decoder) readAttributes() Attributes {
 	return Attributes{
-		ValueDate: uint32(d.readUint()), DueAtMS: d.readInt(), Reference: d.readString(), CounterpartyID: d.readString(),
+		ValueDate: uint32(d.ReadUint()), DueAtMS: d.ReadInt(), Reference: d.ReadString(), CounterpartyID: d.ReadString(),
 	}
 }
 

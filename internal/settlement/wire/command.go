@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -111,9 +112,10 @@ func IsCommandBatch(payload []byte) bool {
 // AppendCommand adds command to batch, which is empty or a result of this function.
 func AppendCommand(batch []byte, command *Command) []byte {
 	terms := &command.Terms
-	batch = append(startBatch(batch, formatCommands), byte(command.Kind)|selectFlag(terms.RefundGuard, flagRefundGuard)|
-		selectFlag(command.SetOff, flagSetOff)|selectFlag(command.Lock, flagLock)|
-		selectFlag(command.FollowUp, flagFollowUp)|selectFlag(command.Superseded, flagSuperseded))
+	batch = append(startBatch(batch, formatCommands), byte(command.Kind)|
+		flat.SelectFlag(terms.RefundGuard, flagRefundGuard)|
+		flat.SelectFlag(command.SetOff, flagSetOff)|flat.SelectFlag(command.Lock, flagLock)|
+		flat.SelectFlag(command.FollowUp, flagFollowUp)|flat.SelectFlag(command.Superseded, flagSuperseded))
 	batch = appendBytes(batch, terms.SubmissionID)
 	switch command.Kind {
 	case CommandReserve:
@@ -136,10 +138,10 @@ func appendTerms(buffer []byte, terms *Terms) []byte {
 
 func (d *decoder) readTerms(terms *Terms) {
 	d.readHash(&terms.Hashlock)
-	terms.Attempt, terms.HopCount = d.readByte(), d.readCount("hop_count", swap.MaxHops)
-	copy(terms.Ledgers[:], d.readFixed(uint64(terms.HopCount)))
-	terms.Amount, terms.FirstTimeoutMS, terms.StaggerMS = d.readInt(), d.readInt(), d.readInt()
-	terms.LeaseUntilMS, terms.BusinessDate = terms.FirstTimeoutMS-d.readInt(), uint32(d.readUint())
+	terms.Attempt, terms.HopCount = d.ReadUint8(), d.readCount("hop_count", swap.MaxHops)
+	copy(terms.Ledgers[:], d.ReadFixed(uint64(terms.HopCount)))
+	terms.Amount, terms.FirstTimeoutMS, terms.StaggerMS = d.ReadInt(), d.ReadInt(), d.ReadInt()
+	terms.LeaseUntilMS, terms.BusinessDate = terms.FirstTimeoutMS-d.ReadInt(), uint32(d.ReadUint())
 }
 
 // CommandReader decodes a batch of commands. It checks the structure, not the values.
@@ -152,32 +154,32 @@ func NewCommandReader(batch []byte) CommandReader {
 
 // ReadCommand overwrites command with the next one. It returns false at the end or after an error.
 func (r *CommandReader) ReadCommand(command *Command) bool {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return false
 	}
-	flags, terms := r.readByte(), &command.Terms
+	flags, terms := r.ReadUint8(), &command.Terms
 	*command = Command{}
 	command.Kind, terms.RefundGuard = CommandKind(flags&commandKindMask), flags&flagRefundGuard != 0
-	terms.SubmissionID = r.readString()
+	terms.SubmissionID = r.ReadString()
 	switch command.Kind {
 	case CommandReserve:
 		r.readTerms(terms)
 		command.SetOff, command.Lock = flags&flagSetOff != 0, flags&flagLock != 0
-		command.LegIndex, command.WaitUntilMS = r.readByte(), r.readInt()
-		command.Payer, command.Payee, command.Allocations = r.readString(), r.readString(), r.readBytes()
+		command.LegIndex, command.WaitUntilMS = r.ReadUint8(), r.ReadInt()
+		command.Payer, command.Payee, command.Allocations = r.ReadString(), r.ReadString(), r.ReadBytes()
 	case CommandLock:
 		r.readHash(&terms.Hashlock)
-		command.LegIndex = r.readByte()
+		command.LegIndex = r.ReadUint8()
 	case CommandClaim:
 		r.readHash(&command.Secret)
-		command.NotAfterMS, command.FollowUp = r.readInt(), flags&flagFollowUp != 0
+		command.NotAfterMS, command.FollowUp = r.ReadInt(), flags&flagFollowUp != 0
 	case CommandCancel:
 		r.readTerms(terms)
-		command.Reason, command.Superseded = pb.RefusalReason(r.readByte()), flags&flagSuperseded != 0
+		command.Reason, command.Superseded = pb.RefusalReason(r.ReadUint8()), flags&flagSuperseded != 0
 	default:
 		r.setError(fmt.Errorf("command has kind=%d, expected %d to %d", command.Kind, CommandReserve, CommandCancel))
 	}
-	return r.err == nil
+	return !r.IsMalformed()
 }
 
 // BuildMessage returns a copy of a command to ledger.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -45,25 +46,30 @@ func NewOutcomeReader(record []byte) OutcomeReader {
 }
 
 // GetOffset returns the position of the next outcome.
-func (r *OutcomeReader) GetOffset() uint32 { return uint32(r.offset) }
+func (r *OutcomeReader) GetOffset() uint32 { return uint32(r.Offset) }
 
 // SetOffset moves the reader to a position that GetOffset has returned for the same record.
-func (r *OutcomeReader) SetOffset(offset uint32) { r.offset = int(offset) }
+// An expired record is empty, and has no outcome at any offset.
+func (r *OutcomeReader) SetOffset(offset uint32) {
+	if !r.IsMalformed() {
+		r.Offset = min(int(offset), len(r.Data))
+	}
+}
 
 // ReadOutcome overwrites outcome with the next one. It returns false at the end or after an error.
 func (r *OutcomeReader) ReadOutcome(outcome *Outcome) bool {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return false
 	}
-	outcome.Status, outcome.Reason = pb.CycleStatus(r.readByte()), pb.RefusalReason(r.readByte())
-	outcome.BlockingLeg, outcome.SetOffLegs = int8(r.readByte()), r.readByte()
+	outcome.Status, outcome.Reason = pb.CycleStatus(r.ReadUint8()), pb.RefusalReason(r.ReadUint8())
+	outcome.BlockingLeg, outcome.SetOffLegs = int8(r.ReadUint8()), r.ReadUint8()
 	r.readHash(&outcome.Hashlock)
-	outcome.SupersededHashlocks, outcome.SubmittedAtMS = r.readBytes(), r.readInt()
-	outcome.FinishedAtMS = outcome.SubmittedAtMS + r.readInt()
-	outcome.FirstTimeoutMS = outcome.SubmittedAtMS + r.readInt()
-	outcome.StaggerMS, outcome.BusinessDate = r.readInt(), uint32(r.readUint())
+	outcome.SupersededHashlocks, outcome.SubmittedAtMS = r.ReadBytes(), r.ReadInt()
+	outcome.FinishedAtMS = outcome.SubmittedAtMS + r.ReadInt()
+	outcome.FirstTimeoutMS = outcome.SubmittedAtMS + r.ReadInt()
+	outcome.StaggerMS, outcome.BusinessDate = r.ReadInt(), uint32(r.ReadUint())
 	r.readSubmission(&outcome.Submission)
-	return r.err == nil
+	return !r.IsMalformed()
 }
 
 // ConvertCycle returns the flat form of a cycle that a shard has described.
@@ -87,7 +93,7 @@ func ConvertCycle(cycle *pb.Cycle) Outcome {
 // ListSetOffLegs returns the value of Outcome.SetOffLegs for legs.
 func ListSetOffLegs(legs []*pb.Leg) (setOffLegs uint8) {
 	for index, leg := range legs {
-		setOffLegs |= selectFlag(leg.SetOff, 1<<index)
+		setOffLegs |= flat.SelectFlag(leg.SetOff, 1<<index)
 	}
 	return setOffLegs
 }

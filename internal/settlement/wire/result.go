@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -57,9 +58,9 @@ const (
 func AppendLegStatus(batch []byte, status *LegStatus) []byte {
 	hasDetails := status.Reason != 0 || status.AwaitsPayer || status.AwaitedLedgers != 0
 	batch = append(batch, status.LegIndex&7|byte(status.State&7)<<3|
-		selectFlag(len(status.Allocations) > 0, flagHasAllocations)|selectFlag(hasDetails, flagHasDetails))
+		flat.SelectFlag(len(status.Allocations) > 0, flagHasAllocations)|flat.SelectFlag(hasDetails, flagHasDetails))
 	if hasDetails {
-		batch = append(batch, byte(status.Reason), selectFlag(status.AwaitsPayer, 1))
+		batch = append(batch, byte(status.Reason), flat.SelectFlag(status.AwaitsPayer, 1))
 		batch = binary.AppendUvarint(batch, uint64(status.AwaitedLedgers))
 	}
 	if len(status.Allocations) > 0 {
@@ -69,14 +70,14 @@ func AppendLegStatus(batch []byte, status *LegStatus) []byte {
 }
 
 func (d *decoder) readLegStatus(status *LegStatus) {
-	flags := d.readByte()
+	flags := d.ReadUint8()
 	*status = LegStatus{LegIndex: flags & 7, State: pb.LegState(flags >> 3 & 7)}
 	if flags&flagHasDetails != 0 {
-		status.Reason, status.AwaitsPayer = pb.RefusalReason(d.readByte()), d.readByte() != 0
-		status.AwaitedLedgers = LedgerSet(d.readUint())
+		status.Reason, status.AwaitsPayer = pb.RefusalReason(d.ReadUint8()), d.ReadUint8() != 0
+		status.AwaitedLedgers = LedgerSet(d.ReadUint())
 	}
 	if flags&flagHasAllocations != 0 {
-		status.Allocations = d.readBytes()
+		status.Allocations = d.ReadBytes()
 	}
 }
 
@@ -96,7 +97,7 @@ func StartResults(buffer []byte, timeMS int64) []byte {
 
 // AppendResult adds result to batch. The caller then calls AppendLegStatus result.LegCount times.
 func AppendResult(batch []byte, result Result) []byte {
-	flags := result.LegCount | selectFlag(result.Duplicate, flagDuplicate)
+	flags := result.LegCount | flat.SelectFlag(result.Duplicate, flagDuplicate)
 	if result.ErrorCode == 0 && result.Refusal == 0 {
 		return append(batch, flags)
 	}
@@ -119,25 +120,25 @@ type ResultReader struct {
 // Reset moves the reader to the first result of batch.
 func (r *ResultReader) Reset(batch []byte) {
 	r.decoder = newDecoder(batch, formatResults)
-	r.TimeMS = r.readInt()
+	r.TimeMS = r.ReadInt()
 }
 
 // ReadResult returns the next result and its legs, which are valid until the
 // next call. isRead is false at the end or after an error.
 func (r *ResultReader) ReadResult() (result Result, legs []LegStatus, isRead bool) {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return result, nil, false
 	}
-	flags := r.readByte()
+	flags := r.ReadUint8()
 	result.LegCount, result.Duplicate = flags&legCountMask, flags&flagDuplicate != 0
 	if flags&flagHasDetails != 0 {
-		result.ErrorCode, result.Refusal = pb.ErrorCode(r.readByte()), pb.RefusalReason(r.readByte())
+		result.ErrorCode, result.Refusal = pb.ErrorCode(r.ReadUint8()), pb.RefusalReason(r.ReadUint8())
 	}
 	legs = r.legs[:result.LegCount]
 	for index := range legs {
 		r.readLegStatus(&legs[index])
 	}
-	return result, legs, r.err == nil
+	return result, legs, !r.IsMalformed()
 }
 
 // Notice is a leg's transition that no command of a shard was answered with.
@@ -161,10 +162,10 @@ func NewNoticeReader(record []byte) NoticeReader {
 
 // ReadNotice overwrites notice with the next one. It returns false at the end or after an error.
 func (r *NoticeReader) ReadNotice(notice *Notice) bool {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return false
 	}
 	r.readHash(&notice.Hashlock)
 	r.readLegStatus(&notice.Status)
-	return r.err == nil
+	return !r.IsMalformed()
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/cervane/cervane/internal/base/flat"
+)
 
 // Reveal is a secret that one ledger relays to another.
 type Reveal struct {
@@ -25,7 +29,7 @@ func EncodeReveals(reveals ...Reveal) []byte {
 	for index := range reveals {
 		source := &reveals[index]
 		encoded = binary.LittleEndian.AppendUint32(append(encoded, source.Secret[:]...), source.HashlockPrefix)
-		encoded = appendInt(encoded, (source.TimeMS-previousMS)<<1|int64(selectFlag(source.IsLockReport, 1)))
+		encoded = appendInt(encoded, (source.TimeMS-previousMS)<<1|int64(flat.SelectFlag(source.IsLockReport, 1)))
 		previousMS = source.TimeMS
 	}
 	return encoded
@@ -33,14 +37,14 @@ func EncodeReveals(reveals ...Reveal) []byte {
 
 // DecodeReveals appends to reveals what EncodeReveals has encoded.
 func DecodeReveals(reveals []Reveal, encoded []byte) ([]Reveal, error) {
-	d := decoder{data: encoded}
-	for decoded := (Reveal{}); d.hasItem(); reveals = append(reveals, decoded) {
+	d := newFieldDecoder(encoded)
+	for decoded := (Reveal{}); d.HasMore(); reveals = append(reveals, decoded) {
 		d.readHash(&decoded.Secret)
-		if prefix := d.readFixed(4); prefix != nil {
+		if prefix := d.ReadFixed(4); prefix != nil {
 			decoded.HashlockPrefix = binary.LittleEndian.Uint32(prefix)
 		}
-		packed := d.readInt()
+		packed := d.ReadInt()
 		decoded.TimeMS, decoded.IsLockReport = decoded.TimeMS+packed>>1, packed&1 != 0
 	}
-	return reveals, d.err
+	return reveals, d.GetError()
 }

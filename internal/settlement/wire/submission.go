@@ -3,6 +3,7 @@ package wire
 import (
 	"strings"
 
+	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -85,7 +86,7 @@ func EncodeSubmissions(messages ...*pb.CycleSubmission) (batch []byte) {
 // AppendFields appends the submission's encoding, without the header of a batch.
 func (s *Submission) AppendFields(buffer []byte) []byte {
 	buffer = appendInt(appendInt(appendBytes(buffer, s.ID), s.Amount), s.DeadlineMS)
-	buffer = append(buffer, selectFlag(s.NoWait, 1), s.HopCount)
+	buffer = append(buffer, flat.SelectFlag(s.NoWait, 1), s.HopCount)
 	for index := range s.HopCount {
 		leg := &s.Legs[index]
 		buffer = appendBytes(appendBytes(append(buffer, leg.Ledger), leg.Payer), leg.Allocations)
@@ -95,17 +96,17 @@ func (s *Submission) AppendFields(buffer []byte) []byte {
 
 // DecodeFields overwrites s with what AppendFields has encoded.
 func (s *Submission) DecodeFields(encoded []byte) error {
-	d := decoder{data: encoded}
+	d := newFieldDecoder(encoded)
 	d.readSubmission(s)
-	return d.err
+	return d.GetError()
 }
 
 func (d *decoder) readSubmission(s *Submission) {
-	s.ID, s.Amount, s.DeadlineMS = d.readString(), d.readInt(), d.readInt()
-	s.NoWait, s.HopCount = d.readByte() != 0, d.readCount("hop_count", swap.MaxHops)
+	s.ID, s.Amount, s.DeadlineMS = d.ReadString(), d.ReadInt(), d.ReadInt()
+	s.NoWait, s.HopCount = d.ReadUint8() != 0, d.readCount("hop_count", swap.MaxHops)
 	for index := range s.HopCount {
 		leg := &s.Legs[index]
-		leg.Ledger, leg.Payer, leg.Allocations = d.readByte(), d.readString(), d.readBytes()
+		leg.Ledger, leg.Payer, leg.Allocations = d.ReadUint8(), d.ReadString(), d.ReadBytes()
 	}
 }
 
@@ -119,15 +120,15 @@ func NewSubmissionReader(batch []byte) SubmissionReader {
 
 // ReadSubmission overwrites submission with the next one. It returns false at the end or after an error.
 func (r *SubmissionReader) ReadSubmission(submission *Submission) bool {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return false
 	}
 	r.readSubmission(submission)
-	return r.err == nil
+	return !r.IsMalformed()
 }
 
 // GetSubmissionID returns the ID in what AppendFields has encoded.
 func GetSubmissionID(encoded []byte) string {
-	d := decoder{data: encoded}
-	return d.readString()
+	d := newFieldDecoder(encoded)
+	return d.ReadString()
 }

@@ -86,27 +86,27 @@ type WriteReader struct {
 // NewWriteReader returns a reader at the first write of batch.
 func NewWriteReader(batch []byte) WriteReader {
 	r := WriteReader{decoder: newDecoder(batch, formatWrites)}
-	r.Actor = Actor{Subject: r.readString(), TokenID: r.readString()}
+	r.Actor = Actor{Subject: r.ReadString(), TokenID: r.ReadString()}
 	return r
 }
 
 // ReadWrite overwrites write with the next one. It returns false at the end or after an error.
 func (r *WriteReader) ReadWrite(write *Write) bool {
-	if !r.hasItem() {
+	if !r.HasMore() {
 		return false
 	}
 	*write = Write{}
-	switch kind, post := r.readByte(), &write.Post; kind {
+	switch kind, post := r.ReadUint8(), &write.Post; kind {
 	case writePost, writePostWithAttributes:
-		post.Debtor, post.ID, post.Creditor = r.readString(), r.readString(), r.readString()
-		post.Amount, post.Attempt = r.readInt(), uint32(r.readUint())
+		post.Debtor, post.ID, post.Creditor = r.ReadString(), r.ReadString(), r.ReadString()
+		post.Amount, post.Attempt = r.ReadInt(), uint32(r.ReadUint())
 		if kind == writePostWithAttributes {
 			post.Attributes = r.readAttributes()
 		}
 	case writeCommand:
-		write.Command = r.readBytes()
+		write.Command = r.ReadBytes()
 	default:
 		r.setError(fmt.Errorf("write has kind=%d, expected %d to %d", kind, writePost, writePostWithAttributes))
 	}
-	return r.err == nil
+	return !r.IsMalformed()
 }
