@@ -157,6 +157,12 @@ groups:
         annotations:
           summary: "The wall clock of {{ $labels.node }} is {{ $value }} s from its group's."
           runbook: runbook.md#clockwrong
+      - alert: DayNotClosed
+        expr: time() - (max(cervane_gateway_closed_date_seconds) > 0) > 6 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The latest closed business date began {{ $value | humanizeDuration }} ago."
+          runbook: runbook.md#daynotclosed
       - alert: CertificateExpiring
         expr: cervane_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

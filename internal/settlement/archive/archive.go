@@ -31,7 +31,8 @@ const (
 // The constructors fail only for invalid options.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(2*blockBytes))
+		encoder, _ := zstd.NewWriter(nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(2*blockBytes))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {

@@ -1,0 +1,57 @@
+# Close of day
+
+## Problem
+
+A statement cut at a time could show a cycle's receipt without its payment: the legs are claimed up to a second apart, or minutes
+after a failure, on clocks that differ by up to 4 s. Statements also expired with the history, after 7 days, so no month added up.
+
+## Which day a cycle is in
+
+| Option | Verdict |
+|---|---|
+| Pause the ledgers, drain, and cut, as a backup does | Exact, but settlement stops, and one cycle in doubt stops it for as long as a ledger is down. |
+| Find a consistent cut in the journals afterwards | No change to the protocol, but a member cannot tell from an event which day it is in. |
+| The shard writes the date into the terms | Chosen. It costs two bytes in each command, and every ledger already agrees on the terms. |
+
+The next business date is unknown at a close, because of weekends and holidays. So the terms hold the day after the latest close,
+and the cycle belongs to the first close on or after it.
+
+The first design waited until no shard had a cycle of the day. That trusts every shard to know the date, which an added or a restored
+one does not, and a lost shard would block every close. The fence makes the rule local: a ledger refuses new legs of the day, and
+seals it when none is open. The wait for the shards remains only so that the fence refuses nothing, and ends after 60 s.
+
+The price is that a cycle of the old day can be funded by money of the new one, which makes a balance by date negative. Refusing such
+legs needs a second balance in the account's one cache line. Telling the shards before the ledgers makes it rare instead.
+
+## Where the archive is
+
+| Option | Verdict |
+|---|---|
+| Files on each gateway | The default cluster has one gateway, so one disk; copying, backup and restore would all be new code. |
+| Only an operator's export | Members could not fetch a month from the API. |
+| History keys that never expire | A table with one such key is never deleted, and the last level is never merged, so expired keys would stay. |
+| A third record stream that never expires | Chosen. Replication, repair, backup, restore and the simulation's disk faults cover it with ten changed lines. |
+
+A gateway builds the statements, because a ledger's leader has no spare core and an entry must not take seconds. Two gateways may
+build different bytes; the first seal wins, and a lease keeps the waste rare. Closing balances come from the live accounts less the later
+days' payments, and not from the previous statement, so that continuity is a real check.
+
+## Numbers
+
+Three million obligations and 40,000 members, on a 32-core machine with a load average of 80 to 130 from other work:
+
+| Zstandard level | Close | Gateway CPU | Archive |
+|---|---|---|---|
+| Default | 41 s; 59 s | not measured; 55 s | 241 MB; 255 MB with operators' names |
+| Fastest | 44 s | 45 s | 252 MB |
+
+The fastest level stays. Two ledgers are built at a time, which bounds the gateway's memory and leaves its other cores to the clients.
+
+## What the tests found
+
+- A restore repeated all lost writes in one log entry. A cut-off is the end of an entry, so two days' payments fell into the first.
+  A repeated cut-off now ends its batch, and the gateways do not spread it to a ledger that may still repeat its own.
+- The Python client could not know where a day's events start and end, because a cycle's claims lie on both sides of the cut-off.
+  `ListDays` now gives both cursors.
+- A statement's page token held the first closed day instead of the requested date, so a period that began on a holiday failed on page two.
+- The simulation found nothing: 30 seeds had 1,306 cycles in statements, and 622 legs that were claimed after their day's cut-off.
