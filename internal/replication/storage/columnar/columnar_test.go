@@ -80,12 +80,12 @@ func TestJournalBatchesAreRestored(t *testing.T) {
 		traffic                      columnartest.Traffic
 		recordCount, recordsPerBlock int
 	}{
-		"claims in the same block":   {columnartest.Traffic{IntervalMS: 40, SwapCount: 20, MaxDelay: 4}, 60, 30},
-		"claims in later blocks":     {columnartest.Traffic{IntervalMS: 40, SwapCount: 60, MaxDelay: 10}, 30, 1},
-		"claims after maxWaitMS":     {columnartest.Traffic{IntervalMS: 200, SwapCount: 20, MaxDelay: 8}, 30, 1},
-		"claims beyond maxDistance":  {columnartest.Traffic{IntervalMS: 1, SwapCount: 1, MaxDelay: 1}, 600, 1},
-		"columns of several chunks":  {columnartest.Traffic{IntervalMS: 40, SwapCount: 8000, MaxDelay: 2}, 3, 3},
-		"unclaimed locks hold block": {columnartest.Traffic{IntervalMS: 1, SwapCount: 50, MaxDelay: 1}, 300, 1},
+		"claims in the same block":  {columnartest.Traffic{IntervalMS: 40, SwapCount: 20, MaxDelay: 4}, 60, 30},
+		"claims in later blocks":    {columnartest.Traffic{IntervalMS: 40, SwapCount: 60, MaxDelay: 10}, 30, 1},
+		"claims after maxWaitMS":    {columnartest.Traffic{IntervalMS: 200, SwapCount: 20, MaxDelay: 8}, 30, 1},
+		"block numbers wrap around": {columnartest.Traffic{IntervalMS: 1, SwapCount: 1, MaxDelay: 1}, 600, 1},
+		"columns of several chunks": {columnartest.Traffic{IntervalMS: 40, SwapCount: 8000, MaxDelay: 2}, 3, 3},
+		"maxDistance blocks wait":   {columnartest.Traffic{IntervalMS: 1, SwapCount: 50, MaxDelay: 1}, 300, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			records := buildRecords(testCase.traffic, uint64(testCase.recordCount))

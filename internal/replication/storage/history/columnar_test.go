@@ -105,7 +105,8 @@ func TestExpiredSegmentIsKeptForWaitingBlocks(t *testing.T) {
 
 func TestCorruptLocksFailTheBlockOfTheirClaims(t *testing.T) {
 	fileSystem := vfs.NewMem()
-	history := createHistory(t, fileSystem, "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 1 << 30, Synchronous: true})
+	options := Options{MemtableBytes: 1 << 20, SegmentBytes: 1 << 30, Synchronous: true}
+	history := createHistory(t, fileSystem, "/files", options)
 	history.AllowColumnarSegments(true)
 	for cursor := uint64(1); cursor <= 20; cursor++ {
 		appendBatch(t, history, cursor, 0)
@@ -115,7 +116,8 @@ func TestCorruptLocksFailTheBlockOfTheirClaims(t *testing.T) {
 	contents, err := fileSystem.UnsafeGetFileDataBuffer(stored.file.GetPath())
 	requireNoError(t, err)
 	contents[stored.offsets[0]+100] ^= 1
-	if _, err := history.GetReader().GetRecord(machine.StreamEvents, stored.lastCursors[1]); !errors.Is(err, disk.ErrCorrupt) {
+	_, err = history.GetReader().GetRecord(machine.StreamEvents, stored.lastCursors[1])
+	if !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("GetRecord returned %v, expected ErrCorrupt", err)
 	}
 }

@@ -64,7 +64,8 @@ type stream struct {
 // findSegment returns the first segment with a record after cursor, which must
 // be less than tailBaseCursor and at least deletedCursor.
 func (s *stream) findSegment(cursor uint64) segment {
-	return s.segments[sort.Search(len(s.segments), func(index int) bool { return s.segments[index].getLastCursor() > cursor })]
+	hasLaterRecord := func(index int) bool { return s.segments[index].getLastCursor() > cursor }
+	return s.segments[sort.Search(len(s.segments), hasLaterRecord)]
 }
 
 // streamWriter is the applying goroutine's state for one stream.

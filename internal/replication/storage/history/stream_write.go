@@ -58,9 +58,10 @@ func (h *History) startRecordBlock(writer *streamWriter, isFlush bool) {
 			writer.activeFile = nil
 		}
 	}
+	buffers := blockBuffers{records: writer.queued, payload: writer.spare.payload, frames: writer.spare.frames[:0]}
 	write := &blockWrite{
-		blockBuffers: blockBuffers{records: writer.queued, payload: writer.spare.payload, frames: writer.spare.frames[:0]},
-		encoder:      writer.encoder, isFlush: isFlush, file: writer.activeFile, isNewSegment: writer.activeFile == nil,
+		blockBuffers: buffers, encoder: writer.encoder, isFlush: isFlush,
+		file: writer.activeFile, isNewSegment: writer.activeFile == nil,
 	}
 	writer.pending, writer.queued, writer.queuedBytes, writer.spare = write, writer.spare.records[:0], 0, blockBuffers{}
 	write.worker = h.runFlush(nil, func() error {
@@ -94,8 +95,14 @@ func (w *blockWrite) encodeBlock(records []record) {
 		w.payload = appendRecordItem(w.payload, next)
 	}
 	last := records[len(records)-1]
-	w.blocks = append(w.blocks, writtenBlock{offset: int64(len(w.frames)), lastCursor: last.Cursor, lastTimeMS: last.TimeMS})
+	w.indexBlock(last.Cursor, last.TimeMS)
 	w.frames = disk.AppendBlock(w.frames, w.payload)
+}
+
+// indexBlock precedes the append of a block to frames.
+func (w *blockWrite) indexBlock(lastCursor uint64, lastTimeMS int64) {
+	block := writtenBlock{offset: int64(len(w.frames)), lastCursor: lastCursor, lastTimeMS: lastTimeMS}
+	w.blocks = append(w.blocks, block)
 }
 
 func (w *blockWrite) takeColumnarBlocks(isForced bool) {
@@ -104,8 +111,7 @@ func (w *blockWrite) takeColumnarBlocks(isForced bool) {
 		if !isTaken {
 			return
 		}
-		w.blocks = append(w.blocks,
-			writtenBlock{offset: int64(len(w.frames)), lastCursor: block.LastCursor, lastTimeMS: block.LastTimeMS})
+		w.indexBlock(block.LastCursor, block.LastTimeMS)
 		w.payload, w.frames = block.Data, disk.AppendFrame(w.frames, block.Data)
 	}
 }
@@ -159,7 +165,8 @@ func (h *History) finishRecordBlock(writer *streamWriter, target *stream) {
 	active := &target.segments[len(target.segments)-1]
 	active.size = write.file.GetSize()
 	for _, block := range write.blocks {
-		active.lastCursors, active.offsets = append(active.lastCursors, block.lastCursor), append(active.offsets, block.offset)
+		active.lastCursors = append(active.lastCursors, block.lastCursor)
+		active.offsets = append(active.offsets, block.offset)
 		writer.writtenCursor, active.newestTimeMS = block.lastCursor, block.lastTimeMS
 	}
 }
