@@ -86,7 +86,7 @@ secret are 64. At 0.96 legs for an obligation, as the earlier finder had, the to
 
 S2 gives 0.70 on the busiest ledger in `tiered`, where the legs of a cycle often share a ledger. What remains is the
 repetition between a lock and its claim, half a second apart: the hashlock follows from the secret, and the terms are
-stored twice. Removing it takes a second pass over sealed segments, for about 30% of the records' size.
+stored twice. [columnar-history.md](columnar-history.md) removes it.
 
 ## Writeback
 
