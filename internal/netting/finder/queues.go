@@ -144,7 +144,7 @@ func (f *Finder) queueSearch(added search, amount int64) {
 	queue.Push(queuedSearch{added, amount}, amount)
 }
 
-// deferSearch schedules a search without a scan limit.
+// deferSearch schedules a search that has reached its first limit.
 func (f *Finder) deferSearch(deferred queuedSearch) {
 	if f.sweeps.isEnabled {
 		f.sweeps.addChange(deferred.search)

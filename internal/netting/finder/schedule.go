@@ -11,6 +11,9 @@ import (
 const (
 	// firstScanLimit keeps a search around hubs from delaying the other debts.
 	firstScanLimit = 8_000
+	// A deferred search may scan about the whole graph, and at least minDeferredScanLimit arcs. With scarce funds it
+	// could enumerate paths for seconds, so one that needs more goes to a sweep, which remembers where paths fail.
+	minDeferredScanLimit = 1_000_000
 	// stepScanCount is the work of one worker in one call of Plan.
 	stepScanCount = 1_500_000
 	// minTaskScanCount is the cost of a search apart from its scans.
@@ -217,6 +220,9 @@ func (f *Finder) finishTasks(tasks []task) {
 			f.queueSearch(done.search, done.amount)
 		case done.outcome == graph.OutcomeFound || done.outcome == graph.OutcomeLimited && !done.isDeferred:
 			f.deferSearch(done.queuedSearch)
+		case done.outcome == graph.OutcomeLimited:
+			f.sweeps.addChange(done.search)
+			f.sweeps.isRequired = true
 		case f.loadedLedgers != f.usableLedgers && f.addMark(done.search, markIncomplete):
 			schedule.incomplete = append(schedule.incomplete, done.queuedSearch)
 		}

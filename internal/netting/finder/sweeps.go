@@ -15,7 +15,7 @@ const (
 	// sweepScanLimit replaces firstScanLimit while sweeps run.
 	sweepScanLimit = 200
 	// sampleCount searches of each sweep also run alone, which tells what they would all cost without it.
-	sampleCount = 4
+	sampleCount, minSampledCount = 4, 64
 	// A sweep is expected to cost firstCostRatio times its preparation, until one has run.
 	firstCostRatio = 2
 	// A sweep gets one worker for every sweepStepCount times the work that pays for waking one, which is about 30 ms.
@@ -32,10 +32,12 @@ type sweepState struct {
 	// isEnabled sends those searches to changes instead of schedule.deferred.
 	isEnabled bool
 	changes   []sweep.Change
+	// isRequired is true if one of changes is too long to search alone.
+	isRequired bool
 	// nextAtMS is the start of the next interval, and deferredCount the number of searches deferred in this one.
 	nextAtMS      int64
 	deferredCount int
-	// meanHubScanCount is a moving average of what one of them scans at hubs, which a sweep saves.
+	// meanHubScanCount is a moving average of what one of them scans at hubs or enumerates, which a sweep saves.
 	meanHubScanCount int
 
 	// isRunning is true from the snapshot on. items is then empty until current is prepared.
@@ -88,7 +90,7 @@ func (f *Finder) chooseSweep() *Job {
 		sweepScanCount /= 2
 	}
 	state.isEnabled = searchCount*state.meanHubScanCount > sweepScanCount || state.isForced
-	if !state.isEnabled || searchCount == 0 {
+	if !state.isEnabled && !state.isRequired || searchCount == 0 {
 		state.costRatio += (firstCostRatio - state.costRatio) / costDecayCount
 		f.deferChanges(len(state.changes))
 		state.changes = state.changes[:0]
@@ -99,10 +101,10 @@ func (f *Finder) chooseSweep() *Job {
 			state.addChange(taken.search)
 		}
 	}
-	if !state.isForced {
+	if searchCount >= minSampledCount && !state.isForced {
 		f.deferChanges(sampleCount)
 	}
-	state.changes, state.current.Changes = state.current.Changes[:0], state.changes
+	state.changes, state.current.Changes, state.isRequired = state.current.Changes[:0], state.changes, false
 	f.graph.TakeSnapshot(&state.current.Snapshot, f.usableLedgers)
 	state.isRunning, state.preparationScanCount, state.scanCount = true, preparationScanCount, preparationScanCount
 	f.noteIncompleteSweep()

@@ -153,7 +153,7 @@ func (w *worker) findRoute(current *runningTask) bool {
 		// Around hubs, a sweep finds an account's longer cycles for less.
 		query.IsMutualOnly = f.sweeps.isEnabled && !current.isDeferred && current.Creditor == compact.None
 		if w.searcher.ScanCount = 0; current.isDeferred {
-			query.ScanLimit = graph.MaxScanLimit
+			query.ScanLimit = max(minDeferredScanLimit, f.graph.GetPairCount())
 		}
 		outcome := w.searcher.FindCycle(query)
 		current.hubScanCount += w.searcher.TakeHubScanCount()

@@ -23,6 +23,7 @@ type enumeration struct {
 
 // enumeratePaths tries each direction for up to scanCount scans.
 func (s *Searcher) enumeratePaths(scanCount int) (outcome graph.Outcome) {
+	startCount := s.ScanCount
 	for direction := range Backward + 1 {
 		s.Path = Path{}
 		e := enumeration{Searcher: s, direction: direction, scanLimit: min(s.ScanCount+scanCount, s.scanLimit)}
@@ -34,6 +35,7 @@ func (s *Searcher) enumeratePaths(scanCount int) (outcome graph.Outcome) {
 		}
 		break
 	}
+	s.trees[Forward].hubScanCount += s.ScanCount - startCount
 	return outcome
 }
 

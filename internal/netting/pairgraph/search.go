@@ -86,7 +86,7 @@ func NewSearcher(g *Graph) *Searcher {
 	return &Searcher{graph: g}
 }
 
-// TakeHubScanCount returns the part of ScanCount that has gone to the arcs of hubs since the previous call.
+// TakeHubScanCount returns the part of ScanCount that has gone to hubs and enumerations since the previous call.
 func (s *Searcher) TakeHubScanCount() int {
 	count := s.trees[Forward].hubScanCount + s.trees[Backward].hubScanCount
 	s.trees[Forward].hubScanCount, s.trees[Backward].hubScanCount = 0, 0
