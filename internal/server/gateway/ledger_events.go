@@ -20,17 +20,53 @@ func (g *Gateway) StreamLedgerEvents(
 	if err != nil {
 		return err
 	}
-	var renderer journal.Renderer
-	var rendered []byte
-	send := func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) (err error) {
-		if err := ledger.names.PrepareRenderer(ctx, &renderer, record); err != nil {
-			return ledger.convertError(err)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches := make(chan renderedBatch, 1)
+	// renderError is valid once batches is closed.
+	var renderError error
+	go func() {
+		defer close(batches)
+		renderError = ledger.renderBatches(ctx, request, batches)
+	}()
+	for batch := range batches {
+		message := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.cursor, TimeMs: batch.timeMS}
+		if err := sendRecord(stream, message, &message.Cursor, &message.Events, batch.position, batch.fields); err != nil {
+			return err
 		}
-		if rendered, err = renderer.AppendBatch(rendered[:0], cursor, record); err != nil {
-			return pb.NewError(codeInternal, "render the batch at cursor=%d of %s: %v", cursor, ledger.name, err)
-		}
-		batch := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: cursor, TimeMs: timeMS}
-		return sendRecord(stream, batch, &batch.Cursor, &batch.Events, position, rendered)
 	}
-	return ledger.forwardRecords(ctx, request, send)
+	return renderError
+}
+
+// renderedBatch holds the encoded fields of a LedgerEventBatch.
+type renderedBatch struct {
+	position pb.StreamPosition
+	cursor   uint64
+	timeMS   int64
+	fields   []byte
+}
+
+// renderBatches runs beside the goroutine that compresses and sends, which has as much work. That must be
+// done with a batch when it takes the next one.
+func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batches chan<- renderedBatch) error {
+	var renderer journal.Renderer
+	// One buffer is being sent and one rendered, besides those in the channel.
+	buffers, batchCount := make([][]byte, cap(batches)+2), 0
+	render := func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) (err error) {
+		if err := l.names.PrepareRenderer(ctx, &renderer, record); err != nil {
+			return l.convertError(err)
+		}
+		buffer := &buffers[batchCount%len(buffers)]
+		if *buffer, err = renderer.AppendBatch((*buffer)[:0], cursor, record); err != nil {
+			return pb.NewError(codeInternal, "render the batch at cursor=%d of %s: %v", cursor, l.name, err)
+		}
+		batchCount++
+		select {
+		case batches <- renderedBatch{position: position, cursor: cursor, timeMS: timeMS, fields: *buffer}:
+			return nil
+		case <-ctx.Done():
+			return l.convertError(ctx.Err())
+		}
+	}
+	return l.forwardRecords(ctx, start, render)
 }

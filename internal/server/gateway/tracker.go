@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,6 +17,7 @@ type outcomeTracker struct {
 	*outcome.Tracker
 	gateway *Gateway
 	shard   *shardGroup
+	demand  *outcomeDemand
 }
 
 func (g *Gateway) newResolver(ledgers []*ledgerGroup) *outcome.Resolver {
@@ -25,30 +25,23 @@ func (g *Gateway) newResolver(ledgers []*ledgerGroup) *outcome.Resolver {
 }
 
 func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
-	return &outcomeTracker{gateway: g, shard: shard, Tracker: g.newResolver(g.ledgers).NewTracker(outcome.TrackerConfig{
-		Shard:        int(shard.number),
-		GetSettings:  func() outcome.Settings { return g.config.GetSettings().BuildOutcomeSettings() },
-		GetTracker:   func(shard int) *outcome.Tracker { return g.trackers[shard-1].Tracker },
-		OnRegistered: func(waiterCount int) { g.metrics.awaitedSubmissions.Add(float64(waiterCount)) },
+	demand := newOutcomeDemand()
+	tracker := g.newResolver(g.ledgers).NewTracker(outcome.TrackerConfig{
+		Shard:       int(shard.number),
+		GetSettings: func() outcome.Settings { return g.config.GetSettings().BuildOutcomeSettings() },
+		GetTracker:  func(shard int) *outcome.Tracker { return g.trackers[shard-1].Tracker },
+		OnRegistered: func(waiterCount int) {
+			demand.addWaiters(waiterCount)
+			g.metrics.awaitedSubmissions.Add(float64(waiterCount))
+		},
 		OnAnswered: func(duration time.Duration) {
+			demand.addWaiters(-1)
 			g.metrics.awaitedSubmissions.Dec()
 			g.metrics.outcomeDurations.Observe(duration.Seconds())
 		},
 		OnDerived: g.metrics.derivedOutcomes.Inc,
-	})}
-}
-
-// followOutcomes reads the shard's finished cycles until ctx ends.
-func (t *outcomeTracker) followOutcomes(ctx context.Context) {
-	handleRecord := func(_ uint64, timeMS int64, record []byte) error { return t.HandleRecord(timeMS, record) }
-	for {
-		t.RestartStream()
-		err := t.shard.client.Subscribe(ctx, machine.StreamEvents, replica.CursorTip, handleRecord)
-		if !wait.SleepUnlessDone(ctx, outcome.CheckInterval) {
-			return
-		}
-		t.gateway.config.Logger.Warn("the outcome stream restarts", "shard", t.shard.number, "error", err)
-	}
+	})
+	return &outcomeTracker{Tracker: tracker, gateway: g, shard: shard, demand: demand}
 }
 
 func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
