@@ -30,6 +30,8 @@ type modelLedger struct {
 	// balances is indexed by participant, which is also the account number.
 	balances []int64
 	encoder  journal.Encoder
+	// hasIssuer is true once the issuer has the account after the last participant's.
+	hasIssuer bool
 }
 
 func getPairKey(debtor, creditor int32) uint64 {

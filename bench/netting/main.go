@@ -21,7 +21,7 @@ type options struct {
 	file, profileFile                string
 	parameters                       workload.Parameters
 	settings                         config.Settings
-	workerCount                      int
+	workerCount, quoteCount          int
 	isBacklog, hasBaseline, hasBound bool
 }
 
@@ -63,6 +63,7 @@ func parseFlags(shape workload.Shape) *options {
 	flags.BoolVar(&s.SetOff, "set-off", s.SetOff, "set_off")
 	flags.IntVar(&s.MaxInFlightCycles, "max-in-flight", s.MaxInFlightCycles, "max_in_flight_cycles")
 	flags.IntVar(&parsed.workerCount, "workers", 1, "goroutines that search")
+	flags.IntVar(&parsed.quoteCount, "advice", 0, "afterwards, follow the funding advice of this many random firms")
 	flags.StringVar(&parsed.profileFile, "cpu-profile", "", "write a CPU profile of the run to `file`")
 	_ = flags.Parse(os.Args[1:]) // An error exits.
 	return parsed
@@ -83,10 +84,11 @@ func run(parsed *options) error {
 	if err != nil {
 		return err
 	}
-	result, err := measureFinder(finderConfig, loaded)
+	finished, err := measureFinder(finderConfig, loaded)
 	if stopProfile(); err != nil {
 		return err
 	}
+	result := &finished.result
 	fmt.Printf("postings=%d %s\n", len(loaded.postings), result)
 	result.printDetails()
 	if parsed.hasBound {
@@ -96,6 +98,9 @@ func run(parsed *options) error {
 	if parsed.hasBaseline {
 		baseline := netShortestCycles(buildProblem(loaded, finderConfig))
 		fmt.Printf("  of_baseline=%.2f%% baseline: %s\n", 100*result.value/baseline.value, baseline)
+	}
+	if parsed.quoteCount > 0 {
+		return finished.measureAdvice(loaded, parsed.quoteCount)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -57,6 +58,9 @@ type stream struct {
 	inputs   []*finder.Input
 	batch    []byte
 	result   measurement
+	// watchedAmount sums the settled cycles in which watchedPayer pays.
+	watchedPayer  int32
+	watchedAmount int64
 }
 
 func (s *stream) getDelayMS(ledger graph.Ledger) int64 {
@@ -83,7 +87,7 @@ func measureCPU(total *time.Duration, run func()) {
 	*total += getTime() - startTime
 }
 
-func measureFinder(config finder.Config, loaded *day) (*measurement, error) {
+func measureFinder(config finder.Config, loaded *day) (*stream, error) {
 	s := &stream{
 		config: config, finder: finder.New(config), ledgers: make([]modelLedger, len(config.Ledgers)),
 		due: map[int64]*tickEvents{},
@@ -101,18 +105,25 @@ func measureFinder(config finder.Config, loaded *day) (*measurement, error) {
 	if len(postings) > 0 {
 		s.endMS = int64(postings[len(postings)-1].atMS)
 	}
+	if err := s.runUntilIdle(postings); err != nil {
+		return nil, err
+	}
+	s.result.trafficMS, s.result.idleAfterMS = s.endMS, s.nowMS-s.endMS
+	return s, nil
+}
+
+func (s *stream) runUntilIdle(postings []posting) error {
 	for ; len(postings) > 0 || len(s.due) > 0 || !s.finder.GetStatus().Idle; s.nowMS += tickMS {
 		for ; len(postings) > 0 && int64(postings[0].atMS) <= s.nowMS; postings = postings[1:] {
 			events := s.getEvents(int64(postings[0].atMS) + s.getDelayMS(postings[0].ledger))
 			events.postings = append(events.postings, postings[0])
 		}
 		if err := errors.Join(s.commitEvents(), s.deliverEvents()); err != nil {
-			return nil, err
+			return err
 		}
 		s.planCycles()
 	}
-	s.result.trafficMS, s.result.idleAfterMS = s.endMS, s.nowMS-s.endMS
-	return &s.result, nil
+	return nil
 }
 
 func (s *stream) commitEvents() error {
@@ -157,6 +168,9 @@ func (s *stream) scheduleClaims(cycle *settlement) {
 		atMS := s.nowMS + 2*messageDelayMS + revealDelayMS + s.getDelayMS(ledger)
 		events := s.getEvents(atMS)
 		events.legs, settledAtMS = append(events.legs, legStep{cycle, hopIndex, true}), max(settledAtMS, atMS)
+	}
+	if slices.Contains(cycle.GetPayers(), s.watchedPayer) {
+		s.watchedAmount += cycle.Amount
 	}
 	result := &s.result
 	result.cycleCount++

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/advice"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -144,29 +145,47 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 	result.Message = fmt.Sprintf("A fundable cycle of %d hops exists and waits for the finder.", result.HopCount)
 	for hopIndex := range int(route.HopCount) {
 		hop := route.getDebt(hopIndex)
-		result.Cycle = append(result.Cycle, &pb.ExplainedHop{
+		explained := &pb.ExplainedHop{
 			Ledger: getLedgerID(hop.ledger), Payer: f.getName(hop.Debtor), Payee: f.getName(hop.Creditor),
 			Remainder:      f.getDebtAmount(hop),
 			AvailableFunds: f.getAccount(hop.getPayer()).getFunds(f.getLimits(hop.getPayer()).escrowCap),
-		})
-		if result.Cause != pb.OpenCause_OPEN_CAUSE_SCHEDULED {
-			continue
 		}
+		result.Cycle = append(result.Cycle, explained)
 		found := f.findBlocker(hop)
 		if found == nil && f.getCashHops(route)&getHop(hopIndex) != 0 {
 			found = f.findCashBlocker(hop.getPayer())
 		}
-		if found != nil {
-			result.Cause, result.BlockingParticipant, result.BlockingLedger =
-				found.cause, found.participant, getLedgerID(hop.ledger)
+		if found == nil {
+			continue
+		}
+		if found.cause == pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS {
+			explained.Shortfall = f.getShortfall(route, hop)
+		}
+		if result.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
+			result.Cause, result.BlockingParticipant, result.BlockingLedger = found.cause, found.participant, explained.Ledger
+			result.Shortfall = explained.Shortfall
 			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 		}
 	}
 	// A planned cycle has taken the whole debt of such a hop, and perhaps the funds that seem to be missing.
 	if slices.ContainsFunc(result.Cycle, func(hop *pb.ExplainedHop) bool { return hop.Remainder == 0 }) {
-		result.BlockingParticipant, result.BlockingLedger = "", 0
+		result.BlockingParticipant, result.BlockingLedger, result.Shortfall = "", 0, 0
 		explainPlanned(result)
 	}
+}
+
+// getShortfall returns the deposit with which the payer of hop can carry the smallest debt of route.
+// The payer sees it, so a debt between third parties counts as rounded up.
+func (f *Finder) getShortfall(route *Route, hop debt) int64 {
+	amount := f.getDebtAmount(hop)
+	for hopIndex := range int(route.HopCount) {
+		if other := route.getDebt(hopIndex); other.Creditor == hop.Debtor {
+			amount = min(amount, f.getDebtAmount(other))
+		} else {
+			amount = min(amount, advice.RoundUp(f.getDebtAmount(other)))
+		}
+	}
+	return max(amount-f.getAccount(hop.getPayer()).getFunds(0), 0)
 }
 
 type blocker struct {

@@ -86,18 +86,27 @@ func (f *Finder) copyProblem(ledgers graph.LedgerSet) *graph.Problem {
 	}
 	for debtor := range int32(problem.ParticipantCount) {
 		start := len(problem.Edges)
-		for creditor, pairLedgers := range f.graph.ListArcs(debtor, pairgraph.Forward) {
-			for ledger := range (pairLedgers & ledgers &^ f.getBlocked(debtor) &^ f.getBlocked(creditor)).ListLedgers() {
-				problem.Edges = append(problem.Edges, graph.Edge{Debtor: debtor, Creditor: creditor, Ledger: ledger})
-				f.debts.Prefetch(&f.prefetcher, debt{pairgraph.Pair{Debtor: debtor, Creditor: creditor}, ledger}.getKey())
-			}
-		}
-		f.prefetcher.Flush()
-		for index := start; index < len(problem.Edges); index++ {
-			edge := &problem.Edges[index]
-			edge.Capacity = f.getDebtAmount(debt{pairgraph.Pair{Debtor: debtor, Creditor: edge.Creditor}, edge.Ledger})
-			problem.Cash[int(debtor)*len(f.ledgers)+int(edge.Ledger)] = f.getCash(edge.GetPayerAccount())
+		problem.Edges = f.appendDebts(problem.Edges, debtor, ledgers)
+		for _, edge := range problem.Edges[start:] {
+			problem.Cash[problem.GetAccountIndex(edge.GetPayerAccount())] = f.getCash(edge.GetPayerAccount())
 		}
 	}
 	return problem
+}
+
+// appendDebts appends the unblocked debts of debtor that the graph has on ledgers.
+func (f *Finder) appendDebts(edges []graph.Edge, debtor int32, ledgers graph.LedgerSet) []graph.Edge {
+	start := len(edges)
+	for creditor, pairLedgers := range f.graph.ListArcs(debtor, pairgraph.Forward) {
+		for ledger := range (pairLedgers & ledgers &^ f.getBlocked(debtor) &^ f.getBlocked(creditor)).ListLedgers() {
+			edges = append(edges, graph.Edge{Debtor: debtor, Creditor: creditor, Ledger: ledger})
+			f.debts.Prefetch(&f.prefetcher, debt{pairgraph.Pair{Debtor: debtor, Creditor: creditor}, ledger}.getKey())
+		}
+	}
+	f.prefetcher.Flush()
+	for index := start; index < len(edges); index++ {
+		edge := &edges[index]
+		edge.Capacity = f.getDebtAmount(debt{pairgraph.Pair{Debtor: debtor, Creditor: edge.Creditor}, edge.Ledger})
+	}
+	return edges
 }

@@ -58,6 +58,7 @@ func newRootCommand(extension Extension) *cobra.Command {
 		newObligationCommand(),
 		newParticipantCommand(),
 		newPositionCommand(),
+		newAdviceCommand(),
 		newStatementCommand(),
 		newNetCommand(),
 		newNodeCommand(extension.NodeFaults),

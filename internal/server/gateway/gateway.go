@@ -66,8 +66,8 @@ type Gateway struct {
 	archive    *dayArchive
 	// closeRequests has capacity 1, and says that a close has begun.
 	closeRequests chan struct{}
-	// finderLimits admits the calls to any finder.
-	finderLimits readLimits
+	// finderLimits admits the explanations of any finder, and adviceLimits its funding advice, which takes longer.
+	finderLimits, adviceLimits readLimits
 
 	// knownLedgers holds ledgers, followed by those that listLedgers has found since.
 	knownLedgerMutex sync.Mutex
@@ -86,6 +86,7 @@ func New(config Config) (*Gateway, error) {
 		metrics: newMetrics(config.Registerer),
 
 		finderLimits: newReadLimits(),
+		adviceLimits: newReadLimits(),
 	}
 	for index, client := range config.Ledgers {
 		ledger := g.newLedgerGroup(index, client)

@@ -32,7 +32,7 @@ var participantMethods = map[string]bool{
 	"GetAccount": true, "ListAccounts": true, "WatchAccount": true, "GetStatement": true,
 	"ListOpenLegs": true, "LockLeg": true, "ClaimLeg": true, "StreamParticipantEvents": true,
 	"GetIdentity": true, "GetNetwork": true, "ConfigureParticipant": true, "RenewToken": true, "ListTokens": true,
-	"ListDays": true, "GetDayStatement": true, "ListOperatorActions": true,
+	"ListDays": true, "GetDayStatement": true, "ListOperatorActions": true, "GetFundingAdvice": true,
 }
 
 // isReadOnly reports whether an auditor's token may call method.
@@ -66,7 +66,7 @@ func classifyMethod(method string) callClass {
 		return classBatch
 	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens", "ListPayments", "ListPositions":
 		return classSearch
-	case "ListDays", "GetDayStatement", "ListOperatorActions":
+	case "ListDays", "GetDayStatement", "ListOperatorActions", "GetFundingAdvice":
 		return classSearch
 	case "LockLeg", "ClaimLeg":
 		return classUrgent

@@ -3,11 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -100,7 +97,7 @@ func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligati
 	if response.Explanation = explainIneligibility(obligation); response.Explanation != nil {
 		return response, nil
 	}
-	explanation, err := g.askFinders(ctx, &pb.FinderExplainRequest{
+	explanation, err := g.requestExplanation(ctx, &pb.FinderExplainRequest{
 		Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id, Creditor: obligation.Creditor,
 		Remainder: obligation.Amount - obligation.Pending - obligation.Settled,
 	})
@@ -108,32 +105,6 @@ func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligati
 		return nil, err
 	}
 	response.Explanation = getCaller(ctx).redactExplanation(explanation)
+	g.describeShortfall(response.Explanation)
 	return response, nil
-}
-
-// askFinders asks the active finder first, since only it knows what is in flight or backed off.
-func (g *Gateway) askFinders(ctx context.Context, request *pb.FinderExplainRequest) (*pb.ObligationExplanation, *pb.Error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	release, err := g.finderLimits.admitQuery(ctx, request)
-	if err != nil {
-		return nil, pb.NewError(codeUnavailable, "the caller's earlier explanations did not finish within %s", queryTimeout)
-	}
-	defer release()
-	statuses := g.getFinderStatuses(ctx)
-	index := slices.IndexFunc(statuses, (*pb.FinderStatus).GetActive)
-	if index < 0 {
-		index = slices.IndexFunc(statuses, func(status *pb.FinderStatus) bool { return status != nil })
-	}
-	if index < 0 {
-		return nil, pb.NewError(codeUnavailable, "none of the %d finders answered", len(statuses))
-	}
-	explanation, err := g.config.Finders[index].ExplainObligation(ctx, request)
-	switch status.Code(err) {
-	case codes.OK:
-		return explanation, nil
-	case codes.NotFound:
-		return nil, pb.NewError(codeUnavailable, "the finder's view of ledger=%d has not yet reached id=%q", request.Ledger, request.Id)
-	}
-	return nil, pb.NewError(codeUnavailable, "finder-%d did not answer", index+1)
 }

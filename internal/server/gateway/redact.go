@@ -115,5 +115,16 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 	if predicate, found := blockerPredicates[explanation.Cause]; found {
 		redacted.Message = blocker + " " + predicate
 	}
+	isOwnShortfall := func(hop *pb.ExplainedHop) bool { return hop.Payer == c.claims.Subject && hop.Shortfall > 0 }
+	index := slices.IndexFunc(explanation.Cycle, isOwnShortfall)
+	if index >= 0 && explanation.Cause == pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS {
+		// The caller can act only on its own shortfall, so that precedes one at an earlier hop.
+		own := explanation.Cycle[index]
+		redacted.BlockingParticipant, redacted.BlockingLedger, redacted.Shortfall = own.Payer, own.Ledger, own.Shortfall
+		redacted.Message = "Your account lacks funds."
+		if slices.ContainsFunc(explanation.Cycle, func(hop *pb.ExplainedHop) bool { return hop != own && hop.Shortfall > 0 }) {
+			redacted.Message = "Another party lacks funds, and so does your account."
+		}
+	}
 	return redacted
 }

@@ -37,16 +37,25 @@ func (r *finderRole) GetStatus(ctx context.Context, _ *pb.GetFinderStatusRequest
 	return result, nil
 }
 
-// ExplainObligation implements pb.FinderServiceServer.
-func (r *finderRole) ExplainObligation(
-	ctx context.Context, request *pb.FinderExplainRequest,
-) (*pb.ObligationExplanation, error) {
+// getStartedView returns the view for a query, if the caller may send one and the view can answer it.
+func (r *finderRole) getStartedView(ctx context.Context) (*finderView, error) {
 	if err := auth.RequireRole(ctx, config.RoleGateway, config.RoleAdmin); err != nil {
 		return nil, err
 	}
 	view := r.view.Load()
 	if !view.isStarted.Load() {
 		return nil, status.Error(codes.Unavailable, "the finder is loading the ledgers' open state")
+	}
+	return view, nil
+}
+
+// ExplainObligation implements pb.FinderServiceServer.
+func (r *finderRole) ExplainObligation(
+	ctx context.Context, request *pb.FinderExplainRequest,
+) (*pb.ObligationExplanation, error) {
+	view, err := r.getStartedView(ctx)
+	if err != nil {
+		return nil, err
 	}
 	release, err := r.explainSlots.AcquireSlot(ctx, fairshare.GetCaller(ctx))
 	if err != nil {

@@ -38,6 +38,7 @@ type finderView struct {
 	role        *finderRole
 	settings    *config.Settings
 	core        *finder.Finder
+	advisor     *advisor
 	inputs      chan func()
 	submissions chan []finder.Cycle
 	stopped     chan struct{}
@@ -63,6 +64,7 @@ type finderSource struct {
 func newFinderView(role *finderRole) *finderView {
 	settings := role.environment.GetSettings()
 	view := &finderView{
+		advisor:     newAdvisor(),
 		settings:    settings,
 		role:        role,
 		core:        finder.New(settings.BuildFinderConfig(newIncarnation())),

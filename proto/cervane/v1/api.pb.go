@@ -6086,7 +6086,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xb3#\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x8c$\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6113,7 +6113,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x0fListObligations\x12\".cervane.v1.ListObligationsRequest\x1a#.cervane.v1.ListObligationsResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\x0fWatchObligation\x12 .cervane.v1.GetObligationRequest\x1a\x16.cervane.v1.Obligation0\x01\x12V\n" +
 	"\fListPayments\x12\x1f.cervane.v1.ListPaymentsRequest\x1a .cervane.v1.ListPaymentsResponse\"\x03\x90\x02\x01\x12Y\n" +
-	"\rListPositions\x12 .cervane.v1.ListPositionsRequest\x1a!.cervane.v1.ListPositionsResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\rListPositions\x12 .cervane.v1.ListPositionsRequest\x1a!.cervane.v1.ListPositionsResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\x10GetFundingAdvice\x12#.cervane.v1.GetFundingAdviceRequest\x1a\x19.cervane.v1.FundingAdvice\"\x03\x90\x02\x01\x12a\n" +
 	"\x11ExplainObligation\x12 .cervane.v1.GetObligationRequest\x1a%.cervane.v1.ExplainObligationResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1d.cervane.v1.GetAccountRequest\x1a\x13.cervane.v1.Account\"\x03\x90\x02\x01\x12V\n" +
@@ -6279,10 +6280,12 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*LedgerStatus)(nil),                   // 106: cervane.v1.LedgerStatus
 	(*CoordinatorStatus)(nil),              // 107: cervane.v1.CoordinatorStatus
 	(*FinderStatus)(nil),                   // 108: cervane.v1.FinderStatus
-	(*ListOperatorActionsRequest)(nil),     // 109: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 110: cervane.v1.SetCloseScheduleRequest
-	(*ListOperatorActionsResponse)(nil),    // 111: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 112: cervane.v1.LedgerEventBatch
+	(*GetFundingAdviceRequest)(nil),        // 109: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 110: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 111: cervane.v1.SetCloseScheduleRequest
+	(*FundingAdvice)(nil),                  // 112: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 113: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 114: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6369,93 +6372,95 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	20,  // 81: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
 	23,  // 82: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
 	25,  // 83: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	20,  // 84: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
-	28,  // 85: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
-	29,  // 86: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
-	28,  // 87: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
-	31,  // 88: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	109, // 89: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
-	33,  // 90: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	110, // 91: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
-	35,  // 92: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
-	37,  // 93: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	39,  // 94: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	41,  // 95: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	44,  // 96: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	45,  // 97: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	47,  // 98: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	48,  // 99: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	49,  // 100: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	51,  // 101: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	53,  // 102: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	56,  // 103: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	62,  // 104: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	64,  // 105: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	67,  // 106: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	69,  // 107: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	72,  // 108: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	74,  // 109: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	76,  // 110: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	78,  // 111: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	79,  // 112: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	82,  // 113: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	84,  // 114: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 115: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 116: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 117: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 118: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 119: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 120: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 121: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 122: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 123: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 124: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 125: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 126: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	92,  // 127: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 128: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 129: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	92,  // 130: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 131: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	92,  // 132: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	88,  // 133: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 134: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	88,  // 135: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 136: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 137: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	27,  // 138: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	89,  // 139: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 140: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	89,  // 141: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 142: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	111, // 143: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	99,  // 144: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 145: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	36,  // 146: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	38,  // 147: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	40,  // 148: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	43,  // 149: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	46,  // 150: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	46,  // 151: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	112, // 152: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	112, // 153: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	50,  // 154: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	52,  // 155: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	55,  // 156: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	61,  // 157: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	63,  // 158: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	66,  // 159: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	68,  // 160: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	71,  // 161: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	73,  // 162: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	75,  // 163: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	77,  // 164: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	77,  // 165: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	81,  // 166: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	83,  // 167: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	85,  // 168: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	115, // [115:169] is the sub-list for method output_type
-	61,  // [61:115] is the sub-list for method input_type
+	109, // 84: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	20,  // 85: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
+	28,  // 86: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
+	29,  // 87: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
+	28,  // 88: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
+	31,  // 89: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
+	110, // 90: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	33,  // 91: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
+	111, // 92: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	35,  // 93: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
+	37,  // 94: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
+	39,  // 95: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	41,  // 96: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	44,  // 97: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	45,  // 98: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	47,  // 99: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	48,  // 100: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	49,  // 101: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	51,  // 102: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	53,  // 103: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	56,  // 104: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	62,  // 105: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	64,  // 106: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	67,  // 107: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	69,  // 108: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	72,  // 109: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	74,  // 110: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	76,  // 111: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	78,  // 112: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	79,  // 113: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	82,  // 114: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	84,  // 115: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 116: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 117: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 118: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 119: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 120: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 121: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 122: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 123: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 124: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 125: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 126: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 127: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	92,  // 128: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 129: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 130: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	92,  // 131: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 132: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	92,  // 133: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	88,  // 134: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 135: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	88,  // 136: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 137: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 138: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	112, // 139: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 140: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	89,  // 141: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 142: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	89,  // 143: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 144: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	113, // 145: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	99,  // 146: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 147: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	36,  // 148: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	38,  // 149: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	40,  // 150: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	43,  // 151: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	46,  // 152: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	46,  // 153: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	114, // 154: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	114, // 155: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	50,  // 156: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	52,  // 157: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	55,  // 158: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	61,  // 159: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	63,  // 160: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	66,  // 161: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	68,  // 162: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	71,  // 163: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	73,  // 164: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	75,  // 165: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	77,  // 166: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	77,  // 167: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	81,  // 168: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	83,  // 169: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	85,  // 170: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	116, // [116:171] is the sub-list for method output_type
+	61,  // [61:116] is the sub-list for method input_type
 	61,  // [61:61] is the sub-list for extension type_name
 	61,  // [61:61] is the sub-list for extension extendee
 	0,   // [0:61] is the sub-list for field type_name

@@ -470,8 +470,10 @@ type ObligationExplanation struct {
 	// That cycle, beginning with the obligation's own hop, if it has at most 8 hops.
 	Cycle []*ExplainedHop `protobuf:"bytes,6,rep,name=cycle,proto3" json:"cycle,omitempty"`
 	// The obligation's amount that is neither settled nor reserved by a cycle.
-	Remainder     int64  `protobuf:"varint,7,opt,name=remainder,proto3" json:"remainder,omitempty"`
-	Creditor      string `protobuf:"bytes,8,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	Remainder int64  `protobuf:"varint,7,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	Creditor  string `protobuf:"bytes,8,opt,name=creditor,proto3" json:"creditor,omitempty"`
+	// With INSUFFICIENT_FUNDS: what blocking_participant lacks on blocking_ledger. It is 0 for a hidden participant.
+	Shortfall     int64 `protobuf:"varint,9,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +564,13 @@ func (x *ObligationExplanation) GetCreditor() string {
 	return ""
 }
 
+func (x *ObligationExplanation) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
 type ExplainedHop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -571,8 +580,11 @@ type ExplainedHop struct {
 	Remainder int64 `protobuf:"varint,4,opt,name=remainder,proto3" json:"remainder,omitempty"`
 	// The cash that the payer can commit on this ledger.
 	AvailableFunds int64 `protobuf:"varint,5,opt,name=available_funds,json=availableFunds,proto3" json:"available_funds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If a lack of funds blocks this hop: the deposit with which the payer can carry the cycle's smallest debt.
+	// Another party's debt counts as rounded up to two significant digits.
+	Shortfall     int64 `protobuf:"varint,6,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainedHop) Reset() {
@@ -640,6 +652,175 @@ func (x *ExplainedHop) GetAvailableFunds() int64 {
 	return 0
 }
 
+func (x *ExplainedHop) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
+type GetFundingAdviceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Defaults to the participant of the token.
+	Participant   string `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFundingAdviceRequest) Reset() {
+	*x = GetFundingAdviceRequest{}
+	mi := &file_cervane_v1_finder_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFundingAdviceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFundingAdviceRequest) ProtoMessage() {}
+
+func (x *GetFundingAdviceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_finder_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFundingAdviceRequest.ProtoReflect.Descriptor instead.
+func (*GetFundingAdviceRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetFundingAdviceRequest) GetParticipant() string {
+	if x != nil {
+		return x.Participant
+	}
+	return ""
+}
+
+// FundingAdvice names no third party, and depends on the balance of one only as rounded to three binary digits.
+type FundingAdvice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Alternatives, whose effects do not add up. Within each currency, the one that clears the most is first.
+	Options []*FundingOption `protobuf:"bytes,1,rep,name=options,proto3" json:"options,omitempty"`
+	// True if the computation reached its work limit. A deposit may then clear more than quoted, or be missing.
+	Truncated     bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FundingAdvice) Reset() {
+	*x = FundingAdvice{}
+	mi := &file_cervane_v1_finder_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FundingAdvice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FundingAdvice) ProtoMessage() {}
+
+func (x *FundingAdvice) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_finder_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FundingAdvice.ProtoReflect.Descriptor instead.
+func (*FundingAdvice) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FundingAdvice) GetOptions() []*FundingOption {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *FundingAdvice) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+type FundingOption struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Has two significant digits, or is all that the participant lacks for its debts on the ledger.
+	Deposit int64 `protobuf:"varint,2,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// An estimate of the participant's own debts, on all ledgers of the currency, that cycles then clear.
+	Cleared       int64 `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FundingOption) Reset() {
+	*x = FundingOption{}
+	mi := &file_cervane_v1_finder_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FundingOption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FundingOption) ProtoMessage() {}
+
+func (x *FundingOption) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_finder_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FundingOption.ProtoReflect.Descriptor instead.
+func (*FundingOption) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_finder_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FundingOption) GetLedger() uint32 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *FundingOption) GetDeposit() int64 {
+	if x != nil {
+		return x.Deposit
+	}
+	return 0
+}
+
+func (x *FundingOption) GetCleared() int64 {
+	if x != nil {
+		return x.Cleared
+	}
+	return 0
+}
+
 var File_cervane_v1_finder_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_finder_proto_rawDesc = "" +
@@ -673,7 +854,7 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x06debtor\x18\x02 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcreditor\x18\x04 \x01(\tR\bcreditor\x12\x1c\n" +
-	"\tremainder\x18\x05 \x01(\x03R\tremainder\"\xc1\x02\n" +
+	"\tremainder\x18\x05 \x01(\x03R\tremainder\"\xdf\x02\n" +
 	"\x15ObligationExplanation\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.cervane.v1.OpenCauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -682,13 +863,24 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\thop_count\x18\x05 \x01(\rR\bhopCount\x12.\n" +
 	"\x05cycle\x18\x06 \x03(\v2\x18.cervane.v1.ExplainedHopR\x05cycle\x12\x1c\n" +
 	"\tremainder\x18\a \x01(\x03R\tremainder\x12\x1a\n" +
-	"\bcreditor\x18\b \x01(\tR\bcreditor\"\x99\x01\n" +
+	"\bcreditor\x18\b \x01(\tR\bcreditor\x12\x1c\n" +
+	"\tshortfall\x18\t \x01(\x03R\tshortfall\"\xb7\x01\n" +
 	"\fExplainedHop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\tR\x05payee\x12\x1c\n" +
 	"\tremainder\x18\x04 \x01(\x03R\tremainder\x12'\n" +
-	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds*\xce\x03\n" +
+	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds\x12\x1c\n" +
+	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\";\n" +
+	"\x17GetFundingAdviceRequest\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"b\n" +
+	"\rFundingAdvice\x123\n" +
+	"\aoptions\x18\x01 \x03(\v2\x19.cervane.v1.FundingOptionR\aoptions\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"[\n" +
+	"\rFundingOption\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
+	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +
+	"\acleared\x18\x03 \x01(\x03R\acleared*\xce\x03\n" +
 	"\tOpenCause\x12\x1a\n" +
 	"\x16OPEN_CAUSE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPEN_CAUSE_IN_FLIGHT\x10\x01\x12\x18\n" +
@@ -705,10 +897,11 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x12OPEN_CAUSE_ON_HOLD\x10\v\x12\x16\n" +
 	"\x12OPEN_CAUSE_NOT_DUE\x10\f\x12\x1c\n" +
 	"\x18OPEN_CAUSE_CHAIN_ON_HOLD\x10\r\x12\x1c\n" +
-	"\x18OPEN_CAUSE_CHAIN_NOT_DUE\x10\x0e2\xb4\x01\n" +
+	"\x18OPEN_CAUSE_CHAIN_NOT_DUE\x10\x0e2\x88\x02\n" +
 	"\rFinderService\x12I\n" +
 	"\tGetStatus\x12\".cervane.v1.GetFinderStatusRequest\x1a\x18.cervane.v1.FinderStatus\x12X\n" +
-	"\x11ExplainObligation\x12 .cervane.v1.FinderExplainRequest\x1a!.cervane.v1.ObligationExplanationB\x9d\x01\n" +
+	"\x11ExplainObligation\x12 .cervane.v1.FinderExplainRequest\x1a!.cervane.v1.ObligationExplanation\x12R\n" +
+	"\x10GetFundingAdvice\x12#.cervane.v1.GetFundingAdviceRequest\x1a\x19.cervane.v1.FundingAdviceB\x9d\x01\n" +
 	"\x0ecom.cervane.v1B\vFinderProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -726,29 +919,35 @@ func file_cervane_v1_finder_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_finder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cervane_v1_finder_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_finder_proto_goTypes = []any{
-	(OpenCause)(0),                 // 0: cervane.v1.OpenCause
-	(*GetFinderStatusRequest)(nil), // 1: cervane.v1.GetFinderStatusRequest
-	(*FinderStatus)(nil),           // 2: cervane.v1.FinderStatus
-	(*FinderLedgerStatus)(nil),     // 3: cervane.v1.FinderLedgerStatus
-	(*FinderExplainRequest)(nil),   // 4: cervane.v1.FinderExplainRequest
-	(*ObligationExplanation)(nil),  // 5: cervane.v1.ObligationExplanation
-	(*ExplainedHop)(nil),           // 6: cervane.v1.ExplainedHop
+	(OpenCause)(0),                  // 0: cervane.v1.OpenCause
+	(*GetFinderStatusRequest)(nil),  // 1: cervane.v1.GetFinderStatusRequest
+	(*FinderStatus)(nil),            // 2: cervane.v1.FinderStatus
+	(*FinderLedgerStatus)(nil),      // 3: cervane.v1.FinderLedgerStatus
+	(*FinderExplainRequest)(nil),    // 4: cervane.v1.FinderExplainRequest
+	(*ObligationExplanation)(nil),   // 5: cervane.v1.ObligationExplanation
+	(*ExplainedHop)(nil),            // 6: cervane.v1.ExplainedHop
+	(*GetFundingAdviceRequest)(nil), // 7: cervane.v1.GetFundingAdviceRequest
+	(*FundingAdvice)(nil),           // 8: cervane.v1.FundingAdvice
+	(*FundingOption)(nil),           // 9: cervane.v1.FundingOption
 }
 var file_cervane_v1_finder_proto_depIdxs = []int32{
 	3, // 0: cervane.v1.FinderStatus.ledgers:type_name -> cervane.v1.FinderLedgerStatus
 	0, // 1: cervane.v1.ObligationExplanation.cause:type_name -> cervane.v1.OpenCause
 	6, // 2: cervane.v1.ObligationExplanation.cycle:type_name -> cervane.v1.ExplainedHop
-	1, // 3: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
-	4, // 4: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
-	2, // 5: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
-	5, // 6: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9, // 3: cervane.v1.FundingAdvice.options:type_name -> cervane.v1.FundingOption
+	1, // 4: cervane.v1.FinderService.GetStatus:input_type -> cervane.v1.GetFinderStatusRequest
+	4, // 5: cervane.v1.FinderService.ExplainObligation:input_type -> cervane.v1.FinderExplainRequest
+	7, // 6: cervane.v1.FinderService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	2, // 7: cervane.v1.FinderService.GetStatus:output_type -> cervane.v1.FinderStatus
+	5, // 8: cervane.v1.FinderService.ExplainObligation:output_type -> cervane.v1.ObligationExplanation
+	8, // 9: cervane.v1.FinderService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_finder_proto_init() }
@@ -762,7 +961,7 @@ func file_cervane_v1_finder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_finder_proto_rawDesc), len(file_cervane_v1_finder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

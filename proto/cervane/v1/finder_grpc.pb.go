@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	FinderService_GetStatus_FullMethodName         = "/cervane.v1.FinderService/GetStatus"
 	FinderService_ExplainObligation_FullMethodName = "/cervane.v1.FinderService/ExplainObligation"
+	FinderService_GetFundingAdvice_FullMethodName  = "/cervane.v1.FinderService/GetFundingAdvice"
 )
 
 // FinderServiceClient is the client API for FinderService service.
@@ -33,6 +34,8 @@ type FinderServiceClient interface {
 	GetStatus(ctx context.Context, in *GetFinderStatusRequest, opts ...grpc.CallOption) (*FinderStatus, error)
 	// Answered by the active finder and by a standby. Fails with NOT_FOUND if the view holds no such open obligation.
 	ExplainObligation(ctx context.Context, in *FinderExplainRequest, opts ...grpc.CallOption) (*ObligationExplanation, error)
+	// Answered by the active finder and by a standby. A participant that the view does not hold has no options.
+	GetFundingAdvice(ctx context.Context, in *GetFundingAdviceRequest, opts ...grpc.CallOption) (*FundingAdvice, error)
 }
 
 type finderServiceClient struct {
@@ -63,6 +66,16 @@ func (c *finderServiceClient) ExplainObligation(ctx context.Context, in *FinderE
 	return out, nil
 }
 
+func (c *finderServiceClient) GetFundingAdvice(ctx context.Context, in *GetFundingAdviceRequest, opts ...grpc.CallOption) (*FundingAdvice, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FundingAdvice)
+	err := c.cc.Invoke(ctx, FinderService_GetFundingAdvice_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FinderServiceServer is the server API for FinderService service.
 // All implementations must embed UnimplementedFinderServiceServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type FinderServiceServer interface {
 	GetStatus(context.Context, *GetFinderStatusRequest) (*FinderStatus, error)
 	// Answered by the active finder and by a standby. Fails with NOT_FOUND if the view holds no such open obligation.
 	ExplainObligation(context.Context, *FinderExplainRequest) (*ObligationExplanation, error)
+	// Answered by the active finder and by a standby. A participant that the view does not hold has no options.
+	GetFundingAdvice(context.Context, *GetFundingAdviceRequest) (*FundingAdvice, error)
 	mustEmbedUnimplementedFinderServiceServer()
 }
 
@@ -86,6 +101,9 @@ func (UnimplementedFinderServiceServer) GetStatus(context.Context, *GetFinderSta
 }
 func (UnimplementedFinderServiceServer) ExplainObligation(context.Context, *FinderExplainRequest) (*ObligationExplanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExplainObligation not implemented")
+}
+func (UnimplementedFinderServiceServer) GetFundingAdvice(context.Context, *GetFundingAdviceRequest) (*FundingAdvice, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFundingAdvice not implemented")
 }
 func (UnimplementedFinderServiceServer) mustEmbedUnimplementedFinderServiceServer() {}
 func (UnimplementedFinderServiceServer) testEmbeddedByValue()                       {}
@@ -144,6 +162,24 @@ func _FinderService_ExplainObligation_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FinderService_GetFundingAdvice_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetFundingAdviceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FinderServiceServer).GetFundingAdvice(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FinderService_GetFundingAdvice_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FinderServiceServer).GetFundingAdvice(ctx, req.(*GetFundingAdviceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FinderService_ServiceDesc is the grpc.ServiceDesc for FinderService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var FinderService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExplainObligation",
 			Handler:    _FinderService_ExplainObligation_Handler,
+		},
+		{
+			MethodName: "GetFundingAdvice",
+			Handler:    _FinderService_GetFundingAdvice_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

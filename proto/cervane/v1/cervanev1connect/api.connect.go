@@ -104,6 +104,9 @@ const (
 	// ClearingServiceListPositionsProcedure is the fully-qualified name of the ClearingService's
 	// ListPositions RPC.
 	ClearingServiceListPositionsProcedure = "/cervane.v1.ClearingService/ListPositions"
+	// ClearingServiceGetFundingAdviceProcedure is the fully-qualified name of the ClearingService's
+	// GetFundingAdvice RPC.
+	ClearingServiceGetFundingAdviceProcedure = "/cervane.v1.ClearingService/GetFundingAdvice"
 	// ClearingServiceExplainObligationProcedure is the fully-qualified name of the ClearingService's
 	// ExplainObligation RPC.
 	ClearingServiceExplainObligationProcedure = "/cervane.v1.ClearingService/ExplainObligation"
@@ -248,6 +251,8 @@ type ClearingServiceClient interface {
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
 	// Sums a participant's open obligations for each ledger on which it has any.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// Estimates which deposits would let cycles clear more of a participant's debts.
+	GetFundingAdvice(context.Context, *v1.GetFundingAdviceRequest) (*v1.FundingAdvice, error)
 	// Says why an obligation is still open.
 	ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error)
 	// Returns an account.
@@ -477,6 +482,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ClearingServiceListPositionsProcedure,
 			connect.WithSchema(clearingServiceMethods.ByName("ListPositions")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getFundingAdvice: connect.NewClient[v1.GetFundingAdviceRequest, v1.FundingAdvice](
+			httpClient,
+			baseURL+ClearingServiceGetFundingAdviceProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetFundingAdvice")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -719,6 +731,7 @@ type clearingServiceClient struct {
 	watchObligation         *connect.Client[v1.GetObligationRequest, v1.Obligation]
 	listPayments            *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
 	listPositions           *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
+	getFundingAdvice        *connect.Client[v1.GetFundingAdviceRequest, v1.FundingAdvice]
 	explainObligation       *connect.Client[v1.GetObligationRequest, v1.ExplainObligationResponse]
 	getAccount              *connect.Client[v1.GetAccountRequest, v1.Account]
 	listAccounts            *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
@@ -937,6 +950,15 @@ func (c *clearingServiceClient) ListPayments(ctx context.Context, req *v1.ListPa
 // ListPositions calls cervane.v1.ClearingService.ListPositions.
 func (c *clearingServiceClient) ListPositions(ctx context.Context, req *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	response, err := c.listPositions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFundingAdvice calls cervane.v1.ClearingService.GetFundingAdvice.
+func (c *clearingServiceClient) GetFundingAdvice(ctx context.Context, req *v1.GetFundingAdviceRequest) (*v1.FundingAdvice, error) {
+	response, err := c.getFundingAdvice.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1256,6 +1278,8 @@ type ClearingServiceHandler interface {
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
 	// Sums a participant's open obligations for each ledger on which it has any.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
+	// Estimates which deposits would let cycles clear more of a participant's debts.
+	GetFundingAdvice(context.Context, *v1.GetFundingAdviceRequest) (*v1.FundingAdvice, error)
 	// Says why an obligation is still open.
 	ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error)
 	// Returns an account.
@@ -1481,6 +1505,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		ClearingServiceListPositionsProcedure,
 		svc.ListPositions,
 		connect.WithSchema(clearingServiceMethods.ByName("ListPositions")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clearingServiceGetFundingAdviceHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetFundingAdviceProcedure,
+		svc.GetFundingAdvice,
+		connect.WithSchema(clearingServiceMethods.ByName("GetFundingAdvice")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1743,6 +1774,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceListPaymentsHandler.ServeHTTP(w, r)
 		case ClearingServiceListPositionsProcedure:
 			clearingServiceListPositionsHandler.ServeHTTP(w, r)
+		case ClearingServiceGetFundingAdviceProcedure:
+			clearingServiceGetFundingAdviceHandler.ServeHTTP(w, r)
 		case ClearingServiceExplainObligationProcedure:
 			clearingServiceExplainObligationHandler.ServeHTTP(w, r)
 		case ClearingServiceGetAccountProcedure:
@@ -1904,6 +1937,10 @@ func (UnimplementedClearingServiceHandler) ListPayments(context.Context, *v1.Lis
 
 func (UnimplementedClearingServiceHandler) ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.ListPositions is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetFundingAdvice(context.Context, *v1.GetFundingAdviceRequest) (*v1.FundingAdvice, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetFundingAdvice is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) ExplainObligation(context.Context, *v1.GetObligationRequest) (*v1.ExplainObligationResponse, error) {

@@ -1,0 +1,115 @@
+// Package advice estimates how much of a participant's debts a deposit would clear. It repeats the finder's
+// searches on a copy of the debt graph, and undoes their payments afterwards. It performs no I/O.
+package advice
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+const (
+	// maxHalvingCount bounds the smaller deposits that are tried on one ledger.
+	maxHalvingCount = 3
+	// A deposit replaces a larger one if it clears at least minClearedShare of what that clears.
+	minClearedShare = 0.95
+	// It is listed beside the larger one if it clears minYieldRatio times as much for each unit.
+	minYieldRatio = 1.25
+)
+
+// Request describes the participant that asks. Its slices have one element for each ledger.
+type Request struct {
+	Participant int32
+	// Funds holds its exact free funds.
+	Funds []int64
+	// CycleLedgers holds the ledgers that may share a cycle with each ledger.
+	CycleLedgers []graph.LedgerSet
+}
+
+// Option is a deposit, and the amount of the participant's debts that it clears.
+type Option struct {
+	Ledger           graph.Ledger
+	Deposit, Cleared int64
+}
+
+// Result lists alternatives. Within each currency, the one that clears the most is first.
+type Result struct {
+	Options []Option
+	// IsTruncated is true if a dry run reached its scan limit.
+	IsTruncated bool
+}
+
+// ComputeAdvice returns the deposits that clear debts of the participant. It leaves the book unchanged.
+func (b *Book) ComputeAdvice(request *Request) (result Result) {
+	if int(request.Participant) >= b.problem.ParticipantCount {
+		return result
+	}
+	defer b.undoChanges(0)
+	// What the present funds clear is not the effect of a deposit.
+	baseline := b.newDryRun(request)
+	for ledger, funds := range request.Funds {
+		account := graph.Account{Participant: request.Participant, Ledger: graph.Ledger(ledger)}
+		b.setAccount(account, accountState{})
+		baseline.creditAccount(account, funds)
+	}
+	baseline.settleCycles()
+	for ledger := range graph.Ledger(len(request.Funds)) {
+		b.addOptions(&result, request, graph.Account{Participant: request.Participant, Ledger: ledger})
+	}
+	slices.SortStableFunc(result.Options, func(left, right Option) int {
+		return cmp.Or(
+			cmp.Compare(request.CycleLedgers[left.Ledger].GetFirst(), request.CycleLedgers[right.Ledger].GetFirst()),
+			cmp.Compare(right.Cleared, left.Cleared), cmp.Compare(left.Deposit, right.Deposit))
+	})
+	return result
+}
+
+// addOptions adds the least deposit into account that clears about the most, and smaller ones with a higher yield.
+func (b *Book) addOptions(result *Result, request *Request, account graph.Account) {
+	shortfall := b.sumDebts(account) - b.getAccount(account).funds
+	if shortfall <= 0 {
+		return
+	}
+	full := b.tryDeposit(request, account, shortfall)
+	result.IsTruncated = result.IsTruncated || full.isTruncated
+	deposit := min(RoundUp(shortfall-full.minFunds), shortfall)
+	if full.cleared == 0 || deposit <= 0 {
+		return
+	}
+	options, referenceCleared := []Option{{account.Ledger, deposit, full.cleared}}, full.cleared
+	for halvingCount := 0; halvingCount < maxHalvingCount && deposit > 1 && !full.isTruncated; halvingCount++ {
+		deposit = RoundUp(deposit / 2)
+		tried, last := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit).cleared}, len(options)-1
+		if float64(tried.Cleared) >= minClearedShare*float64(referenceCleared) {
+			options[last] = tried
+		} else if tried.getYield() >= minYieldRatio*options[last].getYield() {
+			options, referenceCleared = append(options, tried), tried.Cleared
+		} else {
+			break
+		}
+	}
+	for _, option := range options {
+		// The deposit is the participant's own figure, so rounding does not take a quote below it.
+		isDepositCleared := option.Cleared >= option.Deposit
+		if option.Cleared = roundDown(option.Cleared); isDepositCleared {
+			option.Cleared = max(option.Cleared, option.Deposit)
+		}
+		result.Options = append(result.Options, option)
+	}
+}
+
+func (o Option) getYield() float64 {
+	return float64(o.Cleared) / float64(o.Deposit)
+}
+
+// tryDeposit returns a finished dry run, whose changes are undone.
+func (b *Book) tryDeposit(request *Request, account graph.Account, deposit int64) *dryRun {
+	defer b.undoChanges(len(b.changes))
+	run := b.newDryRun(request)
+	// A transfer resets the account's dust record.
+	b.setAccount(account, accountState{funds: b.getAccount(account).funds + deposit})
+	run.funded, run.minFunds, run.queue = account, b.getAccount(account).funds, []graph.Account{account}
+	run.settleCycles()
+	return run
+}

@@ -1,0 +1,116 @@
+package advice
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// Snapshot is a copy of the debt graph of all currencies.
+type Snapshot struct {
+	// Problem has its edges in ascending order of debtors. Its Cash must reveal no more than any participant may learn.
+	Problem graph.Problem
+	// Dust holds the records that are not zero.
+	Dust map[graph.Account]graph.DustRecord
+}
+
+// accountState is the free funds of an account, and what limits their use.
+type accountState struct {
+	funds int64
+	dust  graph.DustRecord
+}
+
+// change holds the previous capacity of edge or, if that is compact.None, the previous state of account.
+type change struct {
+	edge     int32
+	capacity int64
+	account  graph.Account
+	state    accountState
+}
+
+// Book answers requests about one snapshot. It is not safe for concurrent use.
+type Book struct {
+	// An edge has the same index in problem and in network.
+	problem  *graph.Problem
+	network  *graph.Network
+	searcher *graph.Searcher
+	// dustyAccounts holds the accounts that have a dust record. The funds of any other equal its cash in network.
+	dustyAccounts map[graph.Account]accountState
+	// changes is the undo log.
+	changes []change
+}
+
+// NewBook takes over snapshot.
+func NewBook(snapshot *Snapshot) *Book {
+	problem := &snapshot.Problem
+	b := &Book{problem: problem, network: problem.NewNetwork(), dustyAccounts: map[graph.Account]accountState{}}
+	b.searcher = graph.NewSearcher(b.network)
+	for _, edge := range problem.Edges {
+		b.network.AddEdge(edge)
+	}
+	for account, dust := range snapshot.Dust {
+		b.storeAccount(account, accountState{b.network.GetCash(account), dust})
+	}
+	return b
+}
+
+func (b *Book) getAccount(account graph.Account) accountState {
+	if state, isDusty := b.dustyAccounts[account]; isDusty {
+		return state
+	}
+	return accountState{funds: b.network.GetCash(account)}
+}
+
+func (b *Book) storeAccount(account graph.Account, state accountState) {
+	b.network.SetCash(account, state.dust.LimitCash(state.funds))
+	if state.dust == (graph.DustRecord{}) {
+		delete(b.dustyAccounts, account)
+	} else {
+		b.dustyAccounts[account] = state
+	}
+}
+
+// setAccount is storeAccount with an entry in the undo log.
+func (b *Book) setAccount(account graph.Account, state accountState) {
+	b.changes = append(b.changes, change{edge: compact.None, account: account, state: b.getAccount(account)})
+	b.storeAccount(account, state)
+}
+
+func (b *Book) reduceDebt(edge int32, amount int64) {
+	capacity := b.network.GetEdge(edge).Capacity
+	b.changes = append(b.changes, change{edge: edge, capacity: capacity})
+	b.network.SetCapacity(edge, capacity-amount)
+}
+
+// undoChanges undoes all but the first keptCount changes.
+func (b *Book) undoChanges(keptCount int) {
+	for _, undone := range slices.Backward(b.changes[keptCount:]) {
+		if undone.edge == compact.None {
+			b.storeAccount(undone.account, undone.state)
+		} else {
+			b.network.SetCapacity(undone.edge, undone.capacity)
+		}
+	}
+	b.changes = b.changes[:keptCount]
+}
+
+// getEdgeRange returns the indexes of the edges that debtor owes.
+func (b *Book) getEdgeRange(debtor int32) (start, end int32) {
+	findFirst := func(participant int32) int32 {
+		index, _ := slices.BinarySearchFunc(b.problem.Edges, participant,
+			func(edge graph.Edge, target int32) int { return cmp.Compare(edge.Debtor, target) })
+		return int32(index)
+	}
+	return findFirst(debtor), findFirst(debtor + 1)
+}
+
+func (b *Book) sumDebts(account graph.Account) (sum int64) {
+	for index, end := b.getEdgeRange(account.Participant); index < end; index++ {
+		if edge := b.network.GetEdge(index); edge.Ledger == account.Ledger {
+			sum = addCapped(sum, edge.Capacity)
+		}
+	}
+	return sum
+}

@@ -1,0 +1,121 @@
+package advice
+
+import (
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// Work is counted in scanned arcs.
+const (
+	// runScanLimit bounds one dry run.
+	runScanLimit = 5_000_000
+	// otherScanLimit bounds one search from the account of another participant, which its receipts have funded.
+	otherScanLimit = 8_000
+	// hopScanCount is the cost of paying one hop.
+	hopScanCount = 60
+)
+
+type receipt struct {
+	payee  graph.Account
+	amount int64
+}
+
+// dryRun settles cycles in rounds, as the finder does. Each round searches from the accounts that have
+// become funded, and its receipts arrive when it ends.
+type dryRun struct {
+	book    *Book
+	request *Request
+	// queue holds the accounts of the next round.
+	queue     []graph.Account
+	receipts  []receipt
+	scanCount int
+
+	// cleared sums the payments of the request's participant.
+	cleared int64
+	// minFunds is the least that the account funded has held.
+	funded      graph.Account
+	minFunds    int64
+	isTruncated bool
+}
+
+func (b *Book) newDryRun(request *Request) *dryRun {
+	return &dryRun{book: b, request: request}
+}
+
+// creditAccount adds amount to the funds of account, and queues it if it had no cash.
+func (r *dryRun) creditAccount(account graph.Account, amount int64) {
+	state, hadCash := r.book.getAccount(account), r.book.network.GetCash(account) > 0
+	state.funds = addCapped(state.funds, amount)
+	if r.book.setAccount(account, state); !hadCash && r.book.network.GetCash(account) > 0 {
+		r.queue = append(r.queue, account)
+	}
+}
+
+func (r *dryRun) settleCycles() {
+	for len(r.queue) > 0 && !r.isTruncated {
+		// The participant's own accounts go first, because the scan limit may end the round.
+		for _, isOwn := range []bool{true, false} {
+			for _, account := range r.queue {
+				if (account.Participant == r.request.Participant) == isOwn {
+					r.settleAccount(account)
+				}
+			}
+		}
+		r.queue = r.queue[:0]
+		for _, received := range r.receipts {
+			r.creditAccount(received.payee, received.amount)
+		}
+		r.receipts = r.receipts[:0]
+	}
+}
+
+// settleAccount pays the shortest cycles that account pays into, while it has cash.
+func (r *dryRun) settleAccount(account graph.Account) {
+	query := graph.Query{Payer: account, Edge: compact.None, Ledgers: r.request.CycleLedgers[account.Ledger], MinAmount: 1}
+	for r.book.network.GetCash(account) > 0 {
+		if query.ScanLimit = runScanLimit - r.scanCount; query.ScanLimit <= 0 {
+			r.isTruncated = true
+			return
+		}
+		if account.Participant != r.request.Participant {
+			query.ScanLimit = min(query.ScanLimit, otherScanLimit)
+		}
+		found := r.book.searcher.FindCycle(query)
+		r.scanCount += found.ScanCount
+		if found.Outcome != graph.OutcomeFound {
+			r.isTruncated = r.scanCount >= runScanLimit
+			return
+		}
+		r.payCycle(&found.Cycle)
+	}
+}
+
+func (r *dryRun) payCycle(cycle *graph.Cycle) {
+	network, edges := r.book.network, cycle.GetEdges()
+	debtLimit, cashLimit := network.GetLimits(cycle)
+	amount := min(debtLimit, cashLimit)
+	r.scanCount += hopScanCount * len(edges)
+	for hopIndex, index := range edges {
+		edge := network.GetEdge(index)
+		if r.book.reduceDebt(index, amount); edge.Debtor == r.request.Participant {
+			r.cleared = addCapped(r.cleared, amount)
+		}
+		if network.NeedsCash(cycle, hopIndex) {
+			r.debitAccount(edge.GetPayerAccount(), amount, debtLimit)
+		}
+		if network.NeedsCash(cycle, (hopIndex+1)%len(edges)) {
+			r.receipts = append(r.receipts, receipt{edge.GetPayeeAccount(), amount})
+		}
+	}
+}
+
+// debitAccount takes amount for a cycle whose smallest debt is debtLimit.
+func (r *dryRun) debitAccount(account graph.Account, amount, debtLimit int64) {
+	state := r.book.getAccount(account)
+	if state.funds -= amount; state.funds == 0 && graph.IsDust(amount, debtLimit) {
+		state.dust = state.dust.AddCycle(debtLimit)
+	}
+	if r.book.setAccount(account, state); account == r.funded {
+		r.minFunds = min(r.minFunds, state.funds)
+	}
+}

@@ -1,0 +1,86 @@
+package finder
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/netting/advice"
+	"github.com/cervane/cervane/internal/netting/graph"
+)
+
+// copyStepCount is the number of participants and debts that one call of Copier.CopyPart reads.
+const copyStepCount = 16_384
+
+// Copier copies the graph for funding advice in parts, between which the finder may change.
+type Copier struct {
+	Snapshot   advice.Snapshot
+	finder     *Finder
+	nextDebtor int32
+}
+
+// NewCopier allocates a snapshot of the size that GetGraphSize has returned. It may be called on any goroutine.
+func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
+	ledgerCount := len(f.config.Ledgers)
+	return &Copier{finder: f, Snapshot: advice.Snapshot{
+		Problem: graph.Problem{
+			ParticipantCount: participantCount, LedgerCount: ledgerCount, SetOff: f.config.SetOff,
+			Edges: make([]graph.Edge, 0, debtCount+debtCount/8), Cash: make([]int64, participantCount*ledgerCount),
+		},
+		Dust: map[graph.Account]graph.DustRecord{},
+	}}
+}
+
+// GetGraphSize returns the arguments of NewCopier.
+func (f *Finder) GetGraphSize() (participantCount, debtCount int) {
+	return f.graph.GetParticipantCount(), f.debts.GetCount()
+}
+
+// CopyPart copies the debts and funds of the next debtors, and reports whether the snapshot is complete.
+func (c *Copier) CopyPart() (isComplete bool) {
+	f, problem := c.finder, &c.Snapshot.Problem
+	isUnknown := func(edge graph.Edge) bool { return int(edge.Creditor) >= problem.ParticipantCount }
+	for readCount := 0; readCount < copyStepCount && int(c.nextDebtor) < problem.ParticipantCount; c.nextDebtor++ {
+		start := len(problem.Edges)
+		problem.Edges = f.appendDebts(problem.Edges, c.nextDebtor, f.usableLedgers)
+		readCount += 1 + len(problem.Edges) - start
+		problem.Edges = problem.Edges[:start+len(slices.DeleteFunc(problem.Edges[start:], isUnknown))]
+		var ledgers graph.LedgerSet
+		for _, edge := range problem.Edges[start:] {
+			ledgers |= edge.Ledger.AsSet()
+		}
+		for ledger := range ledgers.ListLedgers() {
+			c.copyAccount(graph.Account{Participant: c.nextDebtor, Ledger: ledger})
+		}
+	}
+	return int(c.nextDebtor) == problem.ParticipantCount
+}
+
+// copyAccount copies the middle of the range to which exposure.go rounds funds for a participant that has
+// committed to nothing. No sequence of requests for advice can then tell more than that range.
+func (c *Copier) copyAccount(account graph.Account) {
+	record, dust := c.finder.getAccount(account), c.finder.getLimits(account).dust
+	funds := dust.LimitCash(record.getFunds(0))
+	if !record.coversDebts(funds) {
+		rangeSize := int64(1) << max(bits.Len64(uint64(funds))-exposedBitCount, 0)
+		funds = roundFundsDown(funds, 0, exposedBitCount) + rangeSize/2
+	}
+	c.Snapshot.Problem.Cash[c.Snapshot.Problem.GetAccountIndex(account)] = funds
+	if dust != (graph.DustRecord{}) {
+		c.Snapshot.Dust[account] = dust
+	}
+}
+
+// BuildAdviceRequest returns the present state of a participant, or nil if the view does not hold it.
+func (f *Finder) BuildAdviceRequest(name string) *advice.Request {
+	request := &advice.Request{Participant: f.findParticipant(name)}
+	if request.Participant == compact.None {
+		return nil
+	}
+	for ledger := range graph.Ledger(len(f.ledgers)) {
+		account := graph.Account{Participant: request.Participant, Ledger: ledger}
+		request.Funds = append(request.Funds, f.getAccount(account).getFunds(0))
+		request.CycleLedgers = append(request.CycleLedgers, f.ledgers[ledger].sameCurrency)
+	}
+	return request
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func newAdviceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "advice [PARTICIPANT]", Short: "Show which deposits would clear a member's debts", Args: cobra.MaximumNArgs(1),
+	}
+	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
+		request := &pb.GetFundingAdviceRequest{Participant: s.getArgument(0)}
+		if request.Participant != "" {
+			if err := requireParticipant(s, request.Participant); err != nil {
+				return err
+			}
+		}
+		advice, err := s.api.GetFundingAdvice(s.ctx, request)
+		if err != nil {
+			return err
+		}
+		return printResult(s.command, advice, func(writer io.Writer) { writeAdvice(s, writer, advice) })
+	})
+	return command
+}
+
+func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
+	if len(advice.Options) == 0 {
+		fmt.Fprintln(writer, "No deposit was found that lets a cycle clear more debts.")
+	} else {
+		writeCells(writer, "LEDGER", "CURRENCY", "DEPOSIT", "CLEARS ABOUT")
+	}
+	for _, option := range advice.Options {
+		writeCells(writer, option.Ledger, s.getCurrency(option.Ledger), s.formatAmount(option.Ledger, option.Deposit),
+			s.formatAmount(option.Ledger, option.Cleared))
+	}
+	if len(advice.Options) > 1 {
+		fmt.Fprintln(writer, "\nThe rows are alternatives. Ask again after a deposit.")
+	}
+	if advice.Truncated {
+		fmt.Fprintln(writer, "\nThe search reached its work limit, so deposits may clear more than this shows.")
+	}
+}

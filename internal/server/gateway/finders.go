@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cervane/cervane/internal/base/money"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// GetFundingAdvice implements ClearingService.
+func (g *Gateway) GetFundingAdvice(
+	ctx context.Context, request *pb.GetFundingAdviceRequest,
+) (*pb.FundingAdvice, error) {
+	if err := getCaller(ctx).resolveOwner("participant", &request.Participant); err != nil {
+		return nil, err
+	}
+	var advice *pb.FundingAdvice
+	err := g.queryFinder(ctx, g.adviceLimits, request, func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
+		advice, err = finder.GetFundingAdvice(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return advice, nil
+}
+
+// requestExplanation returns a finder's explanation, which is not yet redacted.
+func (g *Gateway) requestExplanation(
+	ctx context.Context, request *pb.FinderExplainRequest,
+) (*pb.ObligationExplanation, *pb.Error) {
+	var explanation *pb.ObligationExplanation
+	err := g.queryFinder(ctx, g.finderLimits, request, func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
+		if explanation, err = finder.ExplainObligation(ctx, request); status.Code(err) == codes.NotFound {
+			return nil
+		}
+		return err
+	})
+	if err == nil && explanation == nil {
+		err = pb.NewError(codeUnavailable, "the finder's view of ledger=%d has not yet reached id=%q",
+			request.Ledger, request.Id)
+	}
+	return explanation, err
+}
+
+// describeShortfall adds the shortfall, if explanation has one, to its message.
+func (g *Gateway) describeShortfall(explanation *pb.ObligationExplanation) {
+	if explanation.Shortfall > 0 {
+		ledger := g.config.GetSettings().GetLedger(explanation.BlockingLedger)
+		explanation.Message += fmt.Sprintf(" The shortfall is %s %s on ledger %d.",
+			money.Format(explanation.Shortfall, ledger.Decimals), ledger.Currency, explanation.BlockingLedger)
+	}
+}
+
+// queryFinder prefers the active finder, since only it knows what is in flight or backed off.
+func (g *Gateway) queryFinder(
+	ctx context.Context, limits readLimits, request pb.Marshaler,
+	sendQuery func(context.Context, pb.FinderServiceClient) error,
+) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	release, err := limits.admitQuery(ctx, request)
+	if err != nil {
+		return pb.NewError(codeUnavailable, "the caller's earlier queries of a finder did not finish within %s", queryTimeout)
+	}
+	defer release()
+	statuses := g.getFinderStatuses(ctx)
+	index := slices.IndexFunc(statuses, (*pb.FinderStatus).GetActive)
+	if index < 0 {
+		index = slices.IndexFunc(statuses, func(status *pb.FinderStatus) bool { return status != nil })
+	}
+	if index < 0 {
+		return pb.NewError(codeUnavailable, "none of the %d finders answered", len(statuses))
+	}
+	if sendQuery(ctx, g.config.Finders[index]) != nil {
+		return pb.NewError(codeUnavailable, "finder-%d did not answer", index+1)
+	}
+	return nil
+}
