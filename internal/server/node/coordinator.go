@@ -12,9 +12,12 @@ import (
 	"github.com/cervane/cervane/internal/settlement/registry"
 )
 
-// driverBatchWindow is the minimum interval between the driver's steps, so
-// that the answers of several ledgers share the calls that they cause.
-const driverBatchWindow = 2 * time.Millisecond
+// The driver's steps are at least one batch window apart, so that the answers of several ledgers share the calls
+// that they cause. Each cycle in flight lengthens the window; see journal/shard-takeover.md.
+const (
+	minDriverBatchWindow, maxDriverBatchWindow = 2 * time.Millisecond, 10 * time.Millisecond
+	driverBatchWindowPerCycle                  = 500 * time.Nanosecond
+)
 
 // coordinatorRole runs one replica of a shard and, while it leads, the shard's driver.
 type coordinatorRole struct {
@@ -89,16 +92,16 @@ func (r *coordinatorRole) runDriver(ctx context.Context) error {
 		case <-r.wake:
 		}
 		stepTime := time.Now()
-		if ticks = nil; r.stepDriver() {
+		term := r.stepDriver()
+		if ticks = nil; term != nil {
 			ticks = leaderTicks
+			time.Sleep(term.getBatchWindow() - time.Since(stepTime))
 		}
-		time.Sleep(driverBatchWindow - time.Since(stepTime))
 	}
 }
 
-// stepDriver reports whether the replica leads.
-func (r *coordinatorRole) stepDriver() bool {
-	var term *driverTerm
+// stepDriver returns nil unless the replica leads.
+func (r *coordinatorRole) stepDriver() (term *driverTerm) {
 	var changes coordinator.Changes
 	r.member.WithState(func() {
 		if term = r.term; term != nil && term.driver != nil {
@@ -107,11 +110,10 @@ func (r *coordinatorRole) stepDriver() bool {
 	})
 	switch {
 	case term == nil:
-		return false
 	case term.driver == nil:
 		term.startDriver()
 	default:
 		term.advanceDriver(changes)
 	}
-	return true
+	return term
 }

@@ -62,6 +62,13 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	t.sendOutput(output)
 }
 
+func (t *driverTerm) getBatchWindow() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	window := time.Duration(t.driver.GetCycleCount()) * driverBatchWindowPerCycle
+	return min(max(window, minDriverBatchWindow), maxDriverBatchWindow)
+}
+
 func (t *driverTerm) sendOutput(output coordinator.Output) {
 	for _, proposal := range output.Proposals {
 		// The driver repeats a proposal until it sees the effect.

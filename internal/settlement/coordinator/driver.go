@@ -238,6 +238,9 @@ func (d *Driver) proposeSettings() {
 	}
 }
 
+// GetCycleCount returns the number of cycles in flight.
+func (d *Driver) GetCycleCount() int { return len(d.cycles) }
+
 // Inspect adds to a description of a cycle in flight the states of its legs and
 // the leg that it waits for, as far as the Driver knows them.
 func (d *Driver) Inspect(description *pb.Cycle) {

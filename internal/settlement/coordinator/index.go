@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -61,6 +62,7 @@ type outcomeIndex struct {
 	valueCount uint64
 	// pendingKeys belong to the record under construction.
 	pendingKeys []indexKey
+	prefetcher  compact.Prefetcher
 }
 
 func (x *outcomeIndex) addKey(key indexKey) { x.pendingKeys = append(x.pendingKeys, key) }
@@ -68,7 +70,10 @@ func (x *outcomeIndex) addKey(key indexKey) { x.pendingKeys = append(x.pendingKe
 // flushKeys adds an entry with cursor for each pending key.
 func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History) {
 	x.addKey(anyOutcomeKey)
-	for _, key := range x.pendingKeys {
+	for index, key := range x.pendingKeys {
+		if index%prefetchCount == 0 {
+			x.prefetchBuckets(x.pendingKeys[index:min(index+prefetchCount, len(x.pendingKeys))])
+		}
 		bucket, entry := &x.buckets[key.getBucket()], key.buildEntry(cursor)
 		entries := *bucket
 		if len(entries) > 0 && binary.LittleEndian.Uint64(entries[len(entries)-indexEntrySize:]) == entry {
@@ -83,6 +88,16 @@ func (x *outcomeIndex) flushKeys(cursor uint64, history machine.History) {
 		*bucket = entries
 	}
 	x.pendingKeys = x.pendingKeys[:0]
+}
+
+// prefetchBuckets loads the last entry of each key's bucket.
+func (x *outcomeIndex) prefetchBuckets(keys []indexKey) {
+	for _, key := range keys {
+		if entries := x.buckets[key.getBucket()]; len(entries) > 0 {
+			compact.Prefetch(&x.prefetcher, &entries[len(entries)-1])
+		}
+	}
+	x.prefetcher.Flush()
 }
 
 // indexSearch reads the records of one key, concurrently with Apply.

@@ -51,9 +51,8 @@ type Tracker struct {
 	*Resolver
 	config TrackerConfig
 
-	mutex       sync.Mutex
-	waiters     waiterTable
-	waiterCount int
+	mutex   sync.Mutex
+	waiters waiterTable
 	// nextScanAt is a time before which no waiter is due, unless the shard is silent.
 	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
@@ -64,7 +63,7 @@ type Tracker struct {
 	lastProbeReplyAt time.Time
 	// streamTimeMS is the time of the stream's last record, or 0 before its first.
 	streamTimeMS int64
-	outcome      wire.Outcome
+	outcomes     [prefetchCount]wire.Outcome
 	renderer     resultRenderer
 }
 
@@ -72,7 +71,7 @@ type Tracker struct {
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
-		waiters: waiterTable{}, unloggedRefusals: map[string]*pb.DerivedRefusal{},
+		unloggedRefusals: map[string]*pb.DerivedRefusal{},
 	}
 }
 
@@ -106,12 +105,11 @@ func (t *Tracker) registerWaiters(waiters []*waiter) int {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiterCount, 0))]
+	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiters.count, 0))]
 	for _, pending := range waiters {
 		pending.startedAt = now
 		t.waiters.addWaiter(pending)
 	}
-	t.waiterCount += len(waiters)
 	t.config.OnRegistered(len(waiters))
 	return len(waiters)
 }
@@ -175,22 +173,33 @@ func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.recordProgressLocked(timeMS, now); t.waiterCount == 0 {
+	if t.recordProgressLocked(timeMS, now); t.waiters.count == 0 {
 		return nil
 	}
 	reader := wire.NewOutcomeReader(record)
-	for reader.ReadOutcome(&t.outcome) {
-		for pending := t.waiters[compact.HashString(t.outcome.ID)]; pending != nil; pending = pending.next {
-			switch {
-			case pending.id != t.outcome.ID:
-			case pending.isAccepted:
-				t.deliverResultLocked(pending, t.renderer.renderResult(&t.outcome), now)
-			default:
-				t.answerCycleLocked(pending, t.renderer.BuildCycle(&t.outcome), now)
-			}
+	var idHashes [prefetchCount]uint64
+	for count := prefetchCount; count == prefetchCount; {
+		for count = 0; count < prefetchCount && reader.ReadOutcome(&t.outcomes[count]); count++ {
+			idHashes[count] = compact.HashString(t.outcomes[count].ID)
+		}
+		t.waiters.prefetchWaiters(idHashes[:count])
+		for index, idHash := range idHashes[:count] {
+			t.deliverOutcomeLocked(&t.outcomes[index], idHash, now)
 		}
 	}
 	return reader.GetError()
+}
+
+func (t *Tracker) deliverOutcomeLocked(outcome *wire.Outcome, idHash uint64, now time.Time) {
+	for pending := *t.waiters.getBucket(idHash); pending != nil; pending = pending.next {
+		switch {
+		case pending.idHash != idHash || pending.id != outcome.ID:
+		case pending.isAccepted:
+			t.deliverResultLocked(pending, t.renderer.renderResult(outcome), now)
+		default:
+			t.answerCycleLocked(pending, t.renderer.BuildCycle(outcome), now)
+		}
+	}
 }
 
 func (t *Tracker) recordProgressLocked(timeMS int64, now time.Time) {
@@ -241,6 +250,5 @@ func (t *Tracker) removeWaiterLocked(pending *waiter) bool {
 	}
 	pending.isAnswered = true
 	t.waiters.removeWaiter(pending)
-	t.waiterCount--
 	return true
 }

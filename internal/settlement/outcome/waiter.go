@@ -2,7 +2,6 @@ package outcome
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -47,7 +46,7 @@ type waiter struct {
 	// needsCheck is true if the shard's stream may never carry the outcome.
 	needsCheck bool
 	isAnswered bool
-	// next is another waiter with the same idHash.
+	// next is another waiter in the same bucket.
 	next *waiter
 }
 
@@ -82,40 +81,6 @@ func (b *Batch) AddSubmission(message *pb.CycleSubmission, index uint64) {
 		receiver: b.Receiver}
 	added.idHash = compact.HashString(added.id)
 	b.waiters, b.block, b.encoded = append(b.waiters, added), b.block[1:], encoded[len(encoded):]
-}
-
-// waiterTable maps an idHash to the list of its waiters.
-type waiterTable map[uint64]*waiter
-
-func (t waiterTable) addWaiter(added *waiter) {
-	added.next, t[added.idHash] = t[added.idHash], added
-}
-
-func (t waiterTable) removeWaiter(removed *waiter) {
-	switch previous := t[removed.idHash]; {
-	case previous != removed:
-		for previous.next != removed {
-			previous = previous.next
-		}
-		previous.next = removed.next
-	case removed.next != nil:
-		t[removed.idHash] = removed.next
-	default:
-		delete(t, removed.idHash)
-	}
-}
-
-// iterateWaiters yields every waiter, in no particular order.
-func (t waiterTable) iterateWaiters() iter.Seq[*waiter] {
-	return func(yield func(*waiter) bool) {
-		for _, next := range t {
-			for ; next != nil; next = next.next {
-				if !yield(next) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // resultRenderer builds the results that the shard's stream answers.
