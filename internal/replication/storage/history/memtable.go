@@ -42,6 +42,8 @@ type memtable struct {
 	seed maphash.Seed
 	// lastSlots maps a key's hash to 1 + the index of its last slot.
 	lastSlots map[uint64]uint32
+	// hasFirstByte spares the cache misses of a search for a kind of key that is rarely written.
+	hasFirstByte [256]bool
 	// freeBytes is the unused size at the end of the last chunk.
 	freeBytes int
 	sizeBytes int
@@ -69,6 +71,9 @@ func (m *memtable) putItem(stored item) {
 	m.freeBytes -= size
 	m.sizeBytes += size + slotOverheadBytes
 
+	if len(stored.key) > 0 {
+		m.hasFirstByte[stored.key[0]] = true
+	}
 	hash := maphash.Bytes(m.seed, stored.key)
 	m.slots = append(m.slots, slot{
 		chunkIndex: uint32(len(m.chunks) - 1), offset: uint32(offset),
@@ -79,6 +84,9 @@ func (m *memtable) putItem(stored item) {
 }
 
 func (m *memtable) findItem(key []byte) (found item, isFound bool) {
+	if len(key) > 0 && !m.hasFirstByte[key[0]] {
+		return item{}, false
+	}
 	for link := m.lastSlots[maphash.Bytes(m.seed, key)]; link != 0; link = m.slots[link-1].previous {
 		if candidate := m.getItem(link - 1); bytes.Equal(candidate.key, key) {
 			return candidate, true
