@@ -93,3 +93,17 @@ tests:
             exp_annotations:
               summary: The state of ledger-1-1 has differed from a peer's.
               runbook: runbook.md#replicasdiverged
+
+  - name: a forgotten close is reported
+    interval: 1d
+    input_series:
+      - {series: 'cervane_gateway_closed_date_seconds{node="gateway-1"}', values: 0x7 86400}
+    alert_rule_test:
+      - {eval_time: 7d, alertname: DayNotClosed}
+      - eval_time: 8d
+        alertname: DayNotClosed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The latest closed business date began 7d 0h 0m 0s ago.
+              runbook: runbook.md#daynotclosed

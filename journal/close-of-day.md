@@ -47,6 +47,10 @@ Three million obligations and 40,000 members, on a 32-core machine with a load a
 
 The fastest level stays. Two ledgers are built at a time, which bounds the gateway's memory and leaves its other cores to the clients.
 
+A ledger's hot path gains one comparison for each reservation. `BenchmarkApply`, three alternating runs before and after, in ns:
+reserve 2,181, 2,158, 1,886 and 2,170, 2,122, 1,877; claim 1,991, 1,974, 1,762 and 2,014, 1,965, 1,761. Throughput during a close was
+not measured, because the machine's noise was far above 3%.
+
 ## What the tests found
 
 - A restore repeated all lost writes in one log entry. A cut-off is the end of an entry, so two days' payments fell into the first.
@@ -54,4 +58,4 @@ The fastest level stays. Two ledgers are built at a time, which bounds the gatew
 - The Python client could not know where a day's events start and end, because a cycle's claims lie on both sides of the cut-off.
   `ListDays` now gives both cursors.
 - A statement's page token held the first closed day instead of the requested date, so a period that began on a holiday failed on page two.
-- The simulation found nothing: 30 seeds had 1,306 cycles in statements, and 622 legs that were claimed after their day's cut-off.
+- The simulation found nothing: 280 seeds had 12,350 cycles in statements, and 5,344 legs that were claimed after their day's cut-off.
