@@ -1,0 +1,50 @@
+# A shard's takeover under load
+
+## Problem
+
+After a shard's leader lost power at 145,000 discharges/s, cycles were 3 to 11 s late; the target is 2 s. `bench failover` only
+killed leaders, which followers notice at once, so `bench takeover` also pauses one. A trace of the new leader at 54,000 cycles/s,
+on a shared machine, showed where a longest latency of 3.4 s came from (1.3 s without a fault):
+
+| Step | Time | Cause |
+|---|---|---|
+| Election | 0.7 s | The leader closes no connection. |
+| Building the driver | 0.14-0.29 s | Under the state lock, on the one thread that a follower's load had earned. |
+| Until the first call | 0.33-0.37 s | The driver first took 30,000 new cycles, which had waited for a leader. |
+| Draining | 2 s | 230,000 Reserves went out at once. Claims of older cycles queued behind them, ledger 1 refused new work, and each refused call went to the end of the driver's queue. |
+
+A ledger that refuses new work refuses postings too, and the SDK's backoff then stretches them. That is the likely cause of the
+11 s, which no run on one machine has repeated.
+
+## Changes
+
+- A replica that becomes the leader takes all its threads at once. The scaler needed two samples of 250 ms. Ledgers do the same.
+- The driver is built outside the state lock, while the clients connect, and sends the inherited cycles' calls first.
+- A ledger has at most 16,384 unanswered Reserves from a shard, and 200 more for each millisecond of commit delay. It was 65,536.
+- Failed calls are repeated before newer ones.
+
+They were measured only together, and against a commit 13 minutes older that also had slower ledgers and a slower finder.
+`bench takeover --duration 24s --rate 160000 --set shard_count=2` (85,000 cycles/s), three alternating runs on an idle 32-core machine:
+
+| Longest latency, ms | No fault | Killed | Paused |
+|---|---|---|---|
+| Before (037dd4f) | 1,507, 1,297, 1,236 | 1,872, 1,957, 1,783 | 2,811, 2,792, 2,546 |
+| After (2d89a34) | 1,361, 1,372, 1,383 | 1,793, 1,815, 1,807 | 2,480, 2,464, 2,433 |
+
+So a pause now adds 1.1 s, most of it the election. No takeover helps a cluster without spare CPU: at a load average of 55, with a
+p99 of 2.3 s before the fault, the new code took 9 and 15 s.
+
+## CPU for each cycle
+
+| Change alone | Gain |
+|---|---|
+| Encoding a command when it is queued, not when it is sent | Wrong guess: a quarter of the driver. `BenchmarkLeader` went from 4.3 to 5.5 us, because the answer that causes a command had not loaded what it contains (and that run also met the new window). |
+| The same, with the fields of most answers in one cache line, and the rest loaded only for a step's last answer | 4.1, 3.9, 4.0 us from 4.0, 4.4, 4.1. The misses moved to the stores into 28 open calls. |
+| Loading all five lines of a record in `Apply` | Worse by 0.1 us. Reverted. |
+| Loading the index's buckets 32 at a time | Within the noise of the benchmark. |
+| A driver window of 2 to 10 ms, by the cycles in flight | Shard 0.80 cores from 0.85, ledgers 3.17 from 3.22, at an equal p99; one side-by-side run at 29,000 cycles/s. |
+| A gateway's waiters in a chained table with prefetching, not a map | Look-ups 0.2 us from 0.8, by profile. |
+
+Not built: one command that locks and claims a cycle on a single ledger. Such a cycle already has no relay and one Claim. The
+shard would save one item of a decision batch, and the ledger one look-up, but not the legs' events, which are most of its cost.
+It would also send a secret before the decision (S2).
