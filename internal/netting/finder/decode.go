@@ -78,7 +78,6 @@ type Decoder struct {
 
 	reader journal.Reader
 	change journal.ObligationChange
-	leg    journal.Leg
 }
 
 // NewDecoder returns the decoder of a ledger. Call DecodeOpenState once, then
@@ -104,7 +103,7 @@ func (d *Decoder) DecodeOpenState(answer []byte, visit func(*Input)) (cursor uin
 	return result.Cursor, d.decodeBatch(result.Cursor, true, result.DebtGraph, visit)
 }
 
-// DecodeEvents passes a record of the ledger's event stream, which is empty for a heartbeat, to visit.
+// DecodeEvents passes a record of the ledger's event stream to visit. It may be reduced, and is empty for a heartbeat.
 func (d *Decoder) DecodeEvents(cursor uint64, record []byte, visit func(*Input)) error {
 	return d.decodeBatch(cursor, false, record, visit)
 }
@@ -155,7 +154,9 @@ func (d *Decoder) decodeRecord() error {
 		d.decodeObligation(&decoded)
 	case journal.KindPair:
 		decoded.kind, decoded.debtChange = kindLoadedDebt, reader.DecodePair()
-	case journal.KindLeg:
+	case journal.KindPost:
+		decoded.kind, decoded.debtChange = kindDebt, reader.DecodePair()
+	case journal.KindLeg, journal.KindLegChange:
 		if !d.decodeLeg(&decoded) {
 			return nil
 		}
@@ -186,7 +187,7 @@ func (d *Decoder) decodeObligation(decoded *event) {
 	if change.NettableChange < 0 && change.Operator == "" {
 		decoded.actor = d.getActorRole()
 	}
-	if change.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED || change.Obligation.DueAtMS > input.header.TimeMS {
+	if !change.IsEligiblePost(input.header.TimeMS) {
 		number := uint64(len(input.eligibilities))
 		input.events = append(input.events, event{Pair: decoded.Pair, kind: kindEligibility, number: number})
 		input.eligibilities = append(input.eligibilities, readEligibility(&change.Obligation))
@@ -222,9 +223,8 @@ func (d *Decoder) addAccountName(number uint32, name string) error {
 
 // decodeLeg reports false for a transition that changes no figure.
 func (d *Decoder) decodeLeg(decoded *event) bool {
-	leg := &d.leg
-	d.reader.DecodeLeg(leg)
-	decoded.amount, decoded.debtChange = leg.Terms.Amount, leg.NettableChange
+	leg := d.reader.DecodeLegChange()
+	decoded.amount, decoded.debtChange = leg.Amount, leg.NettableChange
 	decoded.isSetOff, decoded.isCredited = leg.SetOff, leg.IsCredited
 	decoded.isOwn, decoded.number = leg.Submission.Prefix == d.finder.idPrefix, uint64(leg.Submission.Number)
 	switch {

@@ -75,8 +75,10 @@ type Finder struct {
 	ledgers []ledgerState
 	// usableLedgers holds the ledgers that accept new cycles, and loadedLedgers those whose state is known.
 	usableLedgers, loadedLedgers graph.LedgerSet
-	isActive                     bool
-	nowMS                        int64
+	// sparedLedgers holds the busiest ledger while postings are many.
+	sparedLedgers graph.LedgerSet
+	isActive      bool
+	nowMS         int64
 
 	graph *pairgraph.Graph
 	// While workers search, commitMutex guards the changes of graph, and the five tables below.

@@ -12,6 +12,7 @@ import (
 	"github.com/cervane/cervane/internal/netting/finder"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -199,7 +200,7 @@ func (f *fixture) setPaused(ledgerID uint32, paused bool) {
 func (f *fixture) deliverEvents(ledgerID uint32) {
 	source := f.ledgers[ledgerID-1]
 	deliver := func(cursor uint64, record []byte) bool {
-		if err := source.decoder.DecodeEvents(cursor, record, f.finder.Apply); err != nil {
+		if err := source.decoder.DecodeEvents(cursor, journal.ReduceBatch(record), f.finder.Apply); err != nil {
 			f.t.Fatal(err)
 		}
 		return true

@@ -75,7 +75,7 @@ func (f *Finder) prefetchPostings(indexes []int32) {
 		if ledgers := f.graph.GetLedgers(due.Reverse()); ledgers != 0 {
 			window.pairs = append(window.pairs, due.Reverse())
 			compact.Prefetch(prefetcher, f.getAccount(due.getPayer()))
-			f.prefetchDebt(prefetcher, debt{due.Reverse(), chooseReverseLedger(due.ledger, ledgers)})
+			f.prefetchDebt(prefetcher, debt{due.Reverse(), f.chooseReverseLedger(due.ledger, ledgers)})
 		}
 	}
 	f.graph.PrefetchPairs(prefetcher, window.pairs)
@@ -88,11 +88,11 @@ func (f *Finder) prefetchDebt(prefetcher *compact.Prefetcher, owed debt) {
 }
 
 // chooseReverseLedger prefers the ledger of the other hop, on which the cycle needs no cash and only one commit.
-func chooseReverseLedger(ledger graph.Ledger, reverseLedgers graph.LedgerSet) graph.Ledger {
+func (f *Finder) chooseReverseLedger(ledger graph.Ledger, reverseLedgers graph.LedgerSet) graph.Ledger {
 	if reverseLedgers.Contains(ledger) {
 		return ledger
 	}
-	return reverseLedgers.GetFirst()
+	return f.chooseLedger(reverseLedgers)
 }
 
 // netMutualDebts starts the cycles of two hops through a debt that is not yet in the graph. Many debts are
@@ -108,7 +108,7 @@ func (f *Finder) netMutualDebts(owed debt) (isNetted bool) {
 			return choices[1] == 0 && f.usableLedgers == f.loadedLedgers
 		}
 		route := Route{Path: owed.GetMutualPath()}
-		route.Ledgers[0], route.Ledgers[1] = owed.ledger, chooseReverseLedger(owed.ledger, choices[1])
+		route.Ledgers[0], route.Ledgers[1] = owed.ledger, f.chooseReverseLedger(owed.ledger, choices[1])
 		if !f.startWidestCycle(&route, &choices) || f.getDebtAmount(owed) == 0 {
 			return f.usableLedgers == f.loadedLedgers
 		}

@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -83,12 +84,17 @@ func (f *Finder) listChoices(path *pairgraph.Path, ledgers graph.LedgerSet) (cho
 	return choices, true
 }
 
-// chooseFirstLedgers gives each hop its first ledger. That keeps neighboring hops on one ledger,
+// chooseLedger returns the first of ledgers, but the spared one only if there is no other.
+func (f *Finder) chooseLedger(ledgers graph.LedgerSet) graph.Ledger {
+	return cmp.Or(ledgers&^f.sparedLedgers, ledgers).GetFirst()
+}
+
+// chooseFirstLedgers applies chooseLedger to each hop. That keeps neighboring hops on one ledger,
 // where they need no cash.
-func chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices) Route {
+func (f *Finder) chooseFirstLedgers(path *pairgraph.Path, choices *ledgerChoices) Route {
 	route := Route{Path: *path}
 	for hopIndex := range path.HopCount {
-		route.Ledgers[hopIndex] = choices[hopIndex].GetFirst()
+		route.Ledgers[hopIndex] = f.chooseLedger(choices[hopIndex])
 	}
 	return route
 }
@@ -106,7 +112,7 @@ func (f *Finder) chooseWidestLedgers(path *pairgraph.Path, choices *ledgerChoice
 		}
 		table[hopIndex] = options[start:]
 	}
-	widest, amount := chooseFirstLedgers(path, choices), int64(0)
+	widest, amount := f.chooseFirstLedgers(path, choices), int64(0)
 	for lastIndex := range table[path.HopCount-1] {
 		// The last hop precedes the first, so it is fixed first.
 		previous := []hopOption{{ledger: table[path.HopCount-1][lastIndex].ledger, width: math.MaxInt64}}

@@ -22,6 +22,8 @@ const (
 	sweepStepCount = 40
 	// An arc of a pass costs as much as passScanCost arcs of a search, which reads no ledgers.
 	passScanCost = 3
+	// A step gets its work once more for every stepMS since the last one, up to maxStepFactor times.
+	stepMS, maxStepFactor = 15, 16
 	// costDecayCount intervals without a sweep bring the expected ratio most of the way back to that.
 	costDecayCount = 64
 )
@@ -41,8 +43,9 @@ type sweepState struct {
 	meanHubScanCount int
 
 	// isRunning is true from the snapshot on. items is then empty until current is prepared.
-	isRunning bool
-	items     []sweepItem
+	isRunning   bool
+	items       []sweepItem
+	steppedAtMS int64
 	// preparationScanCount and scanCount are the work of the running sweep, and costRatio their expected ratio.
 	preparationScanCount, scanCount int
 	costRatio                       float64
@@ -134,8 +137,16 @@ func (f *Finder) startSweepItems() {
 	}
 }
 
+// getSweepShare lets a late sweep pass the searches, which would otherwise take all capacity first.
+func (f *Finder) getSweepShare() capacityShare {
+	if !f.schedule.isImporting && f.nowMS > f.sweeps.nextAtMS {
+		return shareAll
+	}
+	return f.getDeferredShare()
+}
+
 func (f *Finder) canContinueSweep() bool {
-	return len(f.sweeps.items) > 0 && f.hasCapacity(f.getDeferredShare()) && !f.batch.hasPlan()
+	return len(f.sweeps.items) > 0 && f.hasCapacity(f.getSweepShare()) && !f.batch.hasPlan()
 }
 
 // continueSweep runs the next items of the sweep, for one step.
@@ -145,7 +156,8 @@ func (f *Finder) continueSweep() {
 		step := &sweepStep{items: state.items}
 		expectedScanCount := max(int((state.costRatio-1)*float64(state.preparationScanCount)), state.scanCount/2)
 		workers := f.workers[:min(len(f.workers), 1+expectedScanCount/(sweepStepCount*f.minWorkerScanCount))]
-		step.maxScanCount = int64(len(workers) * stepScanCount)
+		// When other work makes the steps long, the sweep keeps its share of the time.
+		step.maxScanCount = int64(len(workers)*stepScanCount) * min(1+(f.nowMS-state.steppedAtMS)/stepMS, maxStepFactor)
 		var running sync.WaitGroup
 		for _, w := range workers[1:] {
 			running.Go(func() { w.runSweepItems(step) })
@@ -155,6 +167,7 @@ func (f *Finder) continueSweep() {
 		state.scanCount += int(step.scanCount.Load())
 		state.items = keepUnfinished(state.items, min(int(step.takenCount.Load()), len(state.items)))
 	}
+	state.steppedAtMS = f.nowMS
 	if state.isRunning && len(state.items) == 0 && (f.batch.job == nil || f.batch.job.sweep == nil) {
 		state.isRunning, state.costRatio = false, float64(state.scanCount)/float64(state.preparationScanCount)
 	}
@@ -209,7 +222,7 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 	w.prefetchPath(path)
 	for hopIndex := range hops {
 		if hopLedgers := hops[hopIndex].Ledgers & ledgers; hopLedgers != 0 {
-			f.prefetchDebt(&w.prefetcher, debt{path.GetPair(hopIndex), hopLedgers.GetFirst()})
+			f.prefetchDebt(&w.prefetcher, debt{path.GetPair(hopIndex), f.chooseLedger(hopLedgers)})
 		}
 	}
 	w.prefetcher.Flush()
@@ -217,11 +230,11 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 	f.lockCommits()
 	defer f.commitMutex.Unlock()
 	for {
-		if !f.hasCapacity(f.getDeferredShare()) {
+		if !f.hasCapacity(f.getSweepShare()) {
 			return false
 		}
 		choices, isComplete := f.listChoices(path, ledgers)
-		route := chooseFirstLedgers(path, &choices)
+		route := f.chooseFirstLedgers(path, &choices)
 		if !isComplete || !f.startWidestCycle(&route, &choices) {
 			break
 		}

@@ -30,6 +30,8 @@ const (
 	// at most maxUnrelatedCount of them are no part of it, and do not wait for it.
 	minSlowBurstCount = 50_000
 	maxUnrelatedCount = 4
+	// A ledger with minSparedPostingCount waiting postings gets about 30,000 a second.
+	minSparedPostingCount = 10_000
 )
 
 // posting is an increase of a debt that waits for the netting window.
@@ -93,6 +95,7 @@ func (f *Finder) closeWindow() {
 		window.dueIndexes = window.takeDuePostings(window.dueIndexes, &window.extensions, f.nowMS-extensionMS)
 	}
 	oldestMS := int64(math.MaxInt64)
+	f.spareBusiestLedger()
 	for ledger := range window.queues {
 		if queue := &window.queues[ledger]; queue.GetLength() > 0 {
 			oldestMS = min(oldestMS, window.postings.Get(queue.Peek()).originMS)
@@ -119,6 +122,16 @@ func (f *Finder) closeWindow() {
 	isBacklog := isDue && f.isWorthPlanning(len(window.dueIndexes), isBurst)
 	for batch := range slices.Chunk(window.dueIndexes, prefetchCount) {
 		f.linkPostings(batch, isBacklog)
+	}
+}
+
+// spareBusiestLedger moves a seventh of the legs of the ledger that limits a cluster to slower ones.
+func (f *Finder) spareBusiestLedger() {
+	f.sparedLedgers = 0
+	for ledger, maxCount := 0, minSparedPostingCount; ledger < len(f.window.queues); ledger++ {
+		if count := f.window.queues[ledger].GetLength(); count > maxCount {
+			f.sparedLedgers, maxCount = graph.Ledger(ledger).AsSet(), count
+		}
 	}
 }
 

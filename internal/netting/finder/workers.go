@@ -189,7 +189,7 @@ func (w *worker) prepareRoutes(tasks []runningTask) {
 		if current.choices, current.isRouted = f.listChoices(&current.route.Path, current.cycleLedgers); !current.isRouted {
 			continue
 		}
-		current.route = chooseFirstLedgers(&current.route.Path, &current.choices)
+		current.route = f.chooseFirstLedgers(&current.route.Path, &current.choices)
 		for hopIndex := range int(current.route.HopCount) {
 			f.prefetchDebt(&w.prefetcher, current.route.getDebt(hopIndex))
 		}

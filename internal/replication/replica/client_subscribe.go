@@ -24,7 +24,17 @@ const (
 // resumes by itself after failures. It returns the error of ctx or of handle, or
 // machine.ErrCursorExpired if the group's history does not include the cursor.
 func (c *Client) Subscribe(ctx context.Context, stream machine.Stream, afterCursor uint64, handle RecordHandler) error {
-	s := &subscriber{stream: stream, cursor: afterCursor, handle: handle, silenceTimeout: minSilenceTimeout}
+	return c.runSubscriber(ctx, &subscriber{stream: stream, cursor: afterCursor, handle: handle})
+}
+
+// SubscribeReduced is Subscribe for the events as Hooks.ReduceRecord returns them.
+func (c *Client) SubscribeReduced(ctx context.Context, afterCursor uint64, handle RecordHandler) error {
+	s := &subscriber{stream: machine.StreamEvents, isReduced: true, cursor: afterCursor, handle: handle}
+	return c.runSubscriber(ctx, s)
+}
+
+func (c *Client) runSubscriber(ctx context.Context, s *subscriber) error {
+	s.silenceTimeout = minSilenceTimeout
 	err := c.retryCall(ctx, false, s.followMember)
 	return cmp.Or(s.handlerErr, ctx.Err(), err)
 }
@@ -32,6 +42,7 @@ func (c *Client) Subscribe(ctx context.Context, stream machine.Stream, afterCurs
 // subscriber is the state of a subscription that outlasts its streams.
 type subscriber struct {
 	stream         machine.Stream
+	isReduced      bool
 	cursor         uint64
 	handle         RecordHandler
 	handlerErr     error
@@ -44,9 +55,9 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 	defer cancel()
 	watchdog := time.AfterFunc(s.silenceTimeout, cancel)
 	defer watchdog.Stop()
+	request := &pb.GroupSubscription{Stream: uint32(s.stream), AfterCursor: s.cursor, Reduced: s.isReduced}
 	// A record can be many times larger than the commands of its entry, and must be delivered whatever its size.
-	stream, err := member.Subscribe(ctx, &pb.GroupSubscription{Stream: uint32(s.stream), AfterCursor: s.cursor},
-		grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	stream, err := member.Subscribe(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return err
 	}

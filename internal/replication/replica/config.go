@@ -59,6 +59,9 @@ type Hooks struct {
 	// OnSettings receives each revision of the group's settings that the member
 	// applies or restores, and must not modify it. An error stops the member.
 	OnSettings func(settings *pb.GroupSettings) error
+	// ReduceRecord returns the non-empty form of a record for Client.SubscribeReduced. Unlike
+	// the other hooks, it runs concurrently, and must not use the state machine or modify record.
+	ReduceRecord func(record []byte) []byte
 }
 
 // Faults inject failures in tests. Each may be nil, and must be safe for

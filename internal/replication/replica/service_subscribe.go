@@ -42,6 +42,11 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 					return err
 				}
 			}
+			if reduce := n.config.Hooks.ReduceRecord; request.GetReduced() && reduce != nil {
+				for _, record := range records {
+					record.Data = reduce(record.Data)
+				}
+			}
 			isHeartbeatDue := (cursor == CursorTip || cursor <= index) && time.Since(lastSentAt) >= heartbeatInterval
 			if len(records) == 0 && isHeartbeatDue {
 				records = append(records, &pb.GroupRecord{Cursor: index, TimeMs: timeMS})

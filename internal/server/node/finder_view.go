@@ -144,7 +144,7 @@ func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
 	if err != nil {
 		return err
 	}
-	return source.client.Subscribe(ctx, machine.StreamEvents, cursor, func(cursor uint64, _ int64, record []byte) error {
+	return source.client.SubscribeReduced(ctx, cursor, func(cursor uint64, _ int64, record []byte) error {
 		return decoder.DecodeEvents(cursor, record, func(input *finder.Input) {
 			v.queueInput(func() {
 				v.core.Apply(input)

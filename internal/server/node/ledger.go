@@ -11,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/watcher"
 )
@@ -45,8 +46,11 @@ func startLedger(environment *Environment) error {
 	// Format 1 predates every added ledger.
 	ledgerConfig.LedgerCount = environment.Cluster.Settings.GetInitialLedgerCount()
 	var err error
-	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state),
-		replica.Hooks{OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) }})
+	hooks := replica.Hooks{
+		OnLeadership: role.isLeader.Store, OnApplied: func(*machine.Entry) { load.endEntry(time.Now()) },
+		ReduceRecord: journal.ReduceBatch,
+	}
+	role.member, err = environment.StartReplica(role.state, migration.NewForLedger(ledgerConfig, role.state), hooks)
 	if err != nil {
 		return err
 	}

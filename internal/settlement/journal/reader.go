@@ -66,7 +66,7 @@ func (r *Reader) ReadRecord() bool {
 		r.Kind = Kind(d.ReadUint8())
 		*body = flat.Decoder{Data: d.ReadFixed(d.ReadUint())}
 		switch r.Kind {
-		case KindObligation, KindLeg, KindTransfer, KindPair:
+		case KindObligation, KindLeg, KindTransfer, KindPair, KindLegChange, KindPost:
 			r.Payer, r.Payee = uint32(body.ReadUint()), uint32(body.ReadUint())
 		case KindAccount, KindAccountOpened:
 			r.Payer, r.Payee = uint32(body.ReadUint()), NoAccount

@@ -42,6 +42,14 @@ const (
 	kindTime
 )
 
+// These kinds occur only in the result of ReduceBatch, and are never stored.
+const (
+	// KindLegChange has a LegChange.
+	KindLegChange Kind = iota + 64
+	// KindPost has the change of a pair's nettable amount, which Reader.DecodePair returns.
+	KindPost
+)
+
 // NoAccount is the account number of a record that has no such party.
 const NoAccount = 1<<32 - 1
 

@@ -487,7 +487,9 @@ type GroupSubscription struct {
 	// A machine.Stream value.
 	Stream uint32 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// 2^64 - 1 selects the leader's last applied entry.
-	AfterCursor   uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	// Asks for the records as the role of the group reduces them, if it does.
+	Reduced       bool `protobuf:"varint,3,opt,name=reduced,proto3" json:"reduced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *GroupSubscription) GetAfterCursor() uint64 {
 		return x.AfterCursor
 	}
 	return 0
+}
+
+func (x *GroupSubscription) GetReduced() bool {
+	if x != nil {
+		return x.Reduced
+	}
+	return false
 }
 
 type GroupRecord struct {
@@ -1602,10 +1611,11 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"N\n" +
+	"allowStale\"h\n" +
 	"\x11GroupSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12!\n" +
-	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\"R\n" +
+	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x18\n" +
+	"\areduced\x18\x03 \x01(\bR\areduced\"R\n" +
 	"\vGroupRecord\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +

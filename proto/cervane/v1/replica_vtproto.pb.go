@@ -372,6 +372,16 @@ func (m *GroupSubscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reduced {
+		i--
+		if m.Reduced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.AfterCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterCursor))
 		i--
@@ -1407,6 +1417,9 @@ func (m *GroupSubscription) SizeVT() (n int) {
 	}
 	if m.AfterCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterCursor))
+	}
+	if m.Reduced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2530,6 +2543,26 @@ func (m *GroupSubscription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reduced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reduced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

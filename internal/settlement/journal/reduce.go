@@ -1,0 +1,87 @@
+package journal
+
+import (
+	"github.com/cervane/cervane/internal/base/flat"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// LegChange is the part of a Leg that a finder reads.
+type LegChange struct {
+	Submission             SubmissionID
+	State, PreviousState   pb.LegState
+	SetOff, IsCredited     bool
+	Amount, NettableChange int64
+}
+
+// DecodeLegChange returns a record of KindLeg or KindLegChange.
+func (r *Reader) DecodeLegChange() LegChange {
+	d := &r.body
+	if r.Kind == KindLeg {
+		var leg Leg
+		r.DecodeLeg(&leg)
+		return LegChange{
+			leg.Submission, leg.State, leg.PreviousState, leg.SetOff, leg.IsCredited, leg.Terms.Amount, leg.NettableChange,
+		}
+	}
+	change := LegChange{Submission: SubmissionID{Prefix: r.prefix, Number: d.ReadInt() - 1}}
+	states := d.ReadUint8()
+	change.State, change.PreviousState = pb.LegState(states&stateMask), pb.LegState(states>>previousStateShift&stateMask)
+	change.SetOff, change.IsCredited = states&flagSetOff != 0, states&flagCredited != 0
+	if change.Amount = d.ReadInt(); change.State != pb.LegClaimed {
+		change.NettableChange = d.ReadSigned() - change.Amount
+	}
+	return change
+}
+
+// IsEligiblePost reports whether the change, at timeMS, only posts a debt that is due.
+func (c *ObligationChange) IsEligiblePost(timeMS int64) bool {
+	return c.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED && c.Obligation.DueAtMS <= timeMS
+}
+
+// ReduceBatch returns a batch for finders, of about a sixth of the size. It has KindLegChange in place of KindLeg,
+// and KindPost in place of each eligible post. It returns a malformed batch as it is, so that its reader reports that.
+func ReduceBatch(batch []byte) []byte {
+	var reader Reader
+	var change ObligationChange
+	if reader.Reset(batch); len(batch) == 0 || reader.GetError() != nil {
+		return batch
+	}
+	records, body := &reader.records, &reader.body
+	reduced := append(make([]byte, 0, len(batch)/4), batch[:records.Offset]...)
+	for records.HasMore() {
+		recordStart := records.Offset
+		reader.Kind = Kind(records.ReadUint8())
+		if *body = (flat.Decoder{Data: records.ReadFixed(records.ReadUint())}); records.IsMalformed() {
+			return batch
+		}
+		if reader.Kind != KindLeg && reader.Kind != KindObligation {
+			reduced = append(reduced, batch[recordStart:records.Offset]...)
+			continue
+		}
+		reader.Payer, reader.Payee = uint32(body.ReadUint()), uint32(body.ReadUint())
+		parties := body.Data[:min(body.Offset, len(body.Data))]
+		if start := len(reduced) + 2; reader.Kind == KindLeg {
+			reduced = append(append(reduced, byte(KindLegChange), 0), parties...)
+			reduced = finishSized(appendLegChange(reduced, reader.DecodeLegChange()), start)
+		} else if reader.DecodeObligation(&change); change.IsEligiblePost(reader.Header.TimeMS) {
+			reduced = append(append(reduced, byte(KindPost), 0), parties...)
+			reduced = finishSized(appendUint(reduced, change.NettableChange), start)
+		} else {
+			reduced = append(reduced, batch[recordStart:records.Offset]...)
+		}
+		if body.IsMalformed() {
+			return batch
+		}
+	}
+	return reduced
+}
+
+func appendLegChange(buffer []byte, change LegChange) []byte {
+	states := byte(change.State) | byte(change.PreviousState)<<previousStateShift |
+		flat.SelectFlag(change.SetOff, flagSetOff) | flat.SelectFlag(change.IsCredited, flagCredited)
+	buffer = appendUint(append(appendUint(buffer, change.Submission.Number+1), states), change.Amount)
+	if change.State == pb.LegClaimed {
+		return buffer
+	}
+	return appendSigned(buffer, change.NettableChange+change.Amount)
+}
