@@ -154,10 +154,12 @@ func (f *Finder) continueSweep() {
 	state := &f.sweeps
 	if f.canContinueSweep() {
 		step := &sweepStep{items: state.items}
+		// When other work makes the steps long, the sweep gets more workers and keeps its share of the time.
+		factor := int(min(1+(f.nowMS-state.steppedAtMS)/stepMS, maxStepFactor))
 		expectedScanCount := max(int((state.costRatio-1)*float64(state.preparationScanCount)), state.scanCount/2)
-		workers := f.workers[:min(len(f.workers), 1+expectedScanCount/(sweepStepCount*f.minWorkerScanCount))]
-		// When other work makes the steps long, the sweep keeps its share of the time.
-		step.maxScanCount = int64(len(workers)*stepScanCount) * min(1+(f.nowMS-state.steppedAtMS)/stepMS, maxStepFactor)
+		workerCount := 1 + min(factor, 2)*expectedScanCount/(sweepStepCount*f.minWorkerScanCount)
+		workers := f.workers[:min(len(f.workers), workerCount)]
+		step.maxScanCount = int64(len(workers) * stepScanCount * factor)
 		var running sync.WaitGroup
 		for _, w := range workers[1:] {
 			running.Go(func() { w.runSweepItems(step) })

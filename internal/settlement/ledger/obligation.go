@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxOpenObligations bounds a ledger's memory (S10), at about 250 bytes each.
-	maxOpenObligations = 10_000_000
+	maxOpenObligations = 25_000_000
+	// maxOpenObligationsVersion2 is that bound for entries of version 2.
+	maxOpenObligationsVersion2 = 10_000_000
 	// maxOpenDebts keeps one debtor from using up the ledger's limit.
 	maxOpenDebts = 1_000_000
 	// maxAttempt keeps the next attempt of a post within 32 bits.
@@ -119,9 +121,13 @@ func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerRes
 // debtor is compact.None if it has no account.
 func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *pb.LedgerResult) {
 	post, creditor := &write.Post, write.parties[sideCreditor]
-	if l.obligations.openCount >= maxOpenObligations {
+	maxCount := maxOpenObligations
+	if l.version < 3 {
+		maxCount = maxOpenObligationsVersion2
+	}
+	if l.obligations.openCount >= maxCount {
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxOpenObligations)
+			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxCount)
 	}
 	if debtor == compact.None {
 		if debtor, rejection = l.openAccount(post.Debtor); rejection != nil {
