@@ -43,7 +43,7 @@ p99 of 2.3 s before the fault, the new code took 9 and 15 s.
 | Loading all five lines of a record in `Apply` | Worse by 0.1 us. Reverted. |
 | Loading the index's buckets 32 at a time | Within the noise of the benchmark. |
 | A driver window of 2 to 10 ms, by the cycles in flight | Shard 0.80 cores from 0.85, ledgers 3.17 from 3.22, at an equal p99; one side-by-side run at 29,000 cycles/s. |
-| A gateway's waiters in a chained table with prefetching, not a map | Look-ups 0.2 us from 0.8, by profile. |
+| A gateway's waiters in a chained table with prefetching, not a map | About 0.4 us from 0.9, by profile. |
 
 Not built: one command that locks and claims a cycle on a single ledger. Such a cycle already has no relay and one Claim. The
 shard would save one item of a decision batch, and the ledger one look-up, but not the legs' events, which are most of its cost.
