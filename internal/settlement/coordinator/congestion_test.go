@@ -46,7 +46,8 @@ func TestWatcherLagLimitsGuardedCyclesOnlyBeyondTheReleaseBound(t *testing.T) {
 		cluster.GetLedger(2).WatcherLag = lag
 		cluster.RunFor(lag + 2*time.Second)
 		for index := range 3 {
-			cluster.StartCycle(fmt.Sprint(index), 1, sim.Hop{Payer: "carol", Ledger: 2}, sim.Hop{Payer: "dave", Ledger: 1})
+			cluster.StartCycle(fmt.Sprint(index), 1,
+				sim.Hop{Payer: "carol", Ledger: 2}, sim.Hop{Payer: "dave", Ledger: 1})
 		}
 		requireAdmission(t, cluster, "next", 1, 2, expectedReason)
 	}
