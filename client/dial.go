@@ -75,7 +75,10 @@ func (d *gatewayDialer) dialTLS(ctx context.Context, network, address string) (n
 	_ = d.trust.reloadAuthorities()
 	connection := tls.Client(
 		&monitoredConnection{Conn: raw, timeout: d.liveness.pingInterval + d.liveness.timeout},
-		&tls.Config{MinVersion: tls.VersionTLS13, ServerName: host, NextProtos: []string{"h2"}, RootCAs: d.trust.authorities.Load()},
+		&tls.Config{
+			MinVersion: tls.VersionTLS13, ServerName: host, NextProtos: []string{"h2"},
+			RootCAs: d.trust.authorities.Load(),
+		},
 	)
 	ctx, cancel := context.WithTimeoutCause(ctx, d.liveness.timeout, os.ErrDeadlineExceeded)
 	defer cancel()

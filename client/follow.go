@@ -13,7 +13,9 @@ import (
 // order, across failures of gateways and replicas. A batch without events
 // reports progress. It returns when ctx ends, when handle fails, or on an error
 // that is not retryable, such as CURSOR_EXPIRED.
-func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
+func (c *Client) FollowLedger(
+	ctx context.Context, request *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error,
+) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.LedgerEvent]{}
 	return followStream(ctx, c, c.StreamLedgerEvents, request, func(batch *pb.LedgerEventBatch) error {
@@ -26,7 +28,9 @@ func (c *Client) FollowLedger(ctx context.Context, request *pb.StreamLedgerEvent
 }
 
 // FollowCycles is like FollowLedger for the cycles that one coordinator shard finishes.
-func (c *Client) FollowCycles(ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error) error {
+func (c *Client) FollowCycles(
+	ctx context.Context, request *pb.StreamCyclesRequest, handle func(*pb.StreamCyclesResponse) error,
+) error {
 	request = proto.CloneOf(request)
 	parts := partJoiner[*pb.Cycle]{}
 	return followStream(ctx, c, c.StreamCycles, request, func(batch *pb.StreamCyclesResponse) error {
@@ -41,7 +45,9 @@ func (c *Client) FollowCycles(ctx context.Context, request *pb.StreamCyclesReque
 // FollowParticipant is like FollowLedger for one participant's events. The
 // batches of each ledger are in order; those of different ledgers interleave. A ledger that is added
 // later is read from its beginning.
-func (c *Client) FollowParticipant(ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
+func (c *Client) FollowParticipant(
+	ctx context.Context, request *pb.StreamParticipantEventsRequest, handle func(*pb.LedgerEventBatch) error,
+) error {
 	request = proto.CloneOf(request)
 	if request.AfterCursors == nil {
 		request.AfterCursors = map[uint32]uint64{}
@@ -113,7 +119,8 @@ func followStream[Request, Message any](
 		}
 		if err != nil && ctx.Err() == nil {
 			apiError := classifyError(err)
-			isRenewed := apiError.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED && *c.httpClient.token.Load() != openingToken
+			isRenewed := apiError.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED &&
+				*c.httpClient.token.Load() != openingToken
 			if !apiError.Retryable && !isRenewed {
 				return apiError
 			}

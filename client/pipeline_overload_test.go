@@ -113,7 +113,7 @@ func TestRefusedWritesPrecedeNewOnes(t *testing.T) {
 	f.sendPosts(20_000)
 	f.flushWriter()
 	if f.codeCounts[codeOK] != f.sentCount || slices.Max(f.answeredNumbers[:100]) != 99 {
-		t.Errorf("code_counts=%v and the first results are those of %v, expected %d successes, from the refused posts on",
+		t.Errorf("code_counts=%v and first_results=%v, expected %d successes, from the refused posts on",
 			f.codeCounts, f.answeredNumbers[:100], f.sentCount)
 	}
 }

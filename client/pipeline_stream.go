@@ -119,7 +119,9 @@ func (p *Pipeline[Item, Result]) runStreams(ctx context.Context) {
 }
 
 // waitForEntries returns the next entries to send, or nil when ctx ends.
-func (p *Pipeline[Item, Result]) waitForEntries(ctx context.Context, retryTicks <-chan time.Time) []*pipelineEntry[Result] {
+func (p *Pipeline[Item, Result]) waitForEntries(
+	ctx context.Context, retryTicks <-chan time.Time,
+) []*pipelineEntry[Result] {
 	select {
 	case <-p.wakeup:
 		time.Sleep(p.batchInterval - time.Since(p.lastBatchAt))
@@ -133,7 +135,9 @@ func (p *Pipeline[Item, Result]) waitForEntries(ctx context.Context, retryTicks 
 }
 
 // runStream sends entries, and later ones, until the stream fails.
-func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipelineEntry[Result], retryTicks <-chan time.Time) {
+func (p *Pipeline[Item, Result]) runStream(
+	ctx context.Context, entries []*pipelineEntry[Result], retryTicks <-chan time.Time,
+) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stream, err := p.openStream(ctx)
@@ -162,7 +166,9 @@ func (p *Pipeline[Item, Result]) runStream(ctx context.Context, entries []*pipel
 	p.failEntries(sent.listEntries(), classifyError(context.Cause(ctx)))
 }
 
-func sendEntries[Result any](stream *itemStream[Result], sent *sentEntries[Result], entries []*pipelineEntry[Result]) error {
+func sendEntries[Result any](
+	stream *itemStream[Result], sent *sentEntries[Result], entries []*pipelineEntry[Result],
+) error {
 	sent.addEntries(entries)
 	itemCount := 0
 	for index, entry := range entries {

@@ -82,8 +82,10 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	addWorkloadFlags(command, &load.Parameters)
 	flags.Lookup("seed").DefValue = "a new one"
 	flags.BoolVar(&load.Submit, "submit", load.Submit, "submit ready-made cycles instead of running a finder")
-	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency, "submitted cycles in flight; 0 submits at --rate in an open loop")
-	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize, "distinct chains that the submitted cycles pay in instalments")
+	flags.IntVar(&load.Concurrency, "concurrency", load.Concurrency,
+		"submitted cycles in flight; 0 submits at --rate in an open loop")
+	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize,
+		"distinct chains that the submitted cycles pay in instalments")
 	flags.BoolVar(&load.DeferAudit, "defer-audit", false,
 		"audit every event after the traffic instead of during it, to spare the CPU")
 	flags.Float64Var(&load.ReadsPerSecond, "reads", load.ReadsPerSecond,
@@ -118,6 +120,7 @@ func (o benchOutput) writeText(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "\nTarget: %s\n", o.Target)
 	for _, figure := range o.Figures {
-		fmt.Fprintf(writer, "%s\t%s %s\n", figure.Name, strings.TrimSuffix(fmt.Sprintf("%.1f", figure.Value), ".0"), figure.Unit)
+		fmt.Fprintf(writer, "%s\t%s %s\n", figure.Name, strings.TrimSuffix(fmt.Sprintf("%.1f", figure.Value), ".0"),
+			figure.Unit)
 	}
 }

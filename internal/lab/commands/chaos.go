@@ -46,7 +46,8 @@ A seed repeats the traffic and the schedule; the timing of the processes differs
 	addWorkloadFlags(command, &parameters)
 	command.Flags().Lookup("seed").DefValue = "a new one"
 	command.Flags().DurationVar(&meanGap, "fault-gap", 2*time.Second, "mean time between the starts of two faults")
-	command.Flags().StringVar(&options.OutputDirectory, "output", "", "also write the results of a replay to this `directory`")
+	command.Flags().StringVar(&options.OutputDirectory, "output", "",
+		"also write the results of a replay to this `directory`")
 	addLocalClusterFlags(command, &local)
 	return command
 }

@@ -46,9 +46,12 @@ of 2,000 cycles a second, or less on a small machine.`,
 			return runDemo(command, settings, local, options)
 		},
 	}
-	command.Flags().StringVar(&options.OutputDirectory, "output", "", "also write the results of a replay to this `directory`")
-	command.Flags().BoolVar(&isServed, "serve", false, "keep the cluster running under light traffic, and open the web console")
-	command.Flags().Uint16Var(&local.APIPort, "port", 0, "`port` of the public API and the console (default: a free one)")
+	command.Flags().StringVar(&options.OutputDirectory, "output", "",
+		"also write the results of a replay to this `directory`")
+	command.Flags().BoolVar(&isServed, "serve", false,
+		"keep the cluster running under light traffic, and open the web console")
+	command.Flags().Uint16Var(&local.APIPort, "port", 0,
+		"`port` of the public API and the console (default: a free one)")
 	command.MarkFlagsMutuallyExclusive("serve", "output")
 	addLocalClusterFlags(command, &local)
 	return command
@@ -75,7 +78,8 @@ func runDemo(command *cobra.Command, settings config.Settings, local cluster.Opt
 		{AtMS: 4000, DurationMS: new(int64(demoOutageMS)), Action: fault.ActionKill, Target: ledgerLeader},
 		{AtMS: 9000, DurationMS: new(int64(demoOutageMS)), Action: fault.ActionKill, Target: "coordinator/leader"},
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Cervane demo: %d ledgers, %d processes, %d participants, %.0f debt cycles a second for %s\n\n",
+	fmt.Fprintf(command.ErrOrStderr(),
+		"Cervane demo: %d ledgers, %d processes, %d participants, %.0f debt cycles a second for %s\n\n",
 		settings.LedgerCount, len(settings.ListNodeIDs()), parameters.ParticipantCount, parameters.Rate, demoLength)
 	options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
 	report, err := replay.RunLocal(command.Context(), local, day, options)

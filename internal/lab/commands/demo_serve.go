@@ -30,7 +30,8 @@ const (
 // serveDemo runs a cluster that accepts faults under light traffic, until the command is interrupted.
 func serveDemo(command *cobra.Command, settings config.Settings, options cluster.Options) error {
 	parameters := workload.NewDefaultParameters()
-	parameters.LedgerCount, parameters.ParticipantCount, parameters.Duration = settings.LedgerCount, servedParticipantCount, servedDuration
+	parameters.LedgerCount = settings.LedgerCount
+	parameters.ParticipantCount, parameters.Duration = servedParticipantCount, servedDuration
 	parameters.Rate, parameters.ChangesPerSecond = servedCyclesPerSecond, servedChangesPerSecond
 	generator, err := workload.New(parameters)
 	if err != nil {
@@ -64,9 +65,14 @@ func announceConsole(command *cobra.Command, local *cluster.Local) error {
 		go openBrowser(summary.ConsoleURL)
 	}
 	return cli.PrintResult(command, summary, func(writer io.Writer) {
-		fmt.Fprintf(writer, "\nThe cluster settles about %d cycles a second until you press Ctrl-C.\n\n", servedCyclesPerSecond)
-		fmt.Fprintf(writer, "Open the console. The browser warns once, because the cluster signs its own certificate:\n  %s\n\n", summary.ConsoleURL)
-		fmt.Fprintf(writer, "Or, in another terminal:\n  export CERVANE_CLUSTER=%s\n  cervane cluster status\n  cervane cycle list\n", summary.ClusterFile)
+		fmt.Fprintf(writer, "\nThe cluster settles about %d cycles a second until you press Ctrl-C.\n\n",
+			servedCyclesPerSecond)
+		fmt.Fprintf(writer,
+			"Open the console. The browser warns once, because the cluster signs its own certificate:\n  %s\n\n",
+			summary.ConsoleURL)
+		fmt.Fprintf(writer,
+			"Or, in another terminal:\n  export CERVANE_CLUSTER=%s\n  cervane cluster status\n  cervane cycle list\n",
+			summary.ClusterFile)
 	})
 }
 

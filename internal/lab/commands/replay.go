@@ -53,7 +53,8 @@ report.json, and exits with 0 only if the audit passes.`,
 // addRunningClusterFlag defines --cluster as the alternative to the flags of addLocalClusterFlags.
 // It has no default, so that test traffic never reaches a cluster that the user did not name.
 func addRunningClusterFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "cluster", "", "use the running cluster of this cluster `file` instead of a fresh one")
+	command.Flags().StringVar(path, "cluster", "",
+		"use the running cluster of this cluster `file` instead of a fresh one")
 	for _, name := range []string{"set", "data-directory", "enable-pprof"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
@@ -62,11 +63,15 @@ func addRunningClusterFlag(command *cobra.Command, path *string) {
 // addLocalClusterFlags defines the flags of a command that starts its own cluster.
 func addLocalClusterFlags(command *cobra.Command, options *cluster.Options) {
 	cli.AddOverrideFlag(command, &options.Overrides)
-	command.Flags().StringVar(&options.Directory, "data-directory", "", "keep the cluster in this `directory` instead of a temporary one")
-	command.Flags().BoolVar(&options.EnablePprof, "enable-pprof", false, "serve Go profiles on each node's metrics address")
+	command.Flags().StringVar(&options.Directory, "data-directory", "",
+		"keep the cluster in this `directory` instead of a temporary one")
+	command.Flags().BoolVar(&options.EnablePprof, "enable-pprof", false,
+		"serve Go profiles on each node's metrics address")
 }
 
-func replayLocally(command *cobra.Command, directory string, local cluster.Options, options replay.Options) (*replay.Report, error) {
+func replayLocally(
+	command *cobra.Command, directory string, local cluster.Options, options replay.Options,
+) (*replay.Report, error) {
 	settings, err := config.NewSettings(local.Overrides...)
 	if err != nil {
 		return nil, err
@@ -78,7 +83,9 @@ func replayLocally(command *cobra.Command, directory string, local cluster.Optio
 	return replay.RunLocal(command.Context(), local, day, options)
 }
 
-func replayOnCluster(command *cobra.Command, directory, clusterPath string, options replay.Options) (*replay.Report, error) {
+func replayOnCluster(
+	command *cobra.Command, directory, clusterPath string, options replay.Options,
+) (*replay.Report, error) {
 	access, err := cluster.OpenRunning(command.Context(), clusterPath)
 	if err != nil {
 		return nil, err

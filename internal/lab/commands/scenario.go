@@ -27,7 +27,8 @@ func newScenarioCommand() *cobra.Command {
 	for _, listed := range scenario.List() {
 		commands = append(commands, newScenarioRunCommand(listed))
 	}
-	return cli.NewGroupCommand("scenario", "Reproduce contention, watcher lag or a stale graph on a fresh local cluster", commands...)
+	return cli.NewGroupCommand("scenario",
+		"Reproduce contention, watcher lag or a stale graph on a fresh local cluster", commands...)
 }
 
 func newScenarioRunCommand(selected scenario.Scenario) *cobra.Command {

@@ -37,7 +37,8 @@ The same flags and seed give the same files.`,
 			}
 			for _, name := range []string{dayfile.ObligationsFile, dayfile.AccountsFile, dayfile.ChangesFile} {
 				if _, err := os.Stat(filepath.Join(outputDirectory, name)); err == nil && !isForced {
-					return fmt.Errorf("%s already holds %s: name another directory, or replace its day with --force", outputDirectory, name)
+					return fmt.Errorf("%s already holds %s: name another directory, or replace its day with --force",
+						outputDirectory, name)
 				}
 			}
 			generator, err := workload.New(parameters)

@@ -13,7 +13,8 @@ import (
 // addWorkloadFlags defines a flag for each parameter but the ledger count, with its present value as the default.
 func addWorkloadFlags(command *cobra.Command, p *workload.Parameters) {
 	flags, defaults := command.Flags(), *p
-	flags.StringVar((*string)(&p.Shape), "shape", string(p.Shape), "chains, tiered or sparse; each has its own defaults")
+	flags.StringVar((*string)(&p.Shape), "shape", string(p.Shape),
+		"chains, tiered or sparse; each has its own defaults")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "random seed")
 	flags.IntVar(&p.ParticipantCount, "participants", p.ParticipantCount, "number of participants")
 	flags.DurationVar(&p.Duration, "duration", p.Duration, "length of the traffic")
@@ -24,7 +25,8 @@ func addWorkloadFlags(command *cobra.Command, p *workload.Parameters) {
 	flags.Lookup("hop-weights").DefValue = fmt.Sprint(p.HopWeights)
 	flags.Int64Var(&p.MedianAmount, "median-amount", p.MedianAmount, "median of the log-normal amounts, in minor units")
 	flags.DurationVar(&p.Spread, "spread", p.Spread, "period over which one chain's debts are posted")
-	flags.IntVar(&p.BacklogCount, "backlog", p.BacklogCount, "obligations that are open from the start and hold no cycle")
+	flags.IntVar(&p.BacklogCount, "backlog", p.BacklogCount,
+		"obligations that are open from the start and hold no cycle")
 	flags.BoolVar(&p.MixBacklog, "mix-backlog", p.MixBacklog, "let the day's debts close cycles through the backlog")
 	market := &p.Market
 	flags.IntVar(&market.DealerCount, "dealers", market.DealerCount, "tiered: number of dealers")
@@ -46,7 +48,10 @@ func addWorkloadFlags(command *cobra.Command, p *workload.Parameters) {
 		{"unmatched-share", &p.UnmatchedShare, "chains, sparse: share of the obligations that belong to no chain"},
 		{"broker-share", &market.BrokerShare, "tiered: share of the participants that are brokers"},
 		{"dealer-dealer-share", &market.DealerDealerShare, "tiered: share of the postings between two dealers"},
-		{"broker-dealer-share", &market.BrokerDealerShare, "tiered: share of the postings between a broker and a dealer"},
+		{
+			"broker-dealer-share", &market.BrokerDealerShare,
+			"tiered: share of the postings between a broker and a dealer",
+		},
 		{"broker-broker-share", &market.BrokerBrokerShare, "tiered: share of the postings between two brokers"},
 		{"dealer-sponsor-share", &market.DealerSponsorShare, "tiered: share of the clients' sponsors that are dealers"},
 		{"one-sided-share", &market.OneSidedShare, "tiered: share of the clients that mostly owe, or are mostly owed"},

@@ -116,7 +116,8 @@ func (r *run) observeAuditedOutcome(cycle *pb.Cycle, receivedAtMS int64) {
 	startMS := r.recorder.startMS.Load()
 	fundableMS := r.funding.takeFundableMS(cycle, startMS)
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED && receivedAtMS != 0 {
-		r.recorder.recordFundedLatency(receivedAtMS - startMS - max(r.day.getCycleScheduledMS(cycle, startMS), fundableMS))
+		fundableMS = max(fundableMS, r.day.getCycleScheduledMS(cycle, startMS))
+		r.recorder.recordFundedLatency(receivedAtMS - startMS - fundableMS)
 	}
 }
 

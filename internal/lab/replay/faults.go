@@ -52,7 +52,9 @@ func (i *recordingInjector) endEndless(ctx context.Context, isSelected func(node
 func (r *run) injectFaults(ctx context.Context) error {
 	records, err := fault.RunSchedule(ctx, r.injector, r.day.Faults, r.startTime, r.options.Observer.ObserveFault)
 	r.faults.records = records
-	if slices.ContainsFunc(records, func(record fault.Record) bool { return record.StartedAtMS != 0 && record.Error != "" }) {
+	if slices.ContainsFunc(records, func(record fault.Record) bool {
+		return record.StartedAtMS != 0 && record.Error != ""
+	}) {
 		return err
 	}
 	return nil

@@ -34,7 +34,10 @@ type Footprint struct {
 // sampleFootprints takes a sample at each tenth of the day, until ctx ends.
 func (r *run) sampleFootprints(ctx context.Context) (footprints []Footprint) {
 	interval := max(r.day.Length/footprintCount, minFootprintInterval)
-	for offset := interval; offset <= r.day.Length && wait.SleepFor(ctx, offset-time.Since(r.startTime)) == nil; offset += interval {
+	for offset := interval; offset <= r.day.Length; offset += interval {
+		if wait.SleepFor(ctx, offset-time.Since(r.startTime)) != nil {
+			break
+		}
 		footprint := Footprint{Second: int(offset.Seconds()), RunnerPeakMemoryBytes: getRunnerUsage().PeakMemoryBytes}
 		for _, status := range r.access.GetNodeStatuses(context.WithoutCancel(ctx), r.settings.ListNodeIDs()) {
 			footprint.MemoryBytes += status.ResidentBytes

@@ -31,7 +31,8 @@ func TestFundingTrackerFindsTheEventThatMadeACycleFundable(t *testing.T) {
 		for index, added := range []int64{100, -80, 50, 30, -testCase.amount} {
 			available += added
 			change := audit.FundsChange{
-				Ledger: 1, Participant: "A", TimeMS: startMS + skewMS + 1000*int64(index+1), Added: added, Available: available,
+				Ledger: 1, Participant: "A", TimeMS: startMS + skewMS + 1000*int64(index+1), Added: added,
+				Available: available,
 			}
 			if index == 4 {
 				change.SubmissionID = "c"
@@ -40,7 +41,8 @@ func TestFundingTrackerFindsTheEventThatMadeACycleFundable(t *testing.T) {
 		}
 		tracker.observeAmendment(dayfile.Event{Ledger: 1, Participant: "A", ID: "o", AtMS: testCase.amendedAtMS})
 		legs := []*pb.Leg{{Ledger: 1, Payer: "A", Allocations: []*pb.Allocation{{ObligationId: "o"}}}}
-		actualMS := tracker.takeFundableMS(&pb.Cycle{SubmissionId: "c", SubmittedAtMs: startMS + 4500, Legs: legs}, startMS)
+		actualMS := tracker.takeFundableMS(&pb.Cycle{SubmissionId: "c", SubmittedAtMs: startMS + 4500, Legs: legs},
+			startMS)
 		if actualMS != testCase.expectedMS {
 			t.Errorf("%s: at_ms=%d, expected %d", testCase.name, actualMS, testCase.expectedMS)
 		}

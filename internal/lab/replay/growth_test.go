@@ -46,7 +46,8 @@ func settleOnAddedLedger(ctx context.Context, t *testing.T, access *cluster.Acce
 
 func TestRunWritesRowsOfAnAddedLedgerInItsPrecision(t *testing.T) {
 	running := clustertest.Start(t, "ledger_count=1", "replica_count=1")
-	input := writeFiles(t, t.TempDir(), map[string]string{"obligations.csv": obligationHeader + "x,A,B,1,3\nx,B,A,1,3\n"})
+	input := writeFiles(t, t.TempDir(),
+		map[string]string{"obligations.csv": obligationHeader + "x,A,B,1,3\nx,B,A,1,3\n"})
 	day, err := replay.LoadDay(input, running.Config.Settings)
 	if err != nil {
 		t.Fatal(err)
@@ -66,7 +67,8 @@ func TestRunWritesRowsOfAnAddedLedgerInItsPrecision(t *testing.T) {
 		{"legs.csv", "amount", "500"}, {"balances.csv", "balance", "700"},
 	} {
 		rows := readRows(t, output, expected.file)
-		if !slices.ContainsFunc(rows, func(row map[string]string) bool { return row[expected.column] == expected.value }) {
+		if !slices.ContainsFunc(rows,
+			func(row map[string]string) bool { return row[expected.column] == expected.value }) {
 			t.Errorf("%s has rows %v, expected one with %s=%s", expected.file, rows, expected.column, expected.value)
 		}
 	}

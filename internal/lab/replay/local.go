@@ -22,7 +22,8 @@ func WithLocalCluster(ctx context.Context, options cluster.Options, use func(*cl
 			return err
 		}
 	} else if _, err := os.Stat(filepath.Join(options.Directory, config.ClusterFileName)); err == nil {
-		return fmt.Errorf("%s already holds a cluster, and this command needs a fresh one: name another directory", options.Directory)
+		return fmt.Errorf("%s already holds a cluster, and this command needs a fresh one: name another directory",
+			options.Directory)
 	}
 	options.RegisterSupervisor = fault.RegisterSupervisor
 	local, err := cluster.Start(ctx, options)
@@ -43,7 +44,9 @@ func WithLocalCluster(ctx context.Context, options cluster.Options, use func(*cl
 }
 
 // RunLocal is Run on a fresh local cluster. It also fails if a node panicked.
-func RunLocal(ctx context.Context, clusterOptions cluster.Options, day *Day, options Options) (report *Report, err error) {
+func RunLocal(
+	ctx context.Context, clusterOptions cluster.Options, day *Day, options Options,
+) (report *Report, err error) {
 	clusterOptions.EnableFaults = len(day.Faults) > 0
 	if options.Observer != nil {
 		options.Observer.ObservePhase(PhaseStart)

@@ -30,7 +30,8 @@ func disablesNode(injected fault.Fault) bool {
 }
 
 func disablesAt(record fault.Record, atMS int64) bool {
-	return disablesNode(record.Fault) && record.StartedAtMS <= atMS && (record.EndedAtMS == 0 || atMS < record.EndedAtMS)
+	return disablesNode(record.Fault) && record.StartedAtMS <= atMS &&
+		(record.EndedAtMS == 0 || atMS < record.EndedAtMS)
 }
 
 // isFenced reports whether node, restarted by record, still waits at atMS for a
@@ -43,17 +44,21 @@ func (h faultHistory) isFenced(node config.NodeID, record fault.Record, atMS int
 	isPeer := func(other config.NodeID) bool {
 		return other.Role == node.Role && other.Group == node.Group && other != node
 	}
-	if record.Action == fault.ActionWipe && (h.settings.ReplicaCount == 1 || slices.ContainsFunc(record.Nodes, isPeer)) {
+	if record.Action == fault.ActionWipe &&
+		(h.settings.ReplicaCount == 1 || slices.ContainsFunc(record.Nodes, isPeer)) {
 		return true
 	}
 	return slices.ContainsFunc(h.records, func(other fault.Record) bool {
-		return disablesAt(other, record.EndedAtMS) && disablesAt(other, atMS) && slices.ContainsFunc(other.Nodes, isPeer)
+		return disablesAt(other, record.EndedAtMS) && disablesAt(other, atMS) &&
+			slices.ContainsFunc(other.Nodes, isPeer)
 	})
 }
 
 // listDisabled returns the members of a group that are disabled at atMS, and
 // the faults that disable them. A group of 0 selects every node of role.
-func (h faultHistory) listDisabled(role config.Role, group uint32, atMS int64) (nodes []config.NodeID, causes []string) {
+func (h faultHistory) listDisabled(
+	role config.Role, group uint32, atMS int64,
+) (nodes []config.NodeID, causes []string) {
 	for _, record := range h.records {
 		for _, node := range record.Nodes {
 			isMember := node.Role == role && (group == 0 || node.Group == group) && !slices.Contains(nodes, node)
@@ -113,7 +118,9 @@ func getEffectEndMS(record fault.Record) int64 {
 	return record.EndedAtMS
 }
 
-func (h faultHistory) listUnavailablePeriods(role config.Role, group uint32, kind audit.OutageKind) (outages []audit.Outage) {
+func (h faultHistory) listUnavailablePeriods(
+	role config.Role, group uint32, kind audit.OutageKind,
+) (outages []audit.Outage) {
 	var transitionsMS []int64
 	for _, record := range h.records {
 		transitionsMS = append(transitionsMS, record.StartedAtMS, cmp.Or(record.EndedAtMS, record.StartedAtMS))
@@ -124,7 +131,8 @@ func (h faultHistory) listUnavailablePeriods(role config.Role, group uint32, kin
 		isUnavailable := h.isUnavailable(role, group, atMS)
 		if isUnavailable && !wasUnavailable {
 			_, causes := h.listDisabled(role, group, atMS)
-			outages = append(outages, audit.Outage{Kind: kind, Ledger: group, StartMS: atMS, Description: strings.Join(causes, " and ")})
+			outages = append(outages,
+				audit.Outage{Kind: kind, Ledger: group, StartMS: atMS, Description: strings.Join(causes, " and ")})
 		} else if wasUnavailable && !isUnavailable {
 			outages[len(outages)-1].EndMS = atMS
 		}

@@ -25,18 +25,32 @@ func TestListOutagesNeedsTheLossOfAQuorum(t *testing.T) {
 		expected []audit.Outage
 	}{
 		{name: "one replica", records: []fault.Record{createRecord(fault.ActionKill, 1, 10, 0)}},
-		{name: "one replica twice", records: []fault.Record{createRecord(fault.ActionKill, 1, 10, 30), createRecord(fault.ActionPause, 1, 20, 40)}},
-		{name: "two replicas in turn", records: []fault.Record{createRecord(fault.ActionKill, 1, 10, 20), createRecord(fault.ActionKill, 2, 21, 30)}},
-		{name: "slow disks", records: []fault.Record{createRecord(fault.ActionDiskSlow, 1, 10, 0), createRecord(fault.ActionDiskSlow, 2, 10, 0)}},
+		{name: "one replica twice", records: []fault.Record{
+			createRecord(fault.ActionKill, 1, 10, 30), createRecord(fault.ActionPause, 1, 20, 40),
+		}},
+		{name: "two replicas in turn", records: []fault.Record{
+			createRecord(fault.ActionKill, 1, 10, 20), createRecord(fault.ActionKill, 2, 21, 30),
+		}},
+		{name: "slow disks", records: []fault.Record{
+			createRecord(fault.ActionDiskSlow, 1, 10, 0), createRecord(fault.ActionDiskSlow, 2, 10, 0),
+		}},
 		{
-			name:     "two replicas at once",
-			records:  []fault.Record{createRecord(fault.ActionPause, 1, 10, 30), createRecord(fault.ActionKill, 2, 20, 0)},
-			expected: []audit.Outage{{Kind: audit.OutageLedger, Ledger: 2, StartMS: 20, EndMS: 30, Description: "pause x and kill x"}},
+			name: "two replicas at once",
+			records: []fault.Record{
+				createRecord(fault.ActionPause, 1, 10, 30), createRecord(fault.ActionKill, 2, 20, 0),
+			},
+			expected: []audit.Outage{{
+				Kind: audit.OutageLedger, Ledger: 2, StartMS: 20, EndMS: 30, Description: "pause x and kill x",
+			}},
 		},
 		{
-			name:     "a restart while a peer is down",
-			records:  []fault.Record{createRecord(fault.ActionKill, 1, 10, 30), createRecord(fault.ActionPause, 2, 20, 50)},
-			expected: []audit.Outage{{Kind: audit.OutageLedger, Ledger: 2, StartMS: 20, EndMS: 50, Description: "kill x and pause x"}},
+			name: "a restart while a peer is down",
+			records: []fault.Record{
+				createRecord(fault.ActionKill, 1, 10, 30), createRecord(fault.ActionPause, 2, 20, 50),
+			},
+			expected: []audit.Outage{{
+				Kind: audit.OutageLedger, Ledger: 2, StartMS: 20, EndMS: 50, Description: "kill x and pause x",
+			}},
 		},
 	}
 	for _, testCase := range testCases {

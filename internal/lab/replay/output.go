@@ -81,7 +81,8 @@ func (o *output) writeCycle(cycle *pb.Cycle, receivedAtMS int64) {
 		CycleID: cmp.Or(cycle.CycleId, cycle.SubmissionId),
 		Outcome: formatStatus(cycle.Status), Reason: formatReason(cycle.Reason),
 		Ledger: 1, Amount: cycle.Amount, HopCount: max(int(cycle.HopCount), len(cycle.Legs)),
-		SubmittedAtMS: cycle.SubmittedAtMs, FinishedAtMS: max(cmp.Or(receivedAtMS, cycle.FinishedAtMs), cycle.SubmittedAtMs),
+		SubmittedAtMS: cycle.SubmittedAtMs,
+		FinishedAtMS:  max(cmp.Or(receivedAtMS, cycle.FinishedAtMs), cycle.SubmittedAtMs),
 	}
 	if len(cycle.Legs) > 0 {
 		row.Ledger = cycle.Legs[0].Ledger
@@ -141,7 +142,8 @@ func (o *output) writeResults(accounts []*pb.Account, report *Report) error {
 	})
 	for _, account := range accounts {
 		if !o.requireFormat(account.Ledger) {
-			return errors.Join(fmt.Errorf("the decimal places of ledger=%d are unknown", account.Ledger), balances.Close())
+			return errors.Join(fmt.Errorf("the decimal places of ledger=%d are unknown", account.Ledger),
+				balances.Close())
 		}
 		if account.Participant != swap.Issuer {
 			row := dayfile.Account{Participant: account.Participant, Ledger: account.Ledger, Balance: account.Balance}

@@ -16,7 +16,9 @@ import (
 )
 
 // playAndSample starts the run's clock and plays the day while it samples the use of resources.
-func (r *run) playAndSample(ctx context.Context, meter *cluster.UsageMeter) (samples []usageSample, footprints []Footprint, err error) {
+func (r *run) playAndSample(
+	ctx context.Context, meter *cluster.UsageMeter,
+) (samples []usageSample, footprints []Footprint, err error) {
 	samples = []usageSample{takeUsageSample(ctx, meter)}
 	// The runners' clocks then start within the network's delay of each other.
 	if err := r.exchange.WaitForParts(ctx); err != nil {

@@ -31,7 +31,8 @@ type postingRow struct {
 // newPostingTable takes distinct obligations in at_ms order.
 func newPostingTable(obligations []dayfile.Obligation) *postingTable {
 	t := &postingTable{
-		rows: make([]postingRow, len(obligations)), seed: maphash.MakeSeed(), slots: make([]uint64, 2*len(obligations)+1),
+		rows: make([]postingRow, len(obligations)), seed: maphash.MakeSeed(),
+		slots: make([]uint64, 2*len(obligations)+1),
 	}
 	nameIndexes := map[string]uint32{}
 	getNameIndex := func(name string) uint32 {
@@ -46,7 +47,8 @@ func newPostingTable(obligations []dayfile.Obligation) *postingTable {
 	for index, posted := range obligations {
 		ids.WriteString(posted.ID)
 		t.rows[index] = postingRow{
-			amount: posted.Amount, atMS: uint32(posted.AtMS), ledger: uint16(posted.Ledger), idSize: uint16(len(posted.ID)),
+			amount: posted.Amount, atMS: uint32(posted.AtMS), ledger: uint16(posted.Ledger),
+			idSize: uint16(len(posted.ID)),
 			debtor: getNameIndex(posted.Debtor), creditor: getNameIndex(posted.Creditor),
 		}
 		hash := t.hashIdentity(posted.Ledger, posted.Debtor, posted.ID)

@@ -59,7 +59,8 @@ func (p *progressPrinter) ObserveWait(waitReason string) {
 
 func (p *progressPrinter) ObserveSecond(second Second) {
 	if second.ObligationsPosted+second.CyclesSettled+second.CyclesRefused+second.CyclesRefunded > 0 {
-		p.printLine("  %6d %9d %11d %9d %9d %9d %9d", second.Second+1, second.ObligationsPosted, second.ObligationsDischarged,
+		p.printLine("  %6d %9d %11d %9d %9d %9d %9d", second.Second+1, second.ObligationsPosted,
+			second.ObligationsDischarged,
 			second.CyclesSettled, second.CyclesRefused, second.Latency.P50, second.Latency.P99)
 	}
 }

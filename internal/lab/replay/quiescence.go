@@ -67,7 +67,8 @@ func (r *run) waitForQuiescence(ctx context.Context) error {
 			timeout = violationTimeout
 		}
 		if stall := time.Since(progressAt); stall > timeout || time.Since(answeredAt) > silenceTimeout {
-			return fmt.Errorf("no leg was claimed for %s, and the cluster is not quiescent: %w", stall.Round(time.Second), waitReason)
+			return fmt.Errorf("no leg was claimed for %s, and the cluster is not quiescent: %w",
+				stall.Round(time.Second), waitReason)
 		}
 		if err := wait.SleepFor(ctx, quiescencePollInterval); err != nil {
 			return err
@@ -97,7 +98,8 @@ func findLostHistory(status *pb.ClusterStatus, auditedCursors []uint64) error {
 
 // getStallTimeout exceeds the longest time for which a correct cluster can hold an escrow.
 func (r *run) getStallTimeout() time.Duration {
-	timeout := r.settings.FirstTimeout + (swap.MaxHops-1)*r.settings.MaxStagger + 2*time.Duration(swap.ReleaseBoundMS)*time.Millisecond
+	timeout := r.settings.FirstTimeout + (swap.MaxHops-1)*r.settings.MaxStagger +
+		2*time.Duration(swap.ReleaseBoundMS)*time.Millisecond
 	for _, injected := range r.day.Faults {
 		timeout += time.Duration(max(injected.ValueMS, -injected.ValueMS)) * time.Millisecond
 	}
@@ -107,7 +109,9 @@ func (r *run) getStallTimeout() time.Duration {
 // checkQuiescence says why the cluster is not quiescent, or returns nil. The parts
 // of a status are read at different moments, so the ledgers must also not have
 // changed since the previous one.
-func checkQuiescence(previous, status *pb.ClusterStatus, faults faultHistory, isVanished func(participant string) bool) error {
+func checkQuiescence(
+	previous, status *pb.ClusterStatus, faults faultHistory, isVanished func(participant string) bool,
+) error {
 	if previous == nil || len(previous.Ledgers) != len(status.Ledgers) {
 		return errFirstReading
 	}
@@ -117,7 +121,8 @@ func checkQuiescence(previous, status *pb.ClusterStatus, faults faultHistory, is
 	}
 	for index, ledger := range status.Ledgers {
 		if number := uint32(index + 1); !faults.isPermanentlyDown(config.RoleLedger, number) {
-			if waitReason := checkLedgerQuiescence(previous.Ledgers[index].Status, ledger.Status, isAnyLedgerDown); waitReason != nil {
+			if waitReason := checkLedgerQuiescence(previous.Ledgers[index].Status, ledger.Status,
+				isAnyLedgerDown); waitReason != nil {
 				return fmt.Errorf("ledger %d %w", number, waitReason)
 			}
 		}
@@ -129,7 +134,8 @@ func checkQuiescence(previous, status *pb.ClusterStatus, faults faultHistory, is
 			canSettle = false
 		case shard.Status == nil:
 			return fmt.Errorf("coordinator shard %d %w", shard.Shard, errNoAnswer)
-		case shard.Status.InFlightCount > 0 && (!isAnyLedgerDown || shard.Status.InFlightCount > shard.Status.InDoubtCount):
+		case shard.Status.InFlightCount > 0 &&
+			(!isAnyLedgerDown || shard.Status.InFlightCount > shard.Status.InDoubtCount):
 			return fmt.Errorf("coordinator shard %d has %d cycles in flight", shard.Shard, shard.Status.InFlightCount)
 		}
 	}
@@ -157,7 +163,9 @@ func checkLedgerQuiescence(previous, status *pb.LedgerStatus, isAnyLedgerDown bo
 	return nil
 }
 
-func checkFinderQuiescence(status *pb.ClusterStatus, isAnyLedgerDown bool, isVanished func(participant string) bool) error {
+func checkFinderQuiescence(
+	status *pb.ClusterStatus, isAnyLedgerDown bool, isVanished func(participant string) bool,
+) error {
 	index := slices.IndexFunc(status.Finders, func(finder *pb.FinderInfo) bool { return finder.Status.GetActive() })
 	if index < 0 {
 		return fmt.Errorf("an active finder %w", errNoAnswer)
@@ -175,7 +183,8 @@ func checkFinderQuiescence(status *pb.ClusterStatus, isAnyLedgerDown bool, isVan
 	// A finder is never idle while it has a cycle in doubt or a ledger that it could not load.
 	isIdle := finder.Idle || (isAnyLedgerDown && finder.PendingSearchCount == 0)
 	if !isIdle {
-		return fmt.Errorf("the finder has %d searches pending and %d cycles in flight", finder.PendingSearchCount, finder.InFlightCycleCount)
+		return fmt.Errorf("the finder has %d searches pending and %d cycles in flight", finder.PendingSearchCount,
+			finder.InFlightCycleCount)
 	}
 	for _, participant := range finder.BackedOffParticipants {
 		if !isVanished(participant) {

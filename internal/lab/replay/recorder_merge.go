@@ -37,14 +37,16 @@ func (r *recorder) exportMeasurements() measurements {
 		ValuePosted: r.sumValues(r.valuePosted), ValueCleared: r.sumValues(r.valueCleared),
 	}
 	for _, source := range r.listDistributions() {
-		exported.Distributions = append(exported.Distributions, exportedDistribution{source.histogram.Export(), source.maxMS})
+		exported.Distributions = append(exported.Distributions,
+			exportedDistribution{source.histogram.Export(), source.maxMS})
 	}
 	return exported
 }
 
 // addMeasurements is exact, except that a second's quantiles become the highest of any runner.
 func (r *recorder) addMeasurements(other measurements) {
-	r.activeUntilMS, r.supersededCount = max(r.activeUntilMS, other.ActiveUntilMS), r.supersededCount+other.SupersededCount
+	r.activeUntilMS, r.supersededCount = max(r.activeUntilMS,
+		other.ActiveUntilMS), r.supersededCount+other.SupersededCount
 	r.otherValuePosted, r.otherValueCleared =
 		r.otherValuePosted.Add(other.ValuePosted), r.otherValueCleared.Add(other.ValueCleared)
 	for index, counts := range r.listCounts() {

@@ -22,7 +22,8 @@ func (r *recorder) createReport() *Report {
 		ValueCleared:      r.sumValues(r.valueCleared).Add(r.otherValueCleared).StringFixed(decimalPlaces),
 		ObligationsPosted: total.ObligationsPosted, ObligationsDischarged: total.ObligationsDischarged,
 		Outcomes: maps.Clone(r.outcomes), Refusals: maps.Clone(r.refusals), Rejections: maps.Clone(r.rejections),
-		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(), SendLateness: r.lateness.summarizeLatency(),
+		SupersededAttempts: r.supersededCount, RefusalLatency: r.refusalLatency.summarizeLatency(),
+		SendLateness:   r.lateness.summarizeLatency(),
 		FindingLatency: r.findingLatency.summarizeLatency(), SettlingLatency: r.settlingLatency.summarizeLatency(),
 		EventLag: r.eventLag.summarizeLatency(), StartedAtMS: r.startTime.UnixMilli(), Series: slices.Clone(r.series),
 	}

@@ -24,7 +24,9 @@ const (
 )
 
 // shortTimeouts let escrows expire within a test.
-var shortTimeouts = []string{"first_timeout=6s", "stagger=1s", "max_stagger=5s", "reveal_margin=1s", "lock_timeout=2s", "max_clock_skew=100ms"}
+var shortTimeouts = []string{
+	"first_timeout=6s", "stagger=1s", "max_stagger=5s", "reveal_margin=1s", "lock_timeout=2s", "max_clock_skew=100ms",
+}
 
 // runCommand runs a command line that must succeed, and returns its standard output.
 func runCommand(t *testing.T, arguments ...string) []byte {
@@ -42,7 +44,8 @@ func runOnSmallCluster[Result any](t *testing.T, overrides []string, arguments .
 	for _, override := range slices.Concat(clustertest.SmallProfile, overrides) {
 		arguments = append(arguments, "--set", override)
 	}
-	if err := json.Unmarshal(runCommand(t, append(arguments, "--json", "--data-directory", t.TempDir())...), &result); err != nil {
+	if err := json.Unmarshal(runCommand(t, append(arguments, "--json", "--data-directory", t.TempDir())...),
+		&result); err != nil {
 		t.Fatal(err)
 	}
 	return result
@@ -61,7 +64,8 @@ func writeFiles(t *testing.T, directory string, contents map[string]string) stri
 func generateDay(t *testing.T, faults string) string {
 	t.Helper()
 	directory := t.TempDir()
-	runCommand(t, "workload", "generate", "--output", directory, "--ledgers=3", "--participants=500", "--rate=200", "--duration=4s", "--changes=0")
+	runCommand(t, "workload", "generate", "--output", directory, "--ledgers=3", "--participants=500", "--rate=200",
+		"--duration=4s", "--changes=0")
 	return writeFiles(t, directory, map[string]string{"faults.json": faults})
 }
 
@@ -132,7 +136,8 @@ func requireConsistentFiles(t *testing.T, input, output string, report replay.Re
 	settledValues := map[string]int64{}
 	for _, cycle := range readRows(t, output, "cycles.csv") {
 		if cycle["outcome"] == "SETTLED" {
-			settledValues[cycle["cycle_id"]] = parseAmount(t, cycle["amount"]) * parseAmount(t, cycle["hop_count"]) / 100
+			settledValues[cycle["cycle_id"]] = parseAmount(t, cycle["amount"]) * parseAmount(t,
+				cycle["hop_count"]) / 100
 		}
 	}
 	if !maps.Equal(settledValues, claimedValues) || int64(len(settledValues)) != report.Outcomes["SETTLED"] {
@@ -160,7 +165,8 @@ func TestReplayAppliesEveryKindOfRow(t *testing.T) {
 	}
 	if report.ValuePosted != "40.00" || report.ValueCleared != "12.00" || report.RepeatedRows != 1 ||
 		report.Outcomes["SETTLED"] != 1 || !maps.Equal(report.Rejections, map[string]int64{"NOT_FOUND": 1}) {
-		t.Errorf("report = %+v, expected 40.00 posted, 12.00 cleared by one cycle, one repeated row and one NOT_FOUND", report)
+		t.Errorf("report = %+v, expected 40.00 posted, 12.00 cleared by one cycle, one repeated row and one NOT_FOUND",
+			report)
 	}
 }
 
@@ -190,14 +196,17 @@ func TestReplaySurvivesSIGKILLOfEveryProcessUnderLoad(t *testing.T) {
 	input, output := generateDay(t, `[{"at_ms": 2000, "duration_ms": 500, "action": "kill", "target": "all"}]`), t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output)
 	requireConsistentFiles(t, input, output, report)
-	if expected := len(readRows(t, input, "obligations.csv")); report.ObligationsPosted != int64(expected) || len(report.Rejections) > 0 {
-		t.Errorf("obligations_posted=%d with rejections %v, expected %d and none", report.ObligationsPosted, report.Rejections, expected)
+	if expected := len(readRows(t, input, "obligations.csv")); report.ObligationsPosted != int64(expected) ||
+		len(report.Rejections) > 0 {
+		t.Errorf("obligations_posted=%d with rejections %v, expected %d and none", report.ObligationsPosted,
+			report.Rejections, expected)
 	}
 }
 
 func TestReplayEndsWhenTheCoordinatorsNeverReturn(t *testing.T) {
 	input, output := generateDay(t, `[{"at_ms": 3000, "action": "kill", "target": "coordinator"}]`), t.TempDir()
-	requireConsistentFiles(t, input, output, runOnSmallCluster[replay.Report](t, shortTimeouts, "replay", input, "--output", output))
+	requireConsistentFiles(t, input, output,
+		runOnSmallCluster[replay.Report](t, shortTimeouts, "replay", input, "--output", output))
 }
 
 func TestReplayWaitsOnlyForParticipantsThatReturn(t *testing.T) {
@@ -209,20 +218,24 @@ func TestReplayWaitsOnlyForParticipantsThatReturn(t *testing.T) {
 	report := runOnSmallCluster[replay.Report](t, shortTimeouts, "replay", input, "--output", output)
 	requireConsistentFiles(t, input, output, report)
 	if report.ValueCleared != "14.00" || report.Refusals["PARTICIPANT_TIMEOUT"] == 0 {
-		t.Errorf("value_cleared=%s with refusals %v, expected 14.00 and a PARTICIPANT_TIMEOUT", report.ValueCleared, report.Refusals)
+		t.Errorf("value_cleared=%s with refusals %v, expected 14.00 and a PARTICIPANT_TIMEOUT", report.ValueCleared,
+			report.Refusals)
 	}
 }
 
 func TestReplayOnARunningClusterMeasuresOnlyItsOwnTraffic(t *testing.T) {
 	running := clustertest.Start(t)
 	for _, id := range []string{"first", "second"} {
-		input := writeFiles(t, t.TempDir(), map[string]string{"obligations.csv": obligationHeader + id + ",A,B,1,3\n" + id + ",B,A,2,3\n"})
+		input := writeFiles(t, t.TempDir(),
+			map[string]string{"obligations.csv": obligationHeader + id + ",A,B,1,3\n" + id + ",B,A,2,3\n"})
 		var report replay.Report
-		if err := json.Unmarshal(runCommand(t, "replay", input, "--output", t.TempDir(), "--cluster", running.ClusterFile, "--json"), &report); err != nil {
+		if err := json.Unmarshal(runCommand(t, "replay", input, "--output", t.TempDir(), "--cluster",
+			running.ClusterFile, "--json"), &report); err != nil {
 			t.Fatal(err)
 		}
 		if report.ValueCleared != "6.00" || report.Outcomes["SETTLED"] != 1 {
-			t.Errorf("the %s run has value_cleared=%s and outcomes %v, expected 6.00 by one cycle", id, report.ValueCleared, report.Outcomes)
+			t.Errorf("the %s run has value_cleared=%s and outcomes %v, expected 6.00 by one cycle", id,
+				report.ValueCleared, report.Outcomes)
 		}
 	}
 }
@@ -238,16 +251,23 @@ func TestDemoSettlesThroughTwoLeaderKills(t *testing.T) {
 func TestBenchSubmitsCycles(t *testing.T) {
 	for _, mode := range [][]string{{"--concurrency=0"}, {"--concurrency=50", "--defer-audit"}} {
 		result := runOnSmallCluster[struct{ Runs []cases.Run }](t, nil,
-			append([]string{"bench", "settlement", "--seed=1", "--duration=1s", "--rate=300", "--participants=100", "--pool-size=20"}, mode...)...)
-		if report := result.Runs[0].Report; !report.Audit.Passed || report.Outcomes["SETTLED"] == 0 || len(report.Rejections) > 0 {
-			t.Errorf("%v: outcomes %v and rejections %v, expected settled cycles and a clean audit", mode, report.Outcomes, report.Rejections)
+			append([]string{
+				"bench", "settlement", "--seed=1", "--duration=1s", "--rate=300", "--participants=100",
+				"--pool-size=20",
+			}, mode...)...)
+		if report := result.Runs[0].Report; !report.Audit.Passed || report.Outcomes["SETTLED"] == 0 ||
+			len(report.Rejections) > 0 {
+			t.Errorf("%v: outcomes %v and rejections %v, expected settled cycles and a clean audit", mode,
+				report.Outcomes, report.Rejections)
 		}
 	}
 }
 
 func TestChaosPassesItsAudit(t *testing.T) {
-	report := runOnSmallCluster[replay.Report](t, nil, "chaos", "--seed=1", "--duration=6s", "--fault-gap=1s", "--rate=100", "--participants=500")
+	report := runOnSmallCluster[replay.Report](t, nil, "chaos", "--seed=1", "--duration=6s", "--fault-gap=1s",
+		"--rate=100", "--participants=500")
 	if !report.Audit.Passed || len(report.Faults) == 0 || report.Outcomes["SETTLED"] == 0 {
-		t.Errorf("audit passed=%t with %d faults and outcomes %v", report.Audit.Passed, len(report.Faults), report.Outcomes)
+		t.Errorf("audit passed=%t with %d faults and outcomes %v", report.Audit.Passed, len(report.Faults),
+			report.Outcomes)
 	}
 }

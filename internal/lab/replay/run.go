@@ -113,7 +113,10 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 		return report, err
 	}
 	// balances.csv is written after ctx has ended.
-	readDecimalPlaces := func(ledger uint32) (int, bool) { return r.readDecimalPlaces(context.WithoutCancel(ctx), ledger) }
+	readDecimalPlaces := func(ledger uint32) (int,
+		bool) {
+		return r.readDecimalPlaces(context.WithoutCancel(ctx), ledger)
+	}
 	var err error
 	if r.output, err = createOutput(options.OutputDirectory, r.recorder.format, readDecimalPlaces); err != nil {
 		return nil, err
@@ -154,7 +157,8 @@ func (r *run) playAndAudit(ctx context.Context) (_ *Report, _ []*pb.Account, err
 	defer r.agents.stopAll()
 	// A cluster that this process did not start outlives the run.
 	defer func() {
-		err = errors.Join(err, r.injector.endEndless(context.WithoutCancel(ctx), func([]config.NodeID) bool { return true }))
+		err = errors.Join(err,
+			r.injector.endEndless(context.WithoutCancel(ctx), func([]config.NodeID) bool { return true }))
 	}()
 
 	setUpStart := time.Now()

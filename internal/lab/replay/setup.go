@@ -75,11 +75,13 @@ func (r *run) checkCluster(ctx context.Context) error {
 		return fmt.Errorf("reach a gateway at %v: %w", r.access.GetGatewayAddresses(), err)
 	}
 	if r.day.Pool != nil && r.settings.FinderCount > 0 {
-		return fmt.Errorf("finder_count=%d, expected 0: a finder would settle the cycles before they are submitted", r.settings.FinderCount)
+		return fmt.Errorf("finder_count=%d, expected 0: a finder would settle the cycles before they are submitted",
+			r.settings.FinderCount)
 	}
 	for index, ledger := range status.Ledgers {
 		if count := ledger.Status.GetPostedObligationCount(); count > 0 && r.day.postings == nil {
-			return fmt.Errorf("ledger %d has %d obligations, expected none: generated days reuse their IDs", index+1, count)
+			return fmt.Errorf("ledger %d has %d obligations, expected none: generated days reuse their IDs", index+1,
+				count)
 		}
 	}
 	return nil
@@ -102,7 +104,9 @@ func (r *run) fundAccounts(ctx context.Context) error {
 	group.SetLimit(maxSetUpCalls)
 	for participant, ledgers := range emptyAccounts {
 		group.Go(func() error {
-			request := &pb.ConfigureParticipantRequest{RequestId: r.writer.createRequestID(), Participant: participant, Ledgers: ledgers}
+			request := &pb.ConfigureParticipantRequest{
+				RequestId: r.writer.createRequestID(), Participant: participant, Ledgers: ledgers,
+			}
 			if _, err := r.client.ConfigureParticipant(ctx, request); err != nil {
 				return fmt.Errorf("open the accounts of participant %q: %w", participant, err)
 			}
@@ -125,7 +129,8 @@ func (r *run) addMembers(ctx context.Context) error {
 				return fmt.Errorf("add members: %w", err)
 			}
 			if len(response.Rejections) > 0 {
-				return fmt.Errorf("add members: %d are rejected, first %v", len(response.Rejections), response.Rejections[0])
+				return fmt.Errorf("add members: %d are rejected, first %v", len(response.Rejections),
+					response.Rejections[0])
 			}
 			return nil
 		})

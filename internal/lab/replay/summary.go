@@ -68,7 +68,8 @@ func WriteFigures(writer io.Writer, report *Report) {
 	if report.FundedLatency != nil {
 		writeLatency("  once fundable", *report.FundedLatency)
 	}
-	writeLine("Cluster", "%.1f cores (%s), %.1f GiB at peak", rates.CPUCores, formatCores(rates.CPUCoresByRole), float64(report.PeakMemoryBytes)/bytesPerGiB)
+	writeLine("Cluster", "%.1f cores (%s), %.1f GiB at peak", rates.CPUCores, formatCores(rates.CPUCoresByRole),
+		float64(report.PeakMemoryBytes)/bytesPerGiB)
 	auditDelay := printer.Sprintf("within %d ms", report.EventLag.Max)
 	if report.IsAuditDeferred {
 		auditDelay = "after the traffic"
@@ -95,7 +96,8 @@ func WriteFootprints(writer io.Writer, report *Report) {
 	if report.Footprints[0].DiskBytes > 0 {
 		writeLine("  disk GiB", "%-7.1f", func(f Footprint) float64 { return float64(f.DiskBytes) / bytesPerGiB })
 	}
-	writeLine("  runner GiB", "%-7.1f", func(f Footprint) float64 { return float64(f.RunnerPeakMemoryBytes) / bytesPerGiB })
+	writeLine("  runner GiB", "%-7.1f",
+		func(f Footprint) float64 { return float64(f.RunnerPeakMemoryBytes) / bytesPerGiB })
 }
 
 // formatCounts returns, for example, "1,200 settled, 3 refused", the largest count first.
@@ -104,7 +106,8 @@ func formatCounts(counts map[string]int64) string {
 	slices.SortStableFunc(names, func(a, b string) int { return int(counts[b] - counts[a]) })
 	var parts []string
 	for _, name := range names {
-		parts = append(parts, newPrinter().Sprintf("%d %s", counts[name], strings.ToLower(strings.ReplaceAll(name, "_", " "))))
+		parts = append(parts,
+			newPrinter().Sprintf("%d %s", counts[name], strings.ToLower(strings.ReplaceAll(name, "_", " "))))
 	}
 	return strings.Join(parts, ", ")
 }

@@ -26,7 +26,9 @@ func takeUsageSample(ctx context.Context, meter *cluster.UsageMeter) usageSample
 func getRunnerUsage() cluster.Usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // Fails only for an invalid argument.
-	runner := cluster.Usage{CPUSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds(), PeakMemoryBytes: own.Maxrss}
+	runner := cluster.Usage{
+		CPUSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds(), PeakMemoryBytes: own.Maxrss,
+	}
 	if runtime.GOOS != "darwin" {
 		runner.PeakMemoryBytes *= 1024
 	}

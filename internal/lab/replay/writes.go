@@ -53,7 +53,10 @@ func (w *writer) createRequestID() string {
 }
 
 func (w *writer) sendDeposit(ctx context.Context, account dayfile.Account) error {
-	deposit := &pb.FundsRequest{Ledger: account.Ledger, Participant: account.Participant, Amount: account.Balance, RequestId: w.createRequestID()}
+	deposit := &pb.FundsRequest{
+		Ledger: account.Ledger, Participant: account.Participant, Amount: account.Balance,
+		RequestId: w.createRequestID(),
+	}
 	return w.sendWrite(ctx, account.Ledger, &pb.Write{Kind: &pb.Write_Deposit{Deposit: deposit}})
 }
 
@@ -79,7 +82,8 @@ func (w *writer) createWrite(event dayfile.Event) *pb.Write {
 		return w.postBlocks[event.Ledger-1].createPost(event)
 	case dayfile.ActionAmend:
 		return &pb.Write{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{
-			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, Amount: event.Amount, RequestId: w.createRequestID(),
+			Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, Amount: event.Amount,
+			RequestId: w.createRequestID(),
 		}}}
 	case dayfile.ActionCancel:
 		return &pb.Write{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{
@@ -91,12 +95,14 @@ func (w *writer) createWrite(event dayfile.Event) *pb.Write {
 		}}}
 	}
 	return &pb.Write{Kind: &pb.Write_Transfer{Transfer: &pb.TransferRequest{
-		Ledger: event.Ledger, Payer: event.Participant, Payee: event.Counterparty, Amount: event.Amount, RequestId: w.createRequestID(),
+		Ledger: event.Ledger, Payer: event.Participant, Payee: event.Counterparty, Amount: event.Amount,
+		RequestId: w.createRequestID(),
 	}}}
 }
 
 func (w *writer) sendWrite(ctx context.Context, ledger uint32, write *pb.Write) error {
-	return w.pipelines[ledger-1].Send(ctx, write, func(result *pb.WriteResult) { w.observeResult(ledger, write, result) })
+	return w.pipelines[ledger-1].Send(ctx, write,
+		func(result *pb.WriteResult) { w.observeResult(ledger, write, result) })
 }
 
 // sendChange does not wait for the result of the posting that change refers to,
@@ -106,7 +112,8 @@ func (w *writer) sendChange(ctx context.Context, change dayfile.Event, resendCou
 	write, unresolved := w.createWrite(change), &w.unresolved[change.Ledger-1]
 	unresolved.Add(1)
 	err := w.pipelines[change.Ledger-1].Send(ctx, write, func(result *pb.WriteResult) {
-		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND || resendCount == maxResendCount || !w.run.day.postsBefore(change) {
+		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND || resendCount == maxResendCount ||
+			!w.run.day.postsBefore(change) {
 			w.observeResult(change.Ledger, write, result)
 			unresolved.Done()
 			return

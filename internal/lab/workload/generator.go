@@ -151,7 +151,8 @@ func (g *Generator) drawBacklog() iter.Seq2[int, debt] {
 			case index%2 == 0:
 				posted.creditor = int32(g.parameters.ParticipantCount + draws.random.IntN(g.outsiderCount))
 			default:
-				posted.debtor = int32(g.parameters.ParticipantCount + g.outsiderCount + draws.random.IntN(g.outsiderCount))
+				firstBorrower := g.parameters.ParticipantCount + g.outsiderCount
+				posted.debtor = int32(firstBorrower + draws.random.IntN(g.outsiderCount))
 			}
 			if !yield(index, posted) {
 				return

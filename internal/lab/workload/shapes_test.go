@@ -50,7 +50,8 @@ func TestUnequalShapesHaveEvenRatesAndDistinctAmounts(t *testing.T) {
 			}
 			isUsed[posted.amount] = true
 		}
-		requireNear(t, "share of ledger 1", computeShare(debts, func(d debt) bool { return d.ledger == 1 }), 0.3075, 0.005)
+		requireNear(t, "share of ledger 1", computeShare(debts, func(d debt) bool { return d.ledger == 1 }), 0.3075,
+			0.005)
 	}
 }
 
@@ -163,7 +164,8 @@ func BenchmarkGenerateAccounts(b *testing.B) {
 				for range generator.GenerateAccounts() {
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/parameters.Rate/parameters.Duration.Seconds(), "ns/posting")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/parameters.Rate/parameters.Duration.Seconds(),
+				"ns/posting")
 		})
 	}
 }

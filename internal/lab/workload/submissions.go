@@ -82,7 +82,9 @@ func (p *CyclePool) GetCycleCount() int {
 func (p *CyclePool) CreateSubmission(sequence int, atMS int64) *pb.CycleSubmission {
 	chainIndex := sequence % len(p.chains)
 	chain := p.chains[chainIndex]
-	submission := &pb.CycleSubmission{SubmissionId: formatID(atMS, sequence), Amount: chain[0].amount, Legs: make([]*pb.Leg, len(chain))}
+	submission := &pb.CycleSubmission{
+		SubmissionId: formatID(atMS, sequence), Amount: chain[0].amount, Legs: make([]*pb.Leg, len(chain)),
+	}
 	for hopIndex, hop := range chain {
 		submission.Legs[hopIndex] = &pb.Leg{
 			Ledger: hop.ledger, Payer: p.generator.names[hop.debtor], Payee: p.generator.names[hop.creditor],

@@ -62,7 +62,8 @@ func (v Variation) getFactor(atMS int64) float64 {
 	offset := time.Duration(max(atMS, 0)) * time.Millisecond % v.Points[len(v.Points)-1].Offset
 	index := slices.IndexFunc(v.Points, func(point Point) bool { return point.Offset > offset })
 	before, after := v.Points[index-1], v.Points[index]
-	return before.Factor + (after.Factor-before.Factor)*float64(offset-before.Offset)/float64(after.Offset-before.Offset)
+	return before.Factor +
+		(after.Factor-before.Factor)*float64(offset-before.Offset)/float64(after.Offset-before.Offset)
 }
 
 // variableField is a parameter that a Variation can name.
@@ -150,7 +151,8 @@ func (p Parameters) validateVariations() error {
 	}
 	for _, variation := range p.Variations {
 		if !slices.Contains(names, variation.Name) {
-			return fmt.Errorf("vary=%s names no variable parameter, expected one of %s", variation, strings.Join(names, ", "))
+			return fmt.Errorf("vary=%s names no variable parameter, expected one of %s", variation,
+				strings.Join(names, ", "))
 		}
 		points := variation.Points
 		isSorted := slices.IsSortedFunc(points, func(a, b Point) int { return int(a.Offset - b.Offset) })

@@ -96,7 +96,8 @@ func TestBacklogHasNoCycle(t *testing.T) {
 		}
 		// A topological sort removes every edge only if the graph is acyclic.
 		removedCount := 0
-		sources := slices.DeleteFunc(slices.Clone(generator.names), func(name string) bool { return debtCounts[name] > 0 })
+		sources := slices.DeleteFunc(slices.Clone(generator.names),
+			func(name string) bool { return debtCounts[name] > 0 })
 		for ; len(sources) > 0; sources = sources[1:] {
 			for _, creditor := range creditors[sources[0]] {
 				removedCount++
@@ -122,7 +123,8 @@ func TestWrittenFilesLoadWithGrossFunding(t *testing.T) {
 	if err != nil || len(book.Obligations) != summary.ObligationCount {
 		t.Fatalf("LoadObligations: %v, expected %d rows", err, summary.ObligationCount)
 	}
-	if changes, err := reader.LoadChanges(filepath.Join(directory, dayfile.ChangesFile)); err != nil || len(changes) != summary.ChangeCount {
+	if changes, err := reader.LoadChanges(filepath.Join(directory, dayfile.ChangesFile)); err != nil ||
+		len(changes) != summary.ChangeCount {
 		t.Errorf("LoadChanges = %d rows, %v; expected %d", len(changes), err, summary.ChangeCount)
 	}
 	accounts, err := reader.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
@@ -134,7 +136,8 @@ func TestWrittenFilesLoadWithGrossFunding(t *testing.T) {
 	for _, account := range expected {
 		isExpected[account] = true
 	}
-	if len(accounts) != len(expected) || slices.ContainsFunc(accounts, func(account dayfile.Account) bool { return !isExpected[account] }) {
+	if len(accounts) != len(expected) ||
+		slices.ContainsFunc(accounts, func(account dayfile.Account) bool { return !isExpected[account] }) {
 		t.Errorf("the %d accounts differ from the %d gross debts", len(accounts), len(expected))
 	}
 }

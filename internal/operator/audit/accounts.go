@@ -97,10 +97,12 @@ func (l *ledgerAudit) observeTransfer(event *pb.TransferEvent) {
 		l.addViolation(checkBalances, "the %s is not positive", applied)
 	}
 	l.applyAccountChange(accountChange{
-		participant: event.Payer, key: hashText(event.Payer), balance: -event.Amount, reportedBalance: event.PayerBalance,
+		participant: event.Payer, key: hashText(event.Payer), balance: -event.Amount,
+		reportedBalance: event.PayerBalance,
 	})
 	l.applyAccountChange(accountChange{
-		participant: event.Payee, key: hashText(event.Payee), balance: event.Amount, reportedBalance: event.PayeeBalance,
+		participant: event.Payee, key: hashText(event.Payee), balance: event.Amount,
+		reportedBalance: event.PayeeBalance,
 	})
 	if event.ObligationId != "" {
 		l.openPayment(event)
@@ -116,7 +118,8 @@ func (l *ledgerAudit) compareAccount(reported *pb.Account, failed check) {
 		expected.adoptUnknownFunds(reported.Balance, &reported.Reserved)
 		expected.escrowed = reported.Escrowed
 	}
-	if reported.Balance != expected.balance || reported.Reserved != expected.reserved || reported.Escrowed != expected.escrowed {
+	if reported.Balance != expected.balance || reported.Reserved != expected.reserved ||
+		reported.Escrowed != expected.escrowed {
 		l.addViolation(failed, "participant=%q has balance=%d reserved=%d escrowed=%d, expected %d, %d and %d",
 			reported.Participant, reported.Balance, reported.Reserved, reported.Escrowed,
 			expected.balance, expected.reserved, expected.escrowed)
@@ -137,7 +140,8 @@ func (l *ledgerAudit) compareFinalAccounts(accounts []*pb.Account, readCursor ui
 	}
 	missingCount := 0
 	for key, state := range l.accounts.iterateEntries() {
-		if listed.findValue(key) == nil && state.changedCursor <= readCursor && (state.balance != 0 || state.escrowed != 0) {
+		if listed.findValue(key) == nil && state.changedCursor <= readCursor &&
+			(state.balance != 0 || state.escrowed != 0) {
 			missingCount++
 		}
 	}

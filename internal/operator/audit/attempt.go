@@ -120,7 +120,8 @@ func (a *attempt) observeLeg(update *legUpdate, cursor uint64, findings *finding
 	case isOpenState(previous):
 		a.openCount--
 	default:
-		findings.addFinding(checkLegTransition, "%s goes to %s after it was %s", update.describeLeg(), update.state, previous)
+		findings.addFinding(checkLegTransition, "%s goes to %s after it was %s", update.describeLeg(), update.state,
+			previous)
 	}
 	if isOpenState(update.state) {
 		a.openCount++
@@ -148,7 +149,8 @@ func (a *attempt) isLegLost(index int, end *historyEnd) bool {
 // isClaimedBeforeEnd reports whether a claim precedes its ledger's final state.
 func (a *attempt) isClaimedBeforeEnd(end *historyEnd) bool {
 	for index, ledger := range a.ledgers[:a.hopCount] {
-		if a.getState(index) == pb.LegState_LEG_STATE_CLAIMED && a.claimCursors[index] <= end.ledgers[ledger-1].StatusCursor {
+		if a.getState(index) == pb.LegState_LEG_STATE_CLAIMED &&
+			a.claimCursors[index] <= end.ledgers[ledger-1].StatusCursor {
 			return true
 		}
 	}

@@ -162,7 +162,8 @@ func (a *Auditor) ObserveFinalState(status *pb.LedgerStatus, accounts []*pb.Acco
 
 // ObservePost records that a client was told that an obligation is posted.
 func (a *Auditor) ObservePost(ledger uint32, debtor, id, creditor string, amount int64) {
-	a.observeAcknowledgement(ledger, write{kind: writePost, actor: debtor, id: id, counterparty: creditor, amount: amount})
+	a.observeAcknowledgement(ledger,
+		write{kind: writePost, actor: debtor, id: id, counterparty: creditor, amount: amount})
 }
 
 // ObserveAmendment records that a client was told that an obligation's total is
@@ -179,7 +180,8 @@ func (a *Auditor) ObserveCancellation(ledger uint32, debtor, id string) {
 // ObserveTransfer records that a client was told that a transfer took effect.
 // The payer of a deposit and the payee of a withdrawal is "$issuer".
 func (a *Auditor) ObserveTransfer(ledger uint32, requestID, payer, payee string, amount int64) {
-	a.observeAcknowledgement(ledger, write{kind: writeTransfer, actor: payer, id: requestID, counterparty: payee, amount: amount})
+	a.observeAcknowledgement(ledger,
+		write{kind: writeTransfer, actor: payer, id: requestID, counterparty: payee, amount: amount})
 }
 
 // ObserveWrite records that a client was told that ledger has applied write.
@@ -229,7 +231,8 @@ func (a *Auditor) ObserveChangedOutcomes(shard uint32, cursor uint64) {
 // ExpectReply records the start of a call that may return the outcome of submissionID, which a
 // stream also delivers. The auditor then matches the two however far apart they arrive.
 func (a *Auditor) ExpectReply(submissionID string, nowMS int64) {
-	a.cycles.updateSubmission(submissionID, nowMS, func(record *submission, _ *cycleShard) { record.expectedReplyCount++ })
+	a.cycles.updateSubmission(submissionID, nowMS,
+		func(record *submission, _ *cycleShard) { record.expectedReplyCount++ })
 }
 
 // ObserveReply is ObserveOutcome at the end of a call that ExpectReply announced. cycle is nil if the call failed.

@@ -93,7 +93,8 @@ func TestAuditListsOverdueEscrowsThatOutagesExplain(t *testing.T) {
 			if err := WriteReport(&text, report); err != nil {
 				t.Fatal(err)
 			}
-			if count := strings.Count(text.String(), "was released 100000 ms after bound_ms=1120000 ("+name+")"); count != 3 {
+			if count := strings.Count(text.String(),
+				"was released 100000 ms after bound_ms=1120000 ("+name+")"); count != 3 {
 				t.Errorf("report lists %d explained escrows, expected 3:\n%s", count, text.String())
 			}
 		})
@@ -107,7 +108,8 @@ func TestAuditAcceptsLedgerThatNeverReturns(t *testing.T) {
 	history.moveAllLegs(history.prepareCycle("c", 1, 2), locked)
 	history.nowMS += 500_000
 	report := history.assertVerdict(t, "")
-	if len(report.Overdue) != 1 || report.Overdue[0].Resolved || len(report.LateOutcomes) != 1 || len(report.UnreadLedgers) != 1 {
+	if len(report.Overdue) != 1 || report.Overdue[0].Resolved || len(report.LateOutcomes) != 1 ||
+		len(report.UnreadLedgers) != 1 {
 		t.Errorf("report = %+v, expected one held escrow, one late outcome and one unread ledger", report)
 	}
 }
@@ -140,12 +142,16 @@ func TestAuditorYieldsRowsCountsAndOutcomes(t *testing.T) {
 	if actual := strings.Join(rows, ", "); actual != expectedRows {
 		t.Errorf("rows = %s, expected %s", actual, expectedRows)
 	}
-	expectedCounts := Counts{Events: 15, PostedObligations: 4, DischargedObligations: 2, ValuePosted: 400, ValueCleared: 200, LockedLegs: 3, ClaimedLegs: 2}
+	expectedCounts := Counts{
+		Events: 15, PostedObligations: 4, DischargedObligations: 2, ValuePosted: 400, ValueCleared: 200, LockedLegs: 3,
+		ClaimedLegs: 2,
+	}
 	if counts != expectedCounts || report.Counts != expectedCounts {
 		t.Errorf("callback counts = %+v, report counts = %+v, expected %+v", counts, report.Counts, expectedCounts)
 	}
 	if outcomeCount != 1 || report.Outcomes["SETTLED"] != 1 || report.InFlightCycleCount != 1 {
-		t.Errorf("outcome_count=%d outcomes=%v in_flight=%d, expected 1 each", outcomeCount, report.Outcomes, report.InFlightCycleCount)
+		t.Errorf("outcome_count=%d outcomes=%v in_flight=%d, expected 1 each", outcomeCount, report.Outcomes,
+			report.InFlightCycleCount)
 	}
 }
 
@@ -234,7 +240,9 @@ func TestRecentMapIsBounded(t *testing.T) {
 
 func TestAuditImportsNoImplementationPackage(t *testing.T) {
 	const module = "github.com/cervane/cervane/"
-	allowed := map[string]bool{module + "proto/cervane/v1": true, module + "client": true, module + "internal/operator/audit": true}
+	allowed := map[string]bool{
+		module + "proto/cervane/v1": true, module + "client": true, module + "internal/operator/audit": true,
+	}
 	for _, directory := range []string{".", "live"} {
 		description, err := build.ImportDir(directory, 0)
 		if err != nil {

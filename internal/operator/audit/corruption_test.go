@@ -40,7 +40,8 @@ var conservationCorruptions = []corruption{
 		h.moveLegs(cycle, locked, 0)
 	}},
 	{"settings event changes the balance", checkBalances, func(h *testHistory, _ *testCycle) {
-		h.addBatch(1, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: &pb.Account{Participant: "p0", Balance: 1}}})
+		h.addBatch(1,
+			&pb.LedgerEvent{Kind: &pb.LedgerEvent_Account{Account: &pb.Account{Participant: "p0", Balance: 1}}})
 	}},
 	{"overdraft", checkReserved, func(h *testHistory, _ *testCycle) {
 		h.addTransfer(1, "t", "p0", "p1", 2*testAmount+1)
@@ -68,7 +69,8 @@ var conservationCorruptions = []corruption{
 	}},
 	{"funded account is missing", checkFinalState, func(h *testHistory, _ *testCycle) {
 		h.editFinalState = func(_ *pb.LedgerStatus, accounts *[]*pb.Account) bool {
-			*accounts = slices.DeleteFunc(*accounts, func(account *pb.Account) bool { return account.Participant == "p0" })
+			*accounts = slices.DeleteFunc(*accounts,
+				func(account *pb.Account) bool { return account.Participant == "p0" })
 			return true
 		}
 	}},

@@ -158,7 +158,8 @@ func (s *submission) isConcluded() bool {
 }
 
 func (s *submission) isReportedUnsettled() bool {
-	return s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_REFUSED || s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_REFUNDED
+	return s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_REFUSED ||
+		s.reportedStatus == pb.CycleStatus_CYCLE_STATUS_REFUNDED
 }
 
 // compareClaimedAttempt checks that what settled is what was submitted and reported.
@@ -170,11 +171,13 @@ func (c *cycleAudit) compareClaimedAttempt(record *submission) {
 	var cycleID [2 * sha256.Size]byte
 	hex.Encode(cycleID[:], claimed.hashlock[:])
 	if record.reportedCycleID != "" && record.reportedCycleID != string(cycleID[:]) {
-		c.findings.addFinding(checkSettledOutcome, "submission_id=%q is SETTLED as cycle_id=%s, but cycle_id=%x is claimed",
+		c.findings.addFinding(checkSettledOutcome,
+			"submission_id=%q is SETTLED as cycle_id=%s, but cycle_id=%x is claimed",
 			record.id, record.reportedCycleID, claimed.hashlock)
 	}
 	claimedLegs := claimed.hashLegs()
-	if cmp.Or(record.reportedLegs, claimedLegs) != claimedLegs || cmp.Or(record.submittedLegs, claimedLegs) != claimedLegs {
+	if cmp.Or(record.reportedLegs, claimedLegs) != claimedLegs ||
+		cmp.Or(record.submittedLegs, claimedLegs) != claimedLegs {
 		c.findings.addFinding(checkSettledOutcome,
 			"submission_id=%q is SETTLED with another amount or other legs than the claimed cycle_id=%x",
 			record.id, claimed.hashlock)
@@ -183,7 +186,8 @@ func (c *cycleAudit) compareClaimedAttempt(record *submission) {
 
 func (c *cycleAudit) checkUnsettledOutcome(record *submission) {
 	if record.isReportedUnsettled() && record.claimedHashlock != 0 {
-		c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is %s, but a leg is claimed", record.id, record.reportedStatus)
+		c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is %s, but a leg is claimed", record.id,
+			record.reportedStatus)
 	}
 }
 

@@ -116,10 +116,12 @@ func (f *findings) addLateReservation(missed MissedBound) {
 
 // checkLateReservations excuses only an outage of the reservation's own ledger, because a lease awaits no other.
 func (f *findings) checkLateReservations(end *historyEnd) {
-	outages := slices.DeleteFunc(slices.Clone(end.outages), func(outage Outage) bool { return outage.Kind != OutageLedger })
+	outages := slices.DeleteFunc(slices.Clone(end.outages),
+		func(outage Outage) bool { return outage.Kind != OutageLedger })
 	for _, missed := range f.LateReservations {
 		if outages.explainDelay(missed, false) == "" {
-			f.addFinding(checkReservationBound, "cycle_id=%s leg_index=%d on ledger=%d is reserved %d ms after bound_ms=%d",
+			f.addFinding(checkReservationBound,
+				"cycle_id=%s leg_index=%d on ledger=%d is reserved %d ms after bound_ms=%d",
 				missed.CycleID, missed.LegIndex, missed.Ledger, missed.ObservedAtMS-missed.BoundMS, missed.BoundMS)
 		}
 	}
@@ -140,7 +142,8 @@ func (f *findings) finishReport(end *historyEnd, report *Report) {
 	report.LateOutcomes = f.explainMissedBounds(f.LateOutcomes, checkOutcomeBound, end)
 	f.checkLateReservations(end)
 	report.Passed = f.getViolationCount() == 0
-	for _, promise := range []Promise{PromiseConservation, PromiseAtomicity, PromiseRelease, PromiseDurability, PromiseOutcome} {
+	promises := []Promise{PromiseConservation, PromiseAtomicity, PromiseRelease, PromiseDurability, PromiseOutcome}
+	for _, promise := range promises {
 		verdict := Verdict{Promise: promise}
 		for index, entry := range checkTable {
 			if entry.promise != promise {
@@ -174,7 +177,8 @@ func (f *findings) explainMissedBounds(cases []MissedBound, bound check, end *hi
 
 // Describe returns the case as one line, without its explanation.
 func (m MissedBound) Describe() string {
-	subject, resolved, unresolved := fmt.Sprintf("submission_id=%q", m.SubmissionID), "got its outcome", "had no outcome"
+	subject, resolved, unresolved := fmt.Sprintf("submission_id=%q",
+		m.SubmissionID), "got its outcome", "had no outcome"
 	if m.CycleID != "" {
 		subject = fmt.Sprintf("cycle_id=%s leg_index=%d on ledger=%d", m.CycleID, m.LegIndex, m.Ledger)
 		resolved, unresolved = "was released", "was still locked"

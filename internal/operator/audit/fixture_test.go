@@ -93,13 +93,18 @@ func (h *testHistory) addTransfer(ledger uint32, requestID, payer, payee string,
 	from, to := h.ledgers[ledger].getAccount(payer), h.ledgers[ledger].getAccount(payee)
 	from.Balance -= amount
 	to.Balance += amount
-	event := &pb.TransferEvent{RequestId: requestID, Payer: payer, Payee: payee, Amount: amount, PayerBalance: from.Balance, PayeeBalance: to.Balance}
+	event := &pb.TransferEvent{
+		RequestId: requestID, Payer: payer, Payee: payee, Amount: amount, PayerBalance: from.Balance,
+		PayeeBalance: to.Balance,
+	}
 	h.addBatch(ledger, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Transfer{Transfer: event}})
 	h.addRecord(func(a *Auditor) { a.ObserveTransfer(ledger, requestID, payer, payee, amount) })
 	return event
 }
 
-func (h *testHistory) addObligationEvent(ledger uint32, action pb.ObligationAction, state *pb.Obligation) *pb.ObligationEvent {
+func (h *testHistory) addObligationEvent(
+	ledger uint32, action pb.ObligationAction, state *pb.Obligation,
+) *pb.ObligationEvent {
 	reported := &pb.Obligation{
 		Debtor: state.Debtor, Id: state.Id, Creditor: state.Creditor,
 		Amount: state.Amount, Pending: state.Pending, Settled: state.Settled, HeldByCreditor: state.HeldByCreditor,
@@ -138,8 +143,10 @@ func (h *testHistory) prepareCycle(submissionID string, ledgers ...uint32) *test
 	for index, ledger := range ledgers {
 		leg := &pb.Leg{
 			Ledger: ledger, Payer: fmt.Sprintf("p%d", index), Payee: fmt.Sprintf("p%d", (index+1)%len(ledgers)),
-			Allocations: []*pb.Allocation{{ObligationId: fmt.Sprintf("%s-%d", submissionID, index), Amount: testAmount}},
-			SetOff:      ledger == ledgers[(index+len(ledgers)-1)%len(ledgers)],
+			Allocations: []*pb.Allocation{{
+				ObligationId: fmt.Sprintf("%s-%d", submissionID, index), Amount: testAmount,
+			}},
+			SetOff: ledger == ledgers[(index+len(ledgers)-1)%len(ledgers)],
 		}
 		cycle.legs = append(cycle.legs, leg)
 		if !leg.SetOff {
@@ -157,7 +164,8 @@ func (h *testHistory) createAttempt(cycle *testCycle, submissionID string, attem
 	return &testCycle{
 		secret: secret[:], legs: cycle.legs, states: make([]pb.LegState, len(cycle.legs)),
 		terms: &pb.SwapTerms{
-			Hashlock: hashlock[:], SubmissionId: submissionID, Attempt: attemptIndex, Amount: testAmount, Ledgers: cycle.terms.Ledgers,
+			Hashlock: hashlock[:], SubmissionId: submissionID, Attempt: attemptIndex, Amount: testAmount,
+			Ledgers:        cycle.terms.Ledgers,
 			FirstTimeoutMs: h.nowMS + 30_000, StaggerMs: 30_000, LeaseUntilMs: h.nowMS + 10_000, RefundGuard: true,
 		},
 	}
@@ -179,7 +187,10 @@ func (h *testHistory) moveLegs(cycle *testCycle, next pb.LegState, indexes ...in
 func (l *testLedger) moveLeg(cycle *testCycle, index int, next pb.LegState) *pb.LegEvent {
 	leg, previous := cycle.legs[index], cycle.states[index]
 	cycle.states[index] = next
-	event := &pb.LegEvent{Terms: cycle.terms, Leg: leg, PreviousState: previous, Status: &pb.LegStatus{LegIndex: uint32(index), State: next}}
+	event := &pb.LegEvent{
+		Terms: cycle.terms, Leg: leg, PreviousState: previous,
+		Status: &pb.LegStatus{LegIndex: uint32(index), State: next},
+	}
 	payer, payee, debt := l.getAccount(leg.Payer), l.getAccount(leg.Payee), l.obligations[leg.Allocations[0].ObligationId]
 	cash := cycle.terms.Amount
 	if leg.SetOff {
@@ -254,7 +265,8 @@ func (h *testHistory) moveAllLegs(cycle *testCycle, states ...pb.LegState) {
 func (h *testHistory) addOutcome(cycle *testCycle, status pb.CycleStatus) *pb.Cycle {
 	outcome := &pb.Cycle{
 		SubmissionId: cycle.terms.SubmissionId, CycleId: hex.EncodeToString(cycle.terms.Hashlock), Status: status,
-		Amount: testAmount, Legs: cycle.legs, FirstTimeoutMs: cycle.terms.FirstTimeoutMs, StaggerMs: cycle.terms.StaggerMs,
+		Amount: testAmount, Legs: cycle.legs, FirstTimeoutMs: cycle.terms.FirstTimeoutMs,
+		StaggerMs: cycle.terms.StaggerMs,
 	}
 	receivedAtMS := h.nowMS
 	h.addRecord(func(a *Auditor) { a.ObserveOutcome(outcome, receivedAtMS) })
@@ -286,7 +298,10 @@ func (h *testHistory) feedFinalState(auditor *Auditor, ledger uint32) {
 	}
 	var accounts []*pb.Account
 	for _, account := range state.accounts {
-		accounts = append(accounts, &pb.Account{Participant: account.Participant, Balance: account.Balance, Reserved: account.Reserved, Escrowed: account.Escrowed})
+		accounts = append(accounts, &pb.Account{
+			Participant: account.Participant, Balance: account.Balance, Reserved: account.Reserved,
+			Escrowed: account.Escrowed,
+		})
 		status.BalanceTotal += account.Balance
 		status.ReservedTotal += account.Reserved
 	}
@@ -382,10 +397,12 @@ func (h *testHistory) assertVerdict(t *testing.T, expectedCheck string) *Report 
 	for _, recordsFirst := range []bool{false, true} {
 		report = h.runAudit(recordsFirst)
 		hasExpected := slices.ContainsFunc(report.Promises, func(verdict Verdict) bool {
-			return !verdict.Passed && slices.ContainsFunc(verdict.Violations, func(v Violation) bool { return v.Check == expectedCheck })
+			return !verdict.Passed &&
+				slices.ContainsFunc(verdict.Violations, func(v Violation) bool { return v.Check == expectedCheck })
 		})
 		if report.Passed != (expectedCheck == "") || !report.Passed && !hasExpected {
-			t.Fatalf("records_first=%t: result is %v, expected failing check %q", recordsFirst, report.GetError(), expectedCheck)
+			t.Fatalf("records_first=%t: result is %v, expected failing check %q", recordsFirst, report.GetError(),
+				expectedCheck)
 		}
 		h.requireEqualDividedReport(t, recordsFirst, report)
 	}

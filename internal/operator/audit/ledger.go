@@ -54,7 +54,9 @@ type ledgerAudit struct {
 }
 
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
-	l := &ledgerAudit{ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{}}
+	l := &ledgerAudit{
+		ledger: ledger, config: config, findings: findings, cycles: cycles, setOffBalances: map[legKey]int{},
+	}
 	l.writes.expectsAcknowledgements, l.writes.applied.capacity = !config.Detached, recentWriteCapacity
 	l.openAccount(hashText(issuer), issuer).balance = supply
 	return l
@@ -124,7 +126,8 @@ func (l *ledgerAudit) observeFinalState(status *pb.LedgerStatus, accounts []*pb.
 		return
 	}
 	if status.EventCursor < l.cursor && status.Cursor >= l.cursor {
-		l.addViolation(checkStream, "the ledger reports event_cursor=%d, so it has lost later batches", status.EventCursor)
+		l.addViolation(checkStream, "the ledger reports event_cursor=%d, so it has lost later batches",
+			status.EventCursor)
 	}
 	if status.BalanceTotal+status.EscrowTotal != supply {
 		l.addViolation(checkFinalState, "balance_total=%d plus escrow_total=%d is not the supply of %d",
@@ -178,6 +181,7 @@ func (l *ledgerAudit) finishAudit(end *historyEnd) {
 		l.addViolation(checkAcknowledgedWrite, "the acknowledged %s is not in the history", missing)
 	}
 	if segment, found := l.history.findDifference(); found {
-		l.addViolation(checkReread, "cursors %d..%d differ in the second reading", segment.firstCursor, segment.lastCursor)
+		l.addViolation(checkReread, "cursors %d..%d differ in the second reading", segment.firstCursor,
+			segment.lastCursor)
 	}
 }

@@ -58,7 +58,8 @@ func (l *ledgerAudit) findLegDefect(event *legEvent) string {
 	unallocated := terms.Amount
 	for _, allocation := range leg.Allocations {
 		if allocation.Amount <= 0 || allocation.Amount > unallocated {
-			return fmt.Sprintf("id=%q has allocation=%d with %d left to allocate", allocation.ObligationId, allocation.Amount, unallocated)
+			return fmt.Sprintf("id=%q has allocation=%d with %d left to allocate", allocation.ObligationId,
+				allocation.Amount, unallocated)
 		}
 		unallocated -= allocation.Amount
 	}
@@ -128,7 +129,8 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 		l.batchCounts.ClaimedLegs++
 		l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
 		if sha256.Sum256(event.Secret) != [sha256.Size]byte(event.Terms.Hashlock) {
-			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock", describeLeg(event))
+			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock",
+				describeLeg(event))
 		}
 		l.reportEscrow(event, timeMS)
 	case pb.LegState_LEG_STATE_REFUNDED:
@@ -146,12 +148,15 @@ func (l *ledgerAudit) checkLegTime(event *legEvent, timeMS int64) {
 	case isOpenState(state) && timeMS >= event.Terms.LeaseUntilMs:
 		l.addViolation(checkTimeout, "%s is %s at time_ms=%d, not before lease_until_ms=%d",
 			describeLeg(event), state, timeMS, event.Terms.LeaseUntilMs)
-	case state == pb.LegState_LEG_STATE_REFUNDED && event.Cause != pb.ReleaseCause_RELEASE_CAUSE_CANCEL && timeMS < timeoutMS:
-		l.addViolation(checkTimeout, "%s is refunded at time_ms=%d, before timeout_ms=%d", describeLeg(event), timeMS, timeoutMS)
+	case state == pb.LegState_LEG_STATE_REFUNDED && event.Cause != pb.ReleaseCause_RELEASE_CAUSE_CANCEL &&
+		timeMS < timeoutMS:
+		l.addViolation(checkTimeout, "%s is refunded at time_ms=%d, before timeout_ms=%d", describeLeg(event), timeMS,
+			timeoutMS)
 	case state == pb.LegState_LEG_STATE_CLAIMED && timeMS >= timeoutMS && !event.Terms.RefundGuard && !event.Leg.SetOff:
 		// With the guard, a timed-out escrow stays claimable by a secret that was
 		// revealed in time. A set-off leg shares the fate of the leg that funds it.
-		l.addViolation(checkTimeout, "%s is claimed at time_ms=%d, not before timeout_ms=%d", describeLeg(event), timeMS, timeoutMS)
+		l.addViolation(checkTimeout, "%s is claimed at time_ms=%d, not before timeout_ms=%d", describeLeg(event),
+			timeMS, timeoutMS)
 	}
 }
 
@@ -192,7 +197,8 @@ func (l *ledgerAudit) applyReceipt(event *legEvent) {
 	if event.Credited == 0 {
 		l.addSetOffBalance(event.Terms, event.Status.LegIndex+1, 1)
 	} else if event.Credited != event.Terms.Amount {
-		l.addViolation(checkBalances, "%s has credited=%d, expected %d or 0", describeLeg(event), event.Credited, event.Terms.Amount)
+		l.addViolation(checkBalances, "%s has credited=%d, expected %d or 0", describeLeg(event), event.Credited,
+			event.Terms.Amount)
 	}
 	l.applyAccountChange(accountChange{
 		participant: event.Leg.Payee, key: event.payee, balance: event.Credited, reportedBalance: event.PayeeBalance,

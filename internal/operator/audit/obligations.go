@@ -38,7 +38,9 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 	reported := event.GetObligation()
 	key := getObligationKey(reported.GetDebtor(), reported.GetId())
 	state, isOpen := l.obligations.getValue(key)
-	progress := &pb.ObligationProgress{Amount: reported.GetAmount(), Pending: reported.GetPending(), Settled: reported.GetSettled()}
+	progress := &pb.ObligationProgress{
+		Amount: reported.GetAmount(), Pending: reported.GetPending(), Settled: reported.GetSettled(),
+	}
 	if !isOpen && l.isTruncated() && event.Action != pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		state, isOpen = adoptObligation(reported.GetCreditor(), progress), true
 	}
@@ -54,7 +56,9 @@ func (l *ledgerAudit) observeObligation(event *pb.ObligationEvent) {
 		if isRepeat || isOpen {
 			l.addViolation(checkDebt, "the %s repeats an earlier obligation", applied)
 		}
-		state, isOpen = obligation{creditor: hashText(applied.counterparty), amount: applied.amount, dueAtMS: reported.DueAtMs}, true
+		state, isOpen = obligation{
+			creditor: hashText(applied.counterparty), amount: applied.amount, dueAtMS: reported.DueAtMs,
+		}, true
 		l.batchCounts.PostedObligations++
 		l.batchCounts.ValuePosted = addSaturating(l.batchCounts.ValuePosted, applied.amount)
 	case writeAmendment:
@@ -84,17 +88,21 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 		case !isOpen && l.isTruncated():
 			state = adoptObligation(leg.Payee, reported)
 		case !isOpen:
-			l.addViolation(checkDebt, "%s pays id=%q of debtor=%q, which is not open", describeLeg(event), allocation.ObligationId, leg.Payer)
+			l.addViolation(checkDebt, "%s pays id=%q of debtor=%q, which is not open", describeLeg(event),
+				allocation.ObligationId, leg.Payer)
 			continue
 		case previous == pb.LegState_LEG_STATE_UNSPECIFIED:
 			if state.cancelled {
-				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event), allocation.ObligationId)
+				l.addViolation(checkDebt, "%s pays id=%q after its cancellation", describeLeg(event),
+					allocation.ObligationId)
 			}
 			if state.isHeld || l.timeMS < state.dueAtMS {
-				l.addViolation(checkDebt, "%s pays id=%q, which is held or not due", describeLeg(event), allocation.ObligationId)
+				l.addViolation(checkDebt, "%s pays id=%q, which is held or not due", describeLeg(event),
+					allocation.ObligationId)
 			}
 			if state.creditor != event.payee {
-				l.addViolation(checkDebt, "%s pays id=%q to payee=%q, which is not its creditor", describeLeg(event), allocation.ObligationId, leg.Payee)
+				l.addViolation(checkDebt, "%s pays id=%q to payee=%q, which is not its creditor", describeLeg(event),
+					allocation.ObligationId, leg.Payee)
 			}
 			state.pending += allocation.Amount
 		case next == pb.LegState_LEG_STATE_CLAIMED:
@@ -115,7 +123,9 @@ func (l *ledgerAudit) applyAllocations(event *legEvent, previous pb.LegState) {
 	}
 }
 
-func (l *ledgerAudit) storeObligation(key fingerprint, state obligation, debtor, id string, reported *pb.ObligationProgress) {
+func (l *ledgerAudit) storeObligation(
+	key fingerprint, state obligation, debtor, id string, reported *pb.ObligationProgress,
+) {
 	if state.pending+state.settled > state.amount {
 		l.addViolation(checkDebt, "id=%q of debtor=%q has pending=%d plus settled=%d above amount=%d",
 			id, debtor, state.pending, state.settled, state.amount)

@@ -66,7 +66,8 @@ func (t *openLegTable) decodeLegs() (events []*legEvent) {
 		events = append(events, event)
 	}
 	slices.SortFunc(events, func(a, b *legEvent) int {
-		return cmp.Or(bytes.Compare(a.Terms.Hashlock, b.Terms.Hashlock), cmp.Compare(a.Status.LegIndex, b.Status.LegIndex))
+		return cmp.Or(bytes.Compare(a.Terms.Hashlock, b.Terms.Hashlock),
+			cmp.Compare(a.Status.LegIndex, b.Status.LegIndex))
 	})
 	return events
 }

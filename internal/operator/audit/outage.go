@@ -76,7 +76,8 @@ func (s outageSchedule) explainDelay(missed MissedBound, includeGateway bool) st
 	for _, outage := range s {
 		relevant := outage.Kind == OutageLedger && outage.affectsAny(missed.CycleLedgers) ||
 			outage.Kind == OutageGateway && includeGateway
-		if relevant && outage.EndMS > reachableAtMS && outage.StartMS <= max(reachableAtMS+allowanceMS, missed.BoundMS) {
+		if relevant && outage.EndMS > reachableAtMS &&
+			outage.StartMS <= max(reachableAtMS+allowanceMS, missed.BoundMS) {
 			reachableAtMS = outage.EndMS
 			causes = append(causes, outage.Description)
 		}

@@ -31,7 +31,8 @@ func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64, isReply
 		record.isStreamed = record.isStreamed || !isReply
 		if record.reportedStatus != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
 			if record.reportedStatus != cycle.Status {
-				c.findings.addFinding(checkOutcomeStable, "submission_id=%q was %s and is now %s", record.id, record.reportedStatus, cycle.Status)
+				c.findings.addFinding(checkOutcomeStable, "submission_id=%q was %s and is now %s", record.id,
+					record.reportedStatus, cycle.Status)
 			}
 			return
 		}
@@ -39,7 +40,8 @@ func (c *cycleAudit) observeOutcome(cycle *pb.Cycle, receivedAtMS int64, isReply
 		shard.outcomeCounts[cycle.Status]++
 		record.reportedStatus = cycle.Status
 		if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
-			record.reportedCycleID, record.reportedLegs = strings.Clone(cycle.CycleId), hashLegs(cycle.Amount, cycle.Legs)
+			record.reportedCycleID, record.reportedLegs = strings.Clone(cycle.CycleId), hashLegs(cycle.Amount,
+				cycle.Legs)
 		}
 		c.checkUnsettledOutcome(record)
 		if cycle.FirstTimeoutMs != 0 {
@@ -91,12 +93,14 @@ func (c *cycleAudit) finishAudit(end *historyEnd, result *PartResult) {
 			}
 		case pb.CycleStatus_CYCLE_STATUS_SETTLED:
 			if !record.fullyClaimed && record.lacksClaimOnReadLedger(end) {
-				c.findings.addFinding(checkSettledOutcome, "submission_id=%q is SETTLED as cycle_id=%s, but not every leg is claimed",
+				c.findings.addFinding(checkSettledOutcome,
+					"submission_id=%q is SETTLED as cycle_id=%s, but not every leg is claimed",
 					record.id, record.reportedCycleID)
 			}
 		case pb.CycleStatus_CYCLE_STATUS_PARTIAL:
 			if !isSplit && end.areLedgersComplete(record.listLedgers()) {
-				c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is PARTIAL, but its legs are not mixed", record.id)
+				c.findings.addFinding(checkUnsettledOutcome, "submission_id=%q is PARTIAL, but its legs are not mixed",
+					record.id)
 			}
 		}
 	}

@@ -48,7 +48,8 @@ func (l *ledgerAudit) observePaymentOrHold(event *pb.ObligationEvent, progress *
 		state = l.applyPayment(state, event)
 	}
 	if !isOpen {
-		l.addViolation(checkDebt, "%s names id=%q of debtor=%q, which is not open", event.Action, reported.Id, reported.Debtor)
+		l.addViolation(checkDebt, "%s names id=%q of debtor=%q, which is not open", event.Action, reported.Id,
+			reported.Debtor)
 		return
 	}
 	state.isHeld = reported.HeldByDebtor || reported.HeldByCreditor

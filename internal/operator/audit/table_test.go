@@ -9,7 +9,8 @@ import (
 
 func TestTableAgreesWithAMap(t *testing.T) {
 	// Keys at both ends of the range collide, and their probes wrap around.
-	keys := rapid.OneOf(rapid.Uint64Range(1, 20), rapid.Uint64Range(math.MaxUint64-20, math.MaxUint64), rapid.Uint64Min(1))
+	keys := rapid.OneOf(rapid.Uint64Range(1, 20), rapid.Uint64Range(math.MaxUint64-20, math.MaxUint64),
+		rapid.Uint64Min(1))
 	rapid.Check(t, func(t *rapid.T) {
 		var actual table[int]
 		expected := map[fingerprint]int{}
@@ -22,7 +23,8 @@ func TestTableAgreesWithAMap(t *testing.T) {
 				expected[key] = step
 			}
 			for key, expectedValue := range expected {
-				if value, found := actual.getValue(key); !found || value != expectedValue || actual.count != len(expected) {
+				if value, found := actual.getValue(key); !found || value != expectedValue ||
+					actual.count != len(expected) {
 					t.Fatalf("key=%d has value=%d found=%t among count=%d, expected %d among %d",
 						key, value, found, actual.count, expectedValue, len(expected))
 				}

@@ -34,5 +34,7 @@ func (a *account) adoptUnknownFunds(balance int64, reserved *int64) {
 }
 
 func adoptObligation(creditor string, reported *pb.ObligationProgress) obligation {
-	return obligation{creditor: hashText(creditor), amount: reported.Amount, pending: reported.Pending, settled: reported.Settled}
+	return obligation{
+		creditor: hashText(creditor), amount: reported.Amount, pending: reported.Pending, settled: reported.Settled,
+	}
 }

@@ -8,7 +8,8 @@ import (
 // a cancellation, reservations and escrows, which all change in the part that is read.
 func createTruncatedHistory() (h *testHistory, recent *testCycle) {
 	h = newTestHistory()
-	straddling, cancelled, older := h.prepareCycle("straddling", 1, 1, 2), h.prepareCycle("cancelled", 1, 2), h.prepareCycle("older", 1, 2, 3)
+	straddling, cancelled, older := h.prepareCycle("straddling", 1, 1, 2), h.prepareCycle("cancelled", 1,
+		2), h.prepareCycle("older", 1, 2, 3)
 	h.moveAllLegs(straddling, locked)
 	h.moveLegs(straddling, claimed, 2)
 	h.moveAllLegs(cancelled, reserved)

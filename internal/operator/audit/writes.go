@@ -39,7 +39,8 @@ func (w write) String() string {
 	case writeCancellation:
 		return fmt.Sprintf("cancellation of id=%q debtor=%q", w.id, w.actor)
 	default:
-		return fmt.Sprintf("transfer request_id=%q payer=%q payee=%q amount=%d", w.id, w.actor, w.counterparty, w.amount)
+		return fmt.Sprintf("transfer request_id=%q payer=%q payee=%q amount=%d", w.id, w.actor, w.counterparty,
+			w.amount)
 	}
 }
 

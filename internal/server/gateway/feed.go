@@ -58,10 +58,14 @@ func (f *eventFeed) addListener(participant string) *feedListener {
 	defer f.mutex.Unlock()
 	if f.current == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		f.current = &feedSubscription{cancel: cancel, listeners: map[string]map[*feedListener]struct{}{}, started: make(chan struct{})}
+		f.current = &feedSubscription{
+			cancel: cancel, listeners: map[string]map[*feedListener]struct{}{}, started: make(chan struct{}),
+		}
 		go f.runSubscription(ctx, f.current)
 	}
-	listener := &feedListener{feed: f, subscription: f.current, participant: participant, changed: make(chan struct{}, 1)}
+	listener := &feedListener{
+		feed: f, subscription: f.current, participant: participant, changed: make(chan struct{}, 1),
+	}
 	if f.current.listeners[participant] == nil {
 		f.current.listeners[participant] = map[*feedListener]struct{}{}
 	}

@@ -46,7 +46,10 @@ func sendRecord[T any, Item pb.Sizer, Message interface {
 	*T
 	proto.Message
 	UnmarshalVT([]byte) error
-}](stream *connect.ServerStream[T], message Message, cursor *uint64, items *[]Item, position pb.StreamPosition, record []byte) error {
+}](
+	stream *connect.ServerStream[T], message Message,
+	cursor *uint64, items *[]Item, position pb.StreamPosition, record []byte,
+) error {
 	if len(record) <= pb.MaxStreamItemBytes && position.GetSentCount(*cursor) == 0 {
 		return stream.Send(attachEncodedFields(message, record))
 	}

@@ -23,7 +23,8 @@ func TestOutcomesAreReadFromBeforeTheFirstWaiterUntilTheLast(t *testing.T) {
 		}
 		return nil
 	}
-	reader.subscribe = func(_ context.Context, stream machine.Stream, cursor uint64, handle replica.RecordHandler) error {
+	reader.subscribe = func(_ context.Context, stream machine.Stream, cursor uint64,
+		handle replica.RecordHandler) error {
 		for cursor++; cursor <= lastCursor; cursor++ {
 			record := []byte(" outcomes")
 			if stream == machine.StreamNotices && cursor == registeredCursor {

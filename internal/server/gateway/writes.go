@@ -43,7 +43,9 @@ func (g *Gateway) Withdraw(ctx context.Context, request *pb.FundsRequest) (*pb.W
 }
 
 // PostObligations implements ClearingService.
-func (g *Gateway) PostObligations(ctx context.Context, request *pb.PostObligationsRequest) (*pb.WriteBatchResponse, error) {
+func (g *Gateway) PostObligations(
+	ctx context.Context, request *pb.PostObligationsRequest,
+) (*pb.WriteBatchResponse, error) {
 	writes := make([]*pb.Write, len(request.Obligations))
 	for index, obligation := range request.Obligations {
 		writes[index] = &pb.Write{Kind: &pb.Write_Post{Post: obligation}}
@@ -57,9 +59,12 @@ func (g *Gateway) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest)
 }
 
 // WriteStream implements ClearingService.
-func (g *Gateway) WriteStream(ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse]) error {
+func (g *Gateway) WriteStream(
+	ctx context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
+) error {
 	client, deferredWrites := getCaller(ctx), semaphore.NewWeighted(maxDeferredWrites)
-	start := func(request *pb.WriteBatchRequest, firstIndex uint64, queue *resultQueue[*pb.WriteResult]) (int, *pb.Error) {
+	start := func(request *pb.WriteBatchRequest, firstIndex uint64, queue *resultQueue[*pb.WriteResult]) (int,
+		*pb.Error) {
 		if err := validateBatchSize("writes", len(request.Writes)); err != nil {
 			return 0, err
 		}
@@ -162,7 +167,8 @@ func (p *writePlan) addWrite(index uint64, write *pb.Write) *pb.Error {
 		return err
 	}
 	references := getMemberReferences(p.client, &routed)
-	if (p.isOrdered && len(p.deferred) > 0) || !p.gateway.members.cache.hasNames(references[0].name, references[1].name) {
+	if (p.isOrdered && len(p.deferred) > 0) ||
+		!p.gateway.members.cache.hasNames(references[0].name, references[1].name) {
 		p.deferred = append(p.deferred, deferredWrite{routedCommand: routed, index: index, references: references})
 	} else {
 		p.addCommand(index, &routed)

@@ -31,12 +31,15 @@ func TestBenchmarksReportTheirFiguresOnASmallCluster(t *testing.T) {
 			load.ParticipantCount, load.Rate, load.Duration = 40, 200, 5*time.Second
 			load.Market.DealerCount, load.Market.BrokerShare = 5, 0.2
 			result, err := benchmark.BuildCase().Run(t.Context(), cases.Options{
-				Cluster: cluster.Options{Directory: t.TempDir(), Overrides: []string{"ledger_count=2", "replica_count=1"}},
+				Cluster: cluster.Options{
+					Directory: t.TempDir(), Overrides: []string{"ledger_count=2", "replica_count=1"},
+				},
 			})
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !slices.ContainsFunc(result.Figures, func(figure cases.Figure) bool { return figure.Name == expectedFigure }) {
+			if !slices.ContainsFunc(result.Figures,
+				func(figure cases.Figure) bool { return figure.Name == expectedFigure }) {
 				t.Errorf("figures=%v, expected one named %q", result.Figures, expectedFigure)
 			}
 		})

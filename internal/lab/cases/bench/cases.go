@@ -88,8 +88,9 @@ func listStressCases(tiered, sparse Load) []Benchmark {
 			Target: "each pair settles within 2 s", Load: dense, execute: executeDenseImport,
 		},
 		{
-			Name: "failover", Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
-			Target: "no cycle delayed by more than 2 s", Load: failover,
+			Name:    "failover",
+			Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
+			Target:  "no cycle delayed by more than 2 s", Load: failover,
 			execute: measureFaults(killLedgerLeader, killCoordinatorLeader, killFinder),
 		},
 		{
@@ -179,8 +180,9 @@ func listPeakFaultCases(peak Load) []Benchmark {
 			Overrides: []string{"gateway_count=2"}, execute: measureFaults(losses...),
 		},
 		{
-			Name: "lag-recovery", Summary: "Leaders killed and paused at the required peak, while every watcher lags by 20 s",
-			Target: "no refusal for overload, p99 <= 1.5 s", Load: lagging, execute: executeLagRecovery,
+			Name:    "lag-recovery",
+			Summary: "Leaders killed and paused at the required peak, while every watcher lags by 20 s",
+			Target:  "no refusal for overload, p99 <= 1.5 s", Load: lagging, execute: executeLagRecovery,
 		},
 		{
 			Name: "outage", Summary: "A whole ledger down under 2,000 submitted cycles/s",

@@ -87,7 +87,8 @@ func executeDenseImport(ctx context.Context, s *session) error {
 	for index := range probes.count {
 		for side := range probeAmounts {
 			debt := probes.createDebt(index, side)
-			accounts = append(accounts, dayfile.Account{Participant: debt.Debtor, Ledger: debt.Ledger, Balance: debt.Amount})
+			accounts = append(accounts,
+				dayfile.Account{Participant: debt.Debtor, Ledger: debt.Ledger, Balance: debt.Amount})
 		}
 	}
 	day := &replay.Day{Accounts: slices.Values(accounts), Events: posts, Length: parameters.Duration}

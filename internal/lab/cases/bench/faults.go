@@ -29,10 +29,12 @@ func measureFaults(faults ...fault.Fault) func(context.Context, *session) error 
 	return func(ctx context.Context, s *session) error {
 		periodSeconds := int(s.load.Duration.Seconds()) / (len(faults) + 1)
 		if periodSeconds < 2*replay.RampUpSeconds {
-			return fmt.Errorf("duration=%s, expected at least %d s for %d faults", s.load.Duration, 2*replay.RampUpSeconds*(len(faults)+1), len(faults))
+			return fmt.Errorf("duration=%s, expected at least %d s for %d faults", s.load.Duration,
+				2*replay.RampUpSeconds*(len(faults)+1), len(faults))
 		}
 		for index := range faults {
-			faults[index].AtMS, faults[index].DurationMS = int64(index+1)*int64(periodSeconds)*1000, new(int64(periodSeconds)*500)
+			faults[index].AtMS = int64(index+1) * int64(periodSeconds) * 1000
+			faults[index].DurationMS = new(int64(periodSeconds) * 500)
 		}
 		report, err := s.replayLoad(ctx, s.name, s.load, faults...)
 		if err != nil {
@@ -46,7 +48,8 @@ func measureFaults(faults ...fault.Fault) func(context.Context, *session) error 
 		for index, injected := range faults {
 			period := getPeriod(index + 1)
 			s.AddFigure(injected.String()+": longest latency", float64(getWorstLatency(period).Max), "ms")
-			s.AddFigure(injected.String()+": throughput back after", float64(countRecoverySeconds(period, getMeanSettled(normal))), "s")
+			s.AddFigure(injected.String()+": throughput back after",
+				float64(countRecoverySeconds(period, getMeanSettled(normal))), "s")
 		}
 		return nil
 	}
@@ -59,12 +62,15 @@ func executeOutage(ctx context.Context, s *session) error {
 		return fmt.Errorf("duration=%s, expected at least %d s", s.load.Duration, 6*replay.RampUpSeconds)
 	}
 	thirdMS := int64(thirdSeconds) * 1000
-	report, err := s.replayLoad(ctx, "outage", s.load, fault.Fault{AtMS: thirdMS, DurationMS: &thirdMS, Action: fault.ActionKill, Target: "ledger/1"})
+	report, err := s.replayLoad(ctx, "outage", s.load,
+		fault.Fault{AtMS: thirdMS, DurationMS: &thirdMS, Action: fault.ActionKill, Target: "ledger/1"})
 	if err != nil {
 		return err
 	}
-	s.AddFigure("before: worst p99 of one second", float64(getWorstLatency(report.Series[replay.RampUpSeconds:thirdSeconds]).P99), "ms")
-	s.AddFigure("ledger 1 down: worst p99 of one second", float64(getWorstLatency(report.Series[thirdSeconds:2*thirdSeconds]).P99), "ms")
+	s.AddFigure("before: worst p99 of one second",
+		float64(getWorstLatency(report.Series[replay.RampUpSeconds:thirdSeconds]).P99), "ms")
+	s.AddFigure("ledger 1 down: worst p99 of one second",
+		float64(getWorstLatency(report.Series[thirdSeconds:2*thirdSeconds]).P99), "ms")
 	s.AddFigure("p50 of a refusal", float64(report.RefusalLatency.P50), "ms")
 	s.AddFigure("p99 of a refusal", float64(report.RefusalLatency.P99), "ms")
 	return nil

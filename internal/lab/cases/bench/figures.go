@@ -9,9 +9,11 @@ func (s *session) addTrendFigures(report *replay.Report) {
 	from, until := replay.GetRampUpSeconds(s.load.Duration), int(s.load.Duration.Seconds())
 	if quarter := (until - from) / 4; quarter > 0 && report.Outcomes["SETTLED"] > 0 {
 		first, last := getSeconds(report, from, from+quarter), getSeconds(report, until-quarter, until)
-		s.AddFigure("worst p99 of one second, first quarter of the steady state", float64(getWorstLatency(first).P99), "ms")
+		s.AddFigure("worst p99 of one second, first quarter of the steady state", float64(getWorstLatency(first).P99),
+			"ms")
 		s.AddFigure("worst p99 of one second, last quarter", float64(getWorstLatency(last).P99), "ms")
-		s.AddFigure("last settlement after the end of the traffic", report.DurationSeconds-s.load.Duration.Seconds(), "s")
+		s.AddFigure("last settlement after the end of the traffic", report.DurationSeconds-s.load.Duration.Seconds(),
+			"s")
 	}
 	if report.HistoryBytes > 0 && report.ObligationsPosted > 0 {
 		s.AddFigure("history of all replicas for each posted obligation",

@@ -83,7 +83,8 @@ func waitUntilFinderIsIdle(ctx context.Context, local *cluster.Local) error {
 	defer api.Close()
 	for {
 		status, err := api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
-		if err != nil || slices.ContainsFunc(status.Finders, func(finder *pb.FinderInfo) bool { return finder.Status.GetIdle() }) {
+		if err != nil ||
+			slices.ContainsFunc(status.Finders, func(finder *pb.FinderInfo) bool { return finder.Status.GetIdle() }) {
 			return err
 		}
 		time.Sleep(restartPollInterval)

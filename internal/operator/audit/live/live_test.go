@@ -29,7 +29,8 @@ func settleRing(t *testing.T, api *client.Client, auditor *audit.Auditor, name s
 	for index, ledger := range ledgers {
 		payer, payee := fmt.Sprintf("p%d", index), fmt.Sprintf("p%d", (index+1)%len(ledgers))
 		id := fmt.Sprintf("%s-%d", name, index)
-		if _, err := api.Deposit(t.Context(), &pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: amount, RequestId: id}); err != nil {
+		if _, err := api.Deposit(t.Context(),
+			&pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: amount, RequestId: id}); err != nil {
 			t.Fatal(err)
 		}
 		auditor.ObserveTransfer(ledger, id, "$issuer", payer, amount)
@@ -37,13 +38,17 @@ func settleRing(t *testing.T, api *client.Client, auditor *audit.Auditor, name s
 			t.Fatal(err)
 		}
 		auditor.ObservePost(ledger, payer, id, payee, amount)
-		submission.Legs = append(submission.Legs, &pb.Leg{Ledger: ledger, Payer: payer, Payee: payee, Allocations: []*pb.Allocation{{ObligationId: id, Amount: amount}}})
+		submission.Legs = append(submission.Legs, &pb.Leg{
+			Ledger: ledger, Payer: payer, Payee: payee,
+			Allocations: []*pb.Allocation{{ObligationId: id, Amount: amount}},
+		})
 	}
 	// After a restart, the shard refuses cycles until it has heard every ledger.
 	clustertest.WaitUntil(t, func() error {
 		submission.SubmissionId += "+"
 		auditor.ObserveSubmission(submission, time.Now().UnixMilli())
-		if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		if cycle, err := api.SubmitCycle(t.Context(),
+			submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return fmt.Errorf("submission %s: cycle=%v, error=%w", name, cycle, err)
 		}
 		return nil
@@ -128,14 +133,16 @@ func TestFollowerAuditsCluster(t *testing.T) {
 
 	t.Run("across a crash of every process", func(t *testing.T) {
 		auditor := audit.New(audit.Config{LedgerCount: ledgerCount})
-		follower := live.Follow(t.Context(), api, auditor, live.Options{Reread: true, StreamClients: []*client.Client{api, cluster.NewOperatorClient()}})
+		follower := live.Follow(t.Context(), api, auditor,
+			live.Options{Reread: true, StreamClients: []*client.Client{api, cluster.NewOperatorClient()}})
 		settleRing(t, api, auditor, "before", 1, 2, 3)
 		_, restart := cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "all"})
 		restart()
 		cluster.RequireReady()
 		settleRing(t, api, auditor, "with-set-off", 1, 1, 2)
 		result := finishAudit(t, follower)
-		if report := result.Report; !report.Passed || report.Outcomes["SETTLED"] != 2 || report.Counts.DischargedObligations != 6 {
+		if report := result.Report; !report.Passed || report.Outcomes["SETTLED"] != 2 ||
+			report.Counts.DischargedObligations != 6 {
 			t.Errorf("report = %+v, expected a pass with 2 cycles and 6 obligations", report)
 		}
 		if len(result.Accounts) < 2*ledgerCount {
@@ -154,11 +161,14 @@ func TestFollowerAuditsCluster(t *testing.T) {
 
 	t.Run("since a given time", func(t *testing.T) {
 		const leadMS = 30_000 + 60_000 // The default first timeout and the clocks' spread.
-		auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true, SinceMS: waitForLedgerTime(t, api) + leadMS})
+		auditor := audit.New(audit.Config{
+			LedgerCount: ledgerCount, Detached: true, SinceMS: waitForLedgerTime(t, api) + leadMS,
+		})
 		settleRing(t, api, audit.New(audit.Config{LedgerCount: ledgerCount}), "recent", 1, 2)
 		report := finishAudit(t, live.Follow(t.Context(), api, auditor, live.Options{Reread: true})).Report
 		if !report.Passed || report.Counts.PostedObligations != 2 {
-			t.Errorf("result = %v with counts %+v, expected a pass with the last 2 obligations", report.GetError(), report.Counts)
+			t.Errorf("result = %v with counts %+v, expected a pass with the last 2 obligations", report.GetError(),
+				report.Counts)
 		}
 	})
 
@@ -166,9 +176,11 @@ func TestFollowerAuditsCluster(t *testing.T) {
 		cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "ledger/3"})
 		auditor := audit.New(audit.Config{LedgerCount: ledgerCount, Detached: true})
 		auditor.ObserveOutage(audit.Outage{Ledger: 3, StartMS: time.Now().UnixMilli()})
-		report := finishAudit(t, live.Follow(t.Context(), api, auditor, live.Options{UnreachableTimeout: 3 * time.Second})).Report
+		report := finishAudit(t,
+			live.Follow(t.Context(), api, auditor, live.Options{UnreachableTimeout: 3 * time.Second})).Report
 		if !report.Passed || fmt.Sprint(report.UnreadLedgers) != "[3]" {
-			t.Errorf("result = %v with unread ledgers %v, expected a pass without ledger 3", report.GetError(), report.UnreadLedgers)
+			t.Errorf("result = %v with unread ledgers %v, expected a pass without ledger 3", report.GetError(),
+				report.UnreadLedgers)
 		}
 	})
 }

@@ -72,7 +72,8 @@ func (s *shardRecording) recordOutcomes(ctx context.Context, shard uint32, optio
 	handle := func(batch *pb.StreamCyclesResponse, cycles [][]byte) error {
 		nowMS := time.Now().UnixMilli()
 		if len(cycles) > 0 {
-			s.receipts = append(s.receipts, receipt{cursor: batch.Cursor, digest: hashCycles(cycles), receivedAtMS: nowMS})
+			s.receipts = append(s.receipts,
+				receipt{cursor: batch.Cursor, digest: hashCycles(cycles), receivedAtMS: nowMS})
 		}
 		for _, encoded := range cycles {
 			if err := audit.DecodeCycle(encoded, cycle); err != nil {
@@ -84,7 +85,8 @@ func (s *shardRecording) recordOutcomes(ctx context.Context, shard uint32, optio
 		s.position.cursor.Store(batch.Cursor)
 		return nil
 	}
-	return selectClient(options.StreamClients, shard).FollowEncodedCycles(ctx, &pb.StreamCyclesRequest{Shard: shard}, handle)
+	return selectClient(options.StreamClients, shard).FollowEncodedCycles(ctx, &pb.StreamCyclesRequest{Shard: shard},
+		handle)
 }
 
 func hashCycles(cycles [][]byte) uint64 {

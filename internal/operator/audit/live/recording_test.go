@@ -21,7 +21,9 @@ func createRecording(t *testing.T) *Recording {
 }
 
 func createPost(id string) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Debtor: "A", Id: id, Creditor: "B", Amount: 1}}}
+	return &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{
+		Debtor: "A", Id: id, Creditor: "B", Amount: 1,
+	}}}
 }
 
 func TestAcknowledgementsAreReadInStepWithTheCursor(t *testing.T) {

@@ -25,7 +25,8 @@ func getLeadMS(network *pb.Network) int64 {
 // GetEarliestSinceMS returns the lowest audit.Config.SinceMS that the cluster's
 // retention allows at nowMS.
 func GetEarliestSinceMS(network *pb.Network, nowMS int64) int64 {
-	return max(0, nowMS-network.RetentionMs+min(network.RetentionMs/10, maxExpiryMargin.Milliseconds())+getLeadMS(network))
+	return max(0,
+		nowMS-network.RetentionMs+min(network.RetentionMs/10, maxExpiryMargin.Milliseconds())+getLeadMS(network))
 }
 
 // record is the position of one message of either kind of stream.
@@ -99,7 +100,9 @@ func findCursorAtTime(ctx context.Context, follow followRecords, timeMS int64) (
 }
 
 // readRecord returns the first record that isMatch accepts.
-func readRecord(ctx context.Context, follow followRecords, afterCursor uint64, fromTip bool, isMatch func(record) bool) (found record, err error) {
+func readRecord(
+	ctx context.Context, follow followRecords, afterCursor uint64, fromTip bool, isMatch func(record) bool,
+) (found record, err error) {
 	err = follow(ctx, afterCursor, fromTip, func(next record) error {
 		if found = next; isMatch(next) {
 			return errFinished

@@ -40,8 +40,10 @@ func TestFindCursorAtTimeCrossesRestore(t *testing.T) {
 				}
 				return handle(record{cursor: tipCursor, isHeartbeat: true})
 			}
-			if cursor, err := findCursorAtTime(t.Context(), follow, testCase.timeMS); err != nil || cursor != testCase.expectedCursor {
-				t.Errorf("findCursorAtTime(%d) = %d, %v; expected %d", testCase.timeMS, cursor, err, testCase.expectedCursor)
+			if cursor, err := findCursorAtTime(t.Context(), follow, testCase.timeMS); err != nil ||
+				cursor != testCase.expectedCursor {
+				t.Errorf("findCursorAtTime(%d) = %d, %v; expected %d", testCase.timeMS, cursor, err,
+					testCase.expectedCursor)
 			}
 		})
 	}
