@@ -11,6 +11,8 @@ const cacheLineBytes = 64
 // and only a tight loop lets many translations overlap. The zero value is ready.
 type Prefetcher struct {
 	addresses []uintptr
+	// issuedCount addresses have been flushed by FlushPart.
+	issuedCount int
 }
 
 // Prefetch queues the first byte of element.
@@ -25,6 +27,12 @@ func PrefetchWhole[T any](prefetcher *Prefetcher, element *T) {
 		prefetcher.addresses = append(prefetcher.addresses, first+offset)
 	}
 	prefetcher.addresses = append(prefetcher.addresses, first, first+size-1)
+}
+
+// PrefetchBounds is a cheaper PrefetchWhole for an element that spans at most two cache lines.
+func PrefetchBounds[T any](prefetcher *Prefetcher, element *T) {
+	first := uintptr(unsafe.Pointer(element))
+	prefetcher.addresses = append(prefetcher.addresses, first, first+unsafe.Sizeof(*element)-1)
 }
 
 // PrefetchEnds queues the first and the last element of a slice, which may be empty.
@@ -42,14 +50,22 @@ func (p *Prefetcher) PrefetchString(text string) {
 
 // Flush starts to load the queued addresses, and returns before they arrive. Other goroutines may write to them.
 func (p *Prefetcher) Flush() {
-	issuePrefetches(p.addresses)
-	p.addresses = p.addresses[:0]
+	issuePrefetches(p.addresses[p.issuedCount:])
+	p.addresses, p.issuedCount = p.addresses[:0], 0
 }
 
-// FlushForWriting is Flush for memory that the caller will overwrite, and that another core has read.
+// FlushForWriting is Flush for memory that the caller will modify, which another core may hold.
 func (p *Prefetcher) FlushForWriting() {
-	issueWritePrefetches(p.addresses)
-	p.addresses = p.addresses[:0]
+	issueWritePrefetches(p.addresses[p.issuedCount:])
+	p.addresses, p.issuedCount = p.addresses[:0], 0
+}
+
+// FlushPart is FlushForWriting for the oldest 1/partCount of the queued addresses. A processor
+// drops prefetches beyond the misses that it can track, so a long queue is better spread over other work.
+func (p *Prefetcher) FlushPart(partCount int) {
+	end := p.issuedCount + (len(p.addresses)-p.issuedCount)/partCount
+	issueWritePrefetches(p.addresses[p.issuedCount:end])
+	p.issuedCount = end
 }
 
 // PrefetchRange queues every cache line of the elements of list from index first to before end, within its capacity.
@@ -57,5 +73,15 @@ func PrefetchRange[T any](prefetcher *Prefetcher, list []T, first, end int) {
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(list))), int(unsafe.Sizeof(list[0]))
 	for offset := first * size; offset < min(end, cap(list))*size; offset += cacheLineBytes {
 		prefetcher.addresses = append(prefetcher.addresses, start+uintptr(offset))
+	}
+}
+
+// PrefetchTail queues a cache line of the spare capacity of a list that grows by at most one between two calls.
+// Stores complete in order, so an append that misses the cache delays every later store.
+func PrefetchTail[T any](prefetcher *Prefetcher, list []T) {
+	const distanceBytes = 8 * cacheLineBytes
+	if size := unsafe.Sizeof(list[0]); uintptr(cap(list)-len(list))*size > distanceBytes {
+		end := uintptr(unsafe.Pointer(unsafe.SliceData(list))) + uintptr(len(list))*size
+		prefetcher.addresses = append(prefetcher.addresses, end+distanceBytes)
 	}
 }

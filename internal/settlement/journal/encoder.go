@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -14,6 +15,8 @@ const (
 	maxHeaderBytes = 1 + 7*binary.MaxVarintLen64
 	// maxReusedBufferBytes keeps one large batch from retaining its buffer.
 	maxReusedBufferBytes = 4 << 20
+	// usualRecordBytes of the buffer are prefetched for each record.
+	usualRecordBytes = 128
 )
 
 // Encoder builds one batch at a time. It copies its arguments, and allocates
@@ -28,6 +31,7 @@ type Encoder struct {
 	schedule     schedule
 	actor        []byte
 	pendingActor []byte
+	prefetcher   compact.Prefetcher
 }
 
 // BeginBatch discards the records of the preceding batch.
@@ -79,6 +83,9 @@ func (e *Encoder) startRecord(kind Kind) (buffer []byte, start int) {
 		e.actor = append(e.actor[:0], e.pendingActor...)
 		e.buffer = append(appendUint(append(e.buffer, byte(kindActor)), len(e.actor)), e.actor...)
 	}
+	ahead := len(e.buffer) + 4*usualRecordBytes
+	compact.PrefetchRange(&e.prefetcher, e.buffer, ahead, ahead+usualRecordBytes)
+	e.prefetcher.FlushForWriting()
 	return append(e.buffer, byte(kind), 0), len(e.buffer) + 2
 }
 

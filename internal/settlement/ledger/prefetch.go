@@ -14,10 +14,13 @@ import (
 
 const (
 	// groupSize commands execute between two steps, which takes longer than a cache miss.
-	groupSize = 8
+	groupSize = 4
 	// pipelineDepth steps cover the longest usual chain: slot, swap, three legs, allocations, obligation and text.
 	pipelineDepth = 9
 )
+
+// usualAllocationLengths select the block sizes of one to three allocations with IDs of up to about 30 bytes.
+var usualAllocationLengths = [...]int{32, 48, 64, 80, 96}
 
 // prefetchPipeline holds, in each list, the items whose memory the previous step has begun to load.
 type prefetchPipeline struct {
@@ -48,12 +51,12 @@ func (l *Ledger) runPrefetched(count int, startGroup func(first, end int), execu
 		if first < count {
 			startGroup(first, min(first+groupSize, count))
 		}
-		l.prefetcher.Flush()
-		for index := first - distance; index >= 0 && index < min(first-distance+groupSize, count); index++ {
+		for index, end := max(first-distance, 0), min(first-distance+groupSize, count); index < end; index++ {
+			l.prefetcher.FlushPart(end - index)
 			execute(index)
 		}
+		l.prefetcher.FlushForWriting()
 	}
-	l.prefetcher.Flush()
 	// A chain through freed records may not end.
 	s := &l.prefetching
 	s.treeNodes, s.legs = s.treeNodes[:0], s.legs[:0]
@@ -88,13 +91,13 @@ func (l *Ledger) prefetchText(source *obligation) {
 // prefetchRecord takes an obligation or compact.None, and prefetchObligation also loads its text in the next step.
 func (l *Ledger) prefetchRecord(index int32) {
 	if index != compact.None {
-		compact.PrefetchWhole(&l.prefetcher, l.obligations.records.Get(index))
+		compact.PrefetchBounds(&l.prefetcher, l.obligations.records.Get(index))
 	}
 }
 
 func (l *Ledger) prefetchObligation(index int32) {
 	if index != compact.None {
-		compact.PrefetchWhole(&l.prefetcher, l.obligations.records.Get(index))
+		compact.PrefetchBounds(&l.prefetcher, l.obligations.records.Get(index))
 		l.prefetching.obligations = append(l.prefetching.obligations, index)
 	}
 }
@@ -168,7 +171,7 @@ func (l *Ledger) startSwap(hashlock *wire.Hash) {
 }
 
 func (l *Ledger) prefetchSwap(index int32) {
-	compact.PrefetchWhole(&l.prefetcher, l.swaps.records.Get(index))
+	compact.PrefetchBounds(&l.prefetcher, l.swaps.records.Get(index))
 	l.prefetching.swaps = append(l.prefetching.swaps, index)
 }
 
@@ -186,7 +189,7 @@ func (l *Ledger) advanceSwaps() {
 		s.submissions = append(s.submissions, state.submission)
 		l.tombstones.prefetchSlot(&l.prefetcher, state.firstTimeoutMS, &state.hashlock)
 		if state.hopCount > 0 && state.firstLeg != compact.None {
-			compact.PrefetchWhole(&l.prefetcher, t.legs.Get(state.firstLeg))
+			compact.PrefetchBounds(&l.prefetcher, t.legs.Get(state.firstLeg))
 			s.legs = append(s.legs, state.firstLeg)
 		}
 	}
@@ -223,7 +226,7 @@ func (l *Ledger) advanceLegs() {
 		compact.Prefetch(&l.prefetcher, l.pairs.records.Get(source.pair))
 		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(source.allocations))
 		if s.allocatedLegs = append(s.allocatedLegs, index); source.next != compact.None {
-			compact.PrefetchWhole(&l.prefetcher, t.legs.Get(source.next))
+			compact.PrefetchBounds(&l.prefetcher, t.legs.Get(source.next))
 			next = append(next, source.next)
 		}
 	}
@@ -257,7 +260,9 @@ func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
 		t.records.PrefetchFree(&l.prefetcher, groupSize)
 		t.texts.PrefetchFree(&l.prefetcher, idLength, groupSize)
 		t.legs.PrefetchFree(&l.prefetcher, groupSize)
-		t.texts.PrefetchFree(&l.prefetcher, l.allocating.textLength, groupSize)
+		for _, length := range usualAllocationLengths {
+			t.texts.PrefetchFree(&l.prefetcher, length, groupSize)
+		}
 	}
 }
 

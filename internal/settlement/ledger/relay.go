@@ -59,6 +59,7 @@ func (l *Ledger) queueForPeers(state *swapState, secret *wire.Hash, timeMS int64
 			// Acknowledgements cut off the front, so append's smaller steps would copy each reveal several times.
 			destination.reveals = append(make([]wire.Reveal, 0, 3*count+1), destination.reveals...)
 		}
+		compact.PrefetchTail(&l.prefetcher, destination.reveals)
 		queued := extendList(&destination.reveals)
 		queued.Secret, queued.TimeMS, queued.IsLockReport = *secret, timeMS, isLockReport
 		queued.HashlockPrefix = wire.GetHashlockPrefix(&state.hashlock)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -79,6 +80,7 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, ne
 			} else if previousLeg = nil; needsResponse {
 				response = appendClaimedLegs(response, claimedLegs)
 			}
+			compact.PrefetchTail(&l.prefetcher, response)
 			if (index+1)%commandsPerCleanup == 0 {
 				previousLeg = nil
 				l.finishBatch()
