@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -129,7 +129,7 @@ func (a *Agent) applyBatch(batch *pb.LedgerEventBatch) (cycleIDs []string) {
 	a.cursors[batch.Ledger] = batch.Cursor
 	for _, event := range batch.Events {
 		if legEvent := event.GetLeg(); legEvent != nil {
-			leg := wire.DescribeLeg(legEvent.Terms, legEvent.Leg, legEvent.Status)
+			leg := contract.DescribeLeg(legEvent.Terms, legEvent.Leg, legEvent.Status)
 			a.recordLeg(leg, legEvent.Secret)
 			cycleIDs = append(cycleIDs, leg.CycleId)
 		}

@@ -20,14 +20,14 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
 const (
 	// MaxBatchItems is the maximum number of writes or submissions in one call.
-	MaxBatchItems = wire.MaxBatchItems
+	MaxBatchItems = contract.MaxBatchItems
 	// DefaultRetryTimeout covers a leader election and a gateway restart several times over.
 	DefaultRetryTimeout = 15 * time.Second
 )
@@ -89,12 +89,12 @@ func newClient(transport *failoverTransport, token string, retryTimeout time.Dur
 	baseURL := "https://" + transport.addresses[0]
 	options := connect.WithClientOptions(
 		connect.WithGRPC(),
-		connect.WithCodec(wire.BinaryCodec{}),
+		connect.WithCodec(contract.BinaryCodec{}),
 		connect.WithInterceptors(newRetryInterceptor(retryTimeout)),
 	)
 	if transport.compressStreams {
 		options = connect.WithClientOptions(options,
-			connect.WithAcceptCompression(wire.StreamCompression, wire.NewStreamDecompressor, wire.NewStreamCompressor))
+			connect.WithAcceptCompression(contract.StreamCompression, contract.NewStreamDecompressor, contract.NewStreamCompressor))
 	}
 	return &Client{
 		ClearingServiceClient: cervanev1connect.NewClearingServiceClient(httpClient, baseURL, options),
@@ -118,7 +118,7 @@ func GetError(err error) *pb.Error {
 	if err == nil {
 		return nil
 	}
-	return wire.DecodeError(err)
+	return contract.DecodeError(err)
 }
 
 // authorizingClient adds the bearer token to each request.

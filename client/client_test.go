@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
@@ -60,13 +60,13 @@ func (g *scriptedGateway) expectAttempts(t *testing.T, id string, expectedCount 
 
 func (g *scriptedGateway) PostObligation(_ context.Context, request *pb.PostObligationRequest) (*pb.WriteResult, error) {
 	if err := g.recordAttempt(request.Id); err != nil {
-		return nil, wire.EncodeError(err)
+		return nil, contract.EncodeError(err)
 	}
 	return &pb.WriteResult{}, nil
 }
 
 func (g *scriptedGateway) IssueToken(_ context.Context, request *pb.IssueTokenRequest) (*pb.IssueTokenResponse, error) {
-	return nil, wire.EncodeError(g.recordAttempt(request.Subject))
+	return nil, contract.EncodeError(g.recordAttempt(request.Subject))
 }
 
 func (g *scriptedGateway) WriteStream(_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse]) error {
@@ -77,7 +77,7 @@ func (g *scriptedGateway) WriteStream(_ context.Context, stream *connect.BidiStr
 		}
 		failure := g.recordAttempt(request.Writes[0].GetPost().Id)
 		if failure.GetCode() == codeUnavailable {
-			return wire.EncodeError(failure)
+			return contract.EncodeError(failure)
 		}
 		if err := stream.Send(&pb.WriteBatchResponse{Results: []*pb.WriteResult{{Index: index, Error: failure}}}); err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/fairshare"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -72,7 +72,7 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 			// The path is not a label here, because an anonymous client chooses it.
 			g.metrics.countCall("admission", err)
 			// A write error means that the client is gone.
-			_ = errorWriter.Write(writer, request, wire.EncodeError(err))
+			_ = errorWriter.Write(writer, request, contract.EncodeError(err))
 			return
 		}
 		defer endCall()

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,13 +16,13 @@ import (
 // limits, far above any valid message, refuse a message of millions of them
 // before it is decoded.
 const (
-	maxTopLevelFields = 10 * wire.MaxBatchItems
-	maxJSONObjects    = 50 * wire.MaxBatchItems
+	maxTopLevelFields = 10 * contract.MaxBatchItems
+	maxJSONObjects    = 50 * contract.MaxBatchItems
 )
 
-var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %d items", wire.MaxBatchItems)
+var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %d items", contract.MaxBatchItems)
 
-type binaryCodec struct{ wire.BinaryCodec }
+type binaryCodec struct{ contract.BinaryCodec }
 
 func (c binaryCodec) Unmarshal(data []byte, message any) error {
 	for rest, fieldCount := data, 0; len(rest) > 2*(maxTopLevelFields-fieldCount); fieldCount++ {
@@ -64,12 +64,12 @@ func (jsonCodec) Marshal(value any) ([]byte, error) {
 		return nil, fmt.Errorf("encode %T: expected a protobuf message", value)
 	}
 	// A pass through the binary form costs little beside the JSON encoding.
-	encoded, err := wire.BinaryCodec{}.Marshal(message)
+	encoded, err := contract.BinaryCodec{}.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
 	message = message.ProtoReflect().New().Interface()
-	if err := (wire.BinaryCodec{}).Unmarshal(encoded, message); err != nil {
+	if err := (contract.BinaryCodec{}).Unmarshal(encoded, message); err != nil {
 		return nil, err
 	}
 	if batch, isBatch := message.(*pb.LedgerEventBatch); isBatch {

@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -79,5 +79,5 @@ func (i resultInterceptor) finishCall(ctx context.Context, procedure string, err
 		return err
 	}
 	i.metrics.countCall(procedure, apiError)
-	return wire.EncodeError(apiError)
+	return contract.EncodeError(apiError)
 }

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -58,7 +58,7 @@ func listLegs(records []*pb.SubmissionRecord, participant string) (legs []*pb.Op
 		for _, attempt := range record.Swaps {
 			for _, leg := range attempt.Legs {
 				if participant == "" || participant == leg.Leg.GetPayer() || participant == leg.Leg.GetPayee() {
-					legs = append(legs, wire.DescribeLeg(attempt.Terms, leg.Leg, leg.Status))
+					legs = append(legs, contract.DescribeLeg(attempt.Terms, leg.Leg, leg.Status))
 				}
 			}
 		}

@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // AddMembers implements ClearingService.
 func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest) (*pb.AddMembersResponse, error) {
-	if count := len(request.Participants); count > wire.MaxBatchItems {
+	if count := len(request.Participants); count > contract.MaxBatchItems {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
-			"participants has %d entries, expected at most %d", count, wire.MaxBatchItems)
+			"participants has %d entries, expected at most %d", count, contract.MaxBatchItems)
 	}
 	references := make([]memberReference, len(request.Participants))
 	for index, name := range request.Participants {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -164,7 +164,7 @@ func readAccounts(
 ) *pb.Error {
 	isIssuer := func(account *pb.Account) bool { return account.Participant == swap.Issuer }
 	for {
-		query := newAccountsQuery(&pb.AccountsQuery{Limit: wire.MaxBatchItems, PageToken: *pageToken})
+		query := newAccountsQuery(&pb.AccountsQuery{Limit: contract.MaxBatchItems, PageToken: *pageToken})
 		result, err := ledger.executeQuery(ctx, query)
 		if err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
@@ -76,7 +76,7 @@ func classifyMethod(method string) callClass {
 
 func getMaxRequestBytes(procedure string) int {
 	if classifyMethod(path.Base(procedure)) == classBatch {
-		return wire.MaxRequestBytes
+		return contract.MaxRequestBytes
 	}
 	return maxSingleRequestBytes
 }

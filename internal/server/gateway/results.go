@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -109,8 +109,8 @@ func getOnlyResult[Result interface {
 }
 
 func validateBatchSize(field string, count int) *pb.Error {
-	if count > wire.MaxBatchItems {
-		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d", field, count, wire.MaxBatchItems)
+	if count > contract.MaxBatchItems {
+		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d", field, count, contract.MaxBatchItems)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/version"
 	"github.com/cervane/cervane/internal/server/gateway/openapi"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -135,7 +135,7 @@ type healthChecker struct{ gateway *Gateway }
 
 func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && request.Service != cervanev1connect.ClearingServiceName {
-		return nil, wire.EncodeError(pb.NewError(codeNotFound, "service=%.128q is unknown", request.Service))
+		return nil, contract.EncodeError(pb.NewError(codeNotFound, "service=%.128q is unknown", request.Service))
 	}
 	status := grpchealth.StatusNotServing
 	if c.gateway.CheckReadiness() == nil {

@@ -6,22 +6,22 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 )
 
 // minCompressedBytes leaves heartbeats and the batches of a quiet ledger as they are.
 const minCompressedBytes = 4 << 10
 
-// offerCompression serves a client that accepts wire.StreamCompression with a handler that uses it. Most
+// offerCompression serves a client that accepts contract.StreamCompression with a handler that uses it. Most
 // clients accept gzip unasked, which costs more than all other handling, so that must not select compression.
 func offerCompression(plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler) http.Handler {
 	compressing := newHandler(connect.WithCompressMinBytes(minCompressedBytes),
-		connect.WithCompression(wire.StreamCompression, wire.NewStreamDecompressor, wire.NewStreamCompressor))
+		connect.WithCompression(contract.StreamCompression, contract.NewStreamDecompressor, contract.NewStreamCompressor))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler := plain
 		for _, name := range [...]string{"Grpc-Accept-Encoding", "Connect-Accept-Encoding"} {
-			if strings.Contains(request.Header.Get(name), wire.StreamCompression) {
-				request.Header.Set(name, wire.StreamCompression)
+			if strings.Contains(request.Header.Get(name), contract.StreamCompression) {
+				request.Header.Set(name, contract.StreamCompression)
 				handler = compressing
 			}
 		}

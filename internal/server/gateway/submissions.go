@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/outcome"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -90,7 +90,7 @@ func (p submissionPlan) addRequest(
 ) (count int, rejections []*pb.SubmitResult, refusal *pb.Error) {
 	add := func(submission *pb.CycleSubmission) {
 		index := firstIndex + uint64(count)
-		if count++; count > wire.MaxBatchItems {
+		if count++; count > contract.MaxBatchItems {
 			return
 		}
 		if err := p.addSubmission(index, submission); err != nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -37,7 +37,7 @@ func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 	g.tokens.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	for batch := range slices.Chunk(records, wire.MaxBatchItems) {
+	for batch := range slices.Chunk(records, contract.MaxBatchItems) {
 		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: &pb.TokenRecords{Tokens: batch}}
 		if _, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
@@ -196,7 +196,7 @@ func copyRevocations(ledger *ledgerGroup, revoked map[string]int64, recorded []*
 	}
 	var commands []*pb.LedgerCommand
 	for tokenID, expiresAtMS := range missing {
-		if len(commands) < wire.MaxBatchItems {
+		if len(commands) < contract.MaxBatchItems {
 			commands = append(commands, newRevokeCommand(&pb.RevokedToken{TokenId: tokenID, ExpiresAtMs: expiresAtMS}))
 		}
 	}

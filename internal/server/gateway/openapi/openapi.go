@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/cervane/cervane/internal/api/wire"
+	"github.com/cervane/cervane/internal/api/contract"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -67,8 +67,8 @@ func Generate(service protoreflect.ServiceDescriptor, sources fs.FS, version str
 				"description": "The call failed.",
 				"content":     newContent("application/json", newReference(failureSchemaName)),
 				"headers": object{
-					wire.ErrorCodeHeader: object{"schema": errorCode},
-					wire.RetryableHeader: object{"schema": object{"type": "boolean"}},
+					contract.ErrorCodeHeader: object{"schema": errorCode},
+					contract.RetryableHeader: object{"schema": object{"type": "boolean"}},
 				},
 			}},
 		},

@@ -1,4 +1,4 @@
-package wire
+package contract
 
 import (
 	"github.com/cervane/cervane/internal/settlement/swap"

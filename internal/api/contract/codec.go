@@ -1,6 +1,6 @@
-// Package wire holds what the gateway and the SDK must agree on: the binary
+// Package contract holds what the gateway and the SDK must agree on: the binary
 // codec, the size limits and the representation of errors.
-package wire
+package contract
 
 import (
 	"fmt"
