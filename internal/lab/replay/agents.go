@@ -83,10 +83,10 @@ func (s *agentSet) stopAgent(participant string) {
 	}
 }
 
-// endExclusions clears the missed locks of the backed-off participants whose
-// agents run. Injected faults and absences can earn them minutes of exclusion.
+// endBackOffs clears the missed locks of the backed-off participants whose
+// agents run. Injected faults and absences can earn them minutes of back-off.
 // The caller repeats it, so a failed call needs no handling.
-func (s *agentSet) endExclusions(ctx context.Context, status *pb.ClusterStatus) {
+func (s *agentSet) endBackOffs(ctx context.Context, status *pb.ClusterStatus) {
 	for _, finder := range status.GetFinders() {
 		for _, participant := range finder.Status.GetBackedOffParticipants() {
 			if s.running[participant] != nil && finder.Status.Active {

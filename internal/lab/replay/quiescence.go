@@ -20,8 +20,8 @@ const (
 	// violationTimeout replaces the other timeouts once a promise is broken: the
 	// verdict is known, and the cluster may never become quiescent.
 	violationTimeout = 10 * time.Second
-	// exclusionTimeout is how long a run waits for the finder to retry a participant that has returned.
-	exclusionTimeout = 10 * time.Second
+	// backOffTimeout is how long a run waits for the finder to retry a participant that has returned.
+	backOffTimeout = 10 * time.Second
 )
 
 var (
@@ -35,7 +35,7 @@ var (
 func (r *run) waitForQuiescence(ctx context.Context) error {
 	var previous *pb.ClusterStatus
 	progressAt, answeredAt, claimedLegCount := time.Now(), time.Now(), int64(0)
-	exclusionDeadline := time.Now().Add(exclusionTimeout)
+	backOffDeadline := time.Now().Add(backOffTimeout)
 	for {
 		auditedCursors := r.getAuditedCursors()
 		status, waitReason := r.client.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
@@ -49,9 +49,9 @@ func (r *run) waitForQuiescence(ctx context.Context) error {
 		} else {
 			previous = status
 		}
-		if time.Now().After(exclusionDeadline) {
-			r.agents.endExclusions(ctx, status)
-			exclusionDeadline = time.Now().Add(exclusionTimeout)
+		if time.Now().After(backOffDeadline) {
+			r.agents.endBackOffs(ctx, status)
+			backOffDeadline = time.Now().Add(backOffTimeout)
 		}
 		if !errors.Is(waitReason, errFirstReading) {
 			r.options.Observer.ObserveWait(waitReason.Error())

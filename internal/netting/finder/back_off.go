@@ -24,7 +24,7 @@ const (
 // backOff describes a participant that has missed a lock. It follows from the
 // ledgers' lock records, so a standby and a restarted finder have it too.
 type backOff struct {
-	// misses is on the finder's clock. It excludes the participant from every
+	// misses is on the finder's clock. Its back-off leaves the participant out of every
 	// ledger, with or without a mandate, whatever else it locks.
 	misses swap.MissHistory
 	// An unresponsive participant has not locked since its last miss. Where it
@@ -58,7 +58,7 @@ type backOffTable struct {
 	records map[int32]*backOff
 	// reports wait for the next call of Plan, which supplies the time.
 	reports []participantReport
-	// nextChangeMS is at most the next end of an exclusion or start of a probe.
+	// nextChangeMS is at most the next end of a back-off or start of a probe.
 	nextChangeMS int64
 	retractions  retractionTable
 }
@@ -67,7 +67,7 @@ type backOffTable struct {
 func (f *Finder) getBackOffLedgers(participant int32) graph.LedgerSet {
 	switch record := f.backOffs.records[participant]; {
 	case record == nil:
-	case record.misses.IsExcluded(f.nowMS):
+	case record.misses.IsBackedOff(f.nowMS):
 		return graph.AllLedgers
 	case record.isUnresponsive && (record.hasProbe || f.nowMS < record.probeAtMS):
 		return f.participants.selfLocking[participant]
@@ -116,8 +116,8 @@ func (f *Finder) applyLockReport(report participantReport) {
 }
 
 func (f *Finder) refreshBackOff(participant int32, record *backOff) {
-	if record.misses.IsExcluded(f.nowMS) {
-		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.misses.GetExclusionEndMS())
+	if record.misses.IsBackedOff(f.nowMS) {
+		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.misses.GetBackOffEndMS())
 	} else if record.isUnresponsive && f.nowMS < record.probeAtMS {
 		f.backOffs.nextChangeMS = min(f.backOffs.nextChangeMS, record.probeAtMS)
 	}

@@ -8,7 +8,7 @@ import (
 
 // A participant can also make a cycle fail after the other legs are locked, by cancelling, paying or
 // holding a debt, or by withdrawing its funds, just after the cycle is planned. Honest participants do
-// that by chance, but not repeatedly with most of the funds of one other payer. One that does is excluded
+// that by chance, but not repeatedly with most of the funds of one other payer. One that does is backed off
 // as if it had missed a lock. The ledger's journal names the participant; a refusal only names the leg.
 const (
 	// wholeShare is the share of a leg that takes all the funds of its account.
@@ -94,7 +94,7 @@ func (f *Finder) countRetraction(refused *cycleRecord, stale debt) {
 			continue
 		}
 		account := f.getAccount(refused.getDebt(hopIndex).getPayer())
-		// With the exact funds, the time of the exclusion would reveal them.
+		// With the exact funds, the time of the back-off would reveal them.
 		funds := roundFundsDown(max(account.free+account.committed, refused.amount), 0, mandatedBitCount)
 		share := int(wholeShare * float64(refused.amount) / float64(funds))
 		if share == 0 {

@@ -22,7 +22,7 @@ func newRetractionFixture(t *testing.T) (f *fixture, id string) {
 	return f, f.postFunded(1, "debtor", "creditor", 1000)
 }
 
-func TestOnlyTheActorOfARetractionIsExcluded(t *testing.T) {
+func TestOnlyTheActorOfARetractionIsBackedOff(t *testing.T) {
 	toggleHold := func(party, subject, operator string) func(*fixture, string, bool) {
 		return func(f *fixture, id string, isRetracted bool) {
 			hold := &pb.HoldObligationCommand{
@@ -41,14 +41,14 @@ func TestOnlyTheActorOfARetractionIsExcluded(t *testing.T) {
 		}
 	}
 	testCases := []struct {
-		name             string
-		toggle           func(f *fixture, id string, isRetracted bool)
-		expectedExcluded []string
+		name              string
+		toggle            func(f *fixture, id string, isRetracted bool)
+		expectedBackedOff []string
 	}{
-		{name: "creditor holds", toggle: toggleHold("creditor", "creditor", ""), expectedExcluded: []string{"creditor"}},
-		{name: "debtor holds", toggle: toggleHold("debtor", "debtor", ""), expectedExcluded: []string{"debtor"}},
+		{name: "creditor holds", toggle: toggleHold("creditor", "creditor", ""), expectedBackedOff: []string{"creditor"}},
+		{name: "debtor holds", toggle: toggleHold("debtor", "debtor", ""), expectedBackedOff: []string{"debtor"}},
 		{name: "operator holds", toggle: toggleHold("debtor", "admin", "admin")},
-		{name: "debtor withdraws", toggle: toggleFunds("debtor"), expectedExcluded: []string{"debtor"}},
+		{name: "debtor withdraws", toggle: toggleFunds("debtor"), expectedBackedOff: []string{"debtor"}},
 		{name: "operator withdraws", toggle: toggleFunds("admin")},
 	}
 	for _, testCase := range testCases {
@@ -63,8 +63,8 @@ func TestOnlyTheActorOfARetractionIsExcluded(t *testing.T) {
 				f.runFor(time.Second)
 			}
 			actual := f.finder.GetStatus().BackedOffParticipants
-			if f.refusedCount < 3 || !slices.Equal(actual, testCase.expectedExcluded) {
-				t.Fatalf("excluded=%v after %d refusals, expected %v", actual, f.refusedCount, testCase.expectedExcluded)
+			if f.refusedCount < 3 || !slices.Equal(actual, testCase.expectedBackedOff) {
+				t.Fatalf("backed_off=%v after %d refusals, expected %v", actual, f.refusedCount, testCase.expectedBackedOff)
 			}
 			testCase.toggle(f, id, false)
 			for _, participant := range actual {

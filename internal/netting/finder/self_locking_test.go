@@ -119,7 +119,7 @@ func TestMemberThatAbandonsLargeCyclesGetsFewOfThem(t *testing.T) {
 				f.runFor(time.Second)
 				act(f, second)
 			}
-			// Exclusions of 5, 20, 80, 320, 600 and 600 s separate them.
+			// Back-offs of 5, 20, 80, 320, 600 and 600 s separate them.
 			large := slices.DeleteFunc(f.listAbandonedAmounts(), func(amount int64) bool { return amount == 1 })
 			if len(large) < 2 || len(large) > 7 || slices.Contains(large, victimBalance) {
 				t.Errorf("abandoned amounts=%v in 30 minutes, expected 2 to 7 that differ from %d", large, victimBalance)
@@ -203,7 +203,7 @@ func TestMemberThatLocksClearsAllFundableValue(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOperatorEndsAnExclusion(t *testing.T) {
+func TestOnlyAnOperatorEndsABackOff(t *testing.T) {
 	f := newVictimFixture(t, largeDebt)
 	f.postFunded(2, "member", "victim", largeDebt)
 	f.approveLock = func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 }
@@ -212,13 +212,13 @@ func TestOnlyAnOperatorEndsAnExclusion(t *testing.T) {
 	settledCount := len(f.settled)
 	f.setSelfLocking("member", false)
 	if f.runFor(time.Minute); len(f.settled) != settledCount {
-		t.Fatalf("%d cycles settled during the exclusion, expected 0", len(f.settled)-settledCount)
+		t.Fatalf("%d cycles settled during the back-off, expected 0", len(f.settled)-settledCount)
 	}
 	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "member", Suspended: new(false)})
 	f.expectCleared(2 * largeDebt)
 }
 
-func TestPayerThatRetractsPlannedDebtsIsExcluded(t *testing.T) {
+func TestPayerThatRetractsPlannedDebtsIsBackedOff(t *testing.T) {
 	testCases := []struct {
 		name                     string
 		debt                     int64

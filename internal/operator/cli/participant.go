@@ -22,7 +22,7 @@ func newParticipantCommand() *cobra.Command {
 		newConfigureCommand(connection, "add", "Open a participant's accounts", &pb.ConfigureParticipantRequest{}, nil),
 		newConfigureCommand(connection, "suspend", "Keep a participant out of new cycles; claims and refunds go on",
 			&pb.ConfigureParticipantRequest{Suspended: new(true)}, nil),
-		newConfigureCommand(connection, "resume", "End a suspension, or an exclusion for missed locks",
+		newConfigureCommand(connection, "resume", "End a suspension, or a back-off for missed locks",
 			&pb.ConfigureParticipantRequest{Suspended: new(false)}, nil),
 		newGroupCommand("mandate", "Choose who locks a participant's legs",
 			newConfigureCommand(connection, "grant", "Let the coordinator lock the participant's legs (the default)",

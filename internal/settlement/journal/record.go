@@ -146,7 +146,7 @@ type Account struct {
 	HasLockRecord, Unresponsive            bool
 	MissCount                              uint32
 	MissedAtMS                             int64
-	// IsResumed marks the record of an operator's resumption, which also ends the exclusions that only finders know.
+	// IsResumed marks the record of an operator's resumption, which also ends the back-offs that only finders know.
 	IsResumed bool
 }
 

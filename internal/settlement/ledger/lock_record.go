@@ -19,7 +19,7 @@ func (l *Ledger) recordMissedLock(state *swapState, missed *leg) {
 	l.emitAccount(missed.payer, false)
 }
 
-// clearMissedLocks lets an operator end an exclusion, as after an outage that
+// clearMissedLocks lets an operator end a back-off, as after an outage that
 // was not the participant's fault. The time tells the finders of the reset.
 func (l *Ledger) clearMissedLocks(target *account) {
 	if target.hasLockRecord {

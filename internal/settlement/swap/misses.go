@@ -6,12 +6,12 @@ const (
 
 	// missEpisodeMS merges the misses of cycles that were in flight together.
 	missEpisodeMS = 5_000
-	// The first miss excludes a participant until its episode ends, so that a later
-	// cycle counts again. Each further one excludes it for 4 times as long. A miss
-	// holds other payers' funds for about 3.5 s, which is 0.6% of maxExclusionMS.
-	minExclusionMS = missEpisodeMS
-	maxExclusionMS = 600_000
-	maxMissCount   = 5
+	// The first back-off lasts until the episode of its miss ends, so that a later
+	// cycle counts again. Each further back-off is 4 times as long. A miss
+	// holds other payers' funds for about 3.5 s, which is 0.6% of maxBackOffMS.
+	minBackOffMS = missEpisodeMS
+	maxBackOffMS = 600_000
+	maxMissCount = 5
 	// missDecayMS without a miss lowers the count by one. Nothing else does: a
 	// participant can always arrange cycles that cost it nothing to lock.
 	missDecayMS = 3_600_000
@@ -41,14 +41,14 @@ func (h MissHistory) MergeWith(other MissHistory) MissHistory {
 	return h
 }
 
-// IsExcluded reports whether the participant is left out of found cycles at nowMS.
-func (h MissHistory) IsExcluded(nowMS int64) bool {
-	return h.Count > 0 && nowMS < h.GetExclusionEndMS()
+// IsBackedOff reports whether the participant is left out of found cycles at nowMS.
+func (h MissHistory) IsBackedOff(nowMS int64) bool {
+	return h.Count > 0 && nowMS < h.GetBackOffEndMS()
 }
 
-// GetExclusionEndMS returns the end of the exclusion that follows the last miss. Count must be positive.
-func (h MissHistory) GetExclusionEndMS() int64 {
-	return h.LastAtMS + min(int64(minExclusionMS)<<(2*(h.Count-1)), maxExclusionMS)
+// GetBackOffEndMS returns the end of the back-off that follows the last miss. Count must be positive.
+func (h MissHistory) GetBackOffEndMS() int64 {
+	return h.LastAtMS + min(int64(minBackOffMS)<<(2*(h.Count-1)), maxBackOffMS)
 }
 
 func (h MissHistory) getCountAt(timeMS int64) uint32 {
