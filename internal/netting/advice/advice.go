@@ -50,7 +50,7 @@ func (b *Book) ComputeAdvice(request *Request) (result Result) {
 	baseline := b.newDryRun(request)
 	for ledger, funds := range request.Funds {
 		account := graph.Account{Participant: request.Participant, Ledger: graph.Ledger(ledger)}
-		b.setAccount(account, accountState{})
+		b.setAccount(account, accountState{dust: b.getAccount(account).dust})
 		baseline.creditAccount(account, funds)
 	}
 	baseline.settleCycles()
@@ -71,16 +71,24 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	if shortfall <= 0 {
 		return
 	}
-	full := b.tryDeposit(request, account, shortfall)
-	result.IsTruncated = result.IsTruncated || full.isTruncated
+	full := b.tryDeposit(request, account, shortfall, nil)
+	result.IsTruncated = result.IsTruncated || full.isTruncated()
 	deposit := min(RoundUp(shortfall-full.minFunds), shortfall)
 	if full.cleared == 0 || deposit <= 0 {
 		return
 	}
 	options, referenceCleared := []Option{{account.Ledger, deposit, full.cleared}}, full.cleared
-	for halvingCount := 0; halvingCount < maxHalvingCount && deposit > 1 && !full.isTruncated; halvingCount++ {
+	// Whether a smaller deposit returns to its account can depend on which of two equally short cycles takes it.
+	// It is therefore also tried with those in reverse order, and quoted with the lower result.
+	reversed := full.paidEdges
+	slices.Reverse(reversed)
+	slices.SortStableFunc(reversed, func(left, right paidEdge) int { return cmp.Compare(left.hopCount, right.hopCount) })
+	for halvingCount := 0; halvingCount < maxHalvingCount && deposit > 1 && !full.isTruncated(); halvingCount++ {
 		deposit = RoundUp(deposit / 2)
-		tried, last := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit).cleared}, len(options)-1
+		tried, last := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit, nil).cleared}, len(options)-1
+		if tried.Cleared > deposit {
+			tried.Cleared = min(tried.Cleared, b.tryDeposit(request, account, deposit, reversed).cleared)
+		}
 		if float64(tried.Cleared) >= minClearedShare*float64(referenceCleared) {
 			options[last] = tried
 		} else if tried.getYield() >= minYieldRatio*options[last].getYield() {
@@ -103,13 +111,16 @@ func (o Option) getYield() float64 {
 	return float64(o.Cleared) / float64(o.Deposit)
 }
 
-// tryDeposit returns a finished dry run, whose changes are undone.
-func (b *Book) tryDeposit(request *Request, account graph.Account, deposit int64) *dryRun {
+// tryDeposit returns a finished dry run, whose changes are undone. It searches through firstEdges before any other.
+func (b *Book) tryDeposit(request *Request, account graph.Account, deposit int64, firstEdges []paidEdge) *dryRun {
 	defer b.undoChanges(len(b.changes))
 	run := b.newDryRun(request)
 	// A transfer resets the account's dust record.
 	b.setAccount(account, accountState{funds: b.getAccount(account).funds + deposit})
 	run.funded, run.minFunds, run.queue = account, b.getAccount(account).funds, []graph.Account{account}
+	for _, first := range firstEdges {
+		run.payCycles(account, first.edge, runScanLimit)
+	}
 	run.settleCycles()
 	return run
 }

@@ -13,11 +13,20 @@ const (
 	otherScanLimit = 8_000
 	// hopScanCount is the cost of paying one hop.
 	hopScanCount = 60
+	// firstEdgeScanLimit bounds the first search through each debt of a participant with at least minHubEdgeCount.
+	firstEdgeScanLimit = 200
+	minHubEdgeCount    = 256
 )
 
 type receipt struct {
 	payee  graph.Account
 	amount int64
+}
+
+// paidEdge is the first hop of a cycle of hopCount hops.
+type paidEdge struct {
+	edge     int32
+	hopCount int
 }
 
 // dryRun settles cycles in rounds, as the finder does. Each round searches from the accounts that have
@@ -32,10 +41,10 @@ type dryRun struct {
 
 	// cleared sums the payments of the request's participant.
 	cleared int64
-	// minFunds is the least that the account funded has held.
-	funded      graph.Account
-	minFunds    int64
-	isTruncated bool
+	// minFunds is the least that the account funded has held, and paidEdges holds what searches from it have paid.
+	paidEdges []paidEdge
+	funded    graph.Account
+	minFunds  int64
 }
 
 func (b *Book) newDryRun(request *Request) *dryRun {
@@ -52,7 +61,7 @@ func (r *dryRun) creditAccount(account graph.Account, amount int64) {
 }
 
 func (r *dryRun) settleCycles() {
-	for len(r.queue) > 0 && !r.isTruncated {
+	for len(r.queue) > 0 && !r.isTruncated() {
 		// The participant's own accounts go first, because the scan limit may end the round.
 		for _, isOwn := range []bool{true, false} {
 			for _, account := range r.queue {
@@ -69,22 +78,46 @@ func (r *dryRun) settleCycles() {
 	}
 }
 
-// settleAccount pays the shortest cycles that account pays into, while it has cash.
+// settleAccount pays the cycles that account pays into, short ones first, while it has cash.
 func (r *dryRun) settleAccount(account graph.Account) {
-	query := graph.Query{Payer: account, Edge: compact.None, Ledgers: r.request.CycleLedgers[account.Ledger], MinAmount: 1}
-	for r.book.network.GetCash(account) > 0 {
-		if query.ScanLimit = runScanLimit - r.scanCount; query.ScanLimit <= 0 {
-			r.isTruncated = true
-			return
+	if account.Participant != r.request.Participant {
+		r.payCycles(account, compact.None, otherScanLimit)
+		return
+	}
+	// A search from an account reads all the debts of its owner for each cycle, so a hub's are first searched singly.
+	if start, end := r.book.getEdgeRange(account.Participant); end-start >= minHubEdgeCount {
+		for _, scanLimit := range []int{firstEdgeScanLimit, int(end - start)} {
+			for edge := start; edge < end && r.canPay(account); edge++ {
+				if r.scanCount++; r.book.problem.Edges[edge].Ledger == account.Ledger {
+					r.payCycles(account, edge, scanLimit)
+				}
+			}
 		}
-		if account.Participant != r.request.Participant {
-			query.ScanLimit = min(query.ScanLimit, otherScanLimit)
-		}
+	}
+	r.payCycles(account, compact.None, runScanLimit)
+}
+
+// canPay reports whether account has cash, and the run is below its scan limit.
+func (r *dryRun) canPay(account graph.Account) bool {
+	return r.book.network.GetCash(account) > 0 && !r.isTruncated()
+}
+
+func (r *dryRun) isTruncated() bool {
+	return r.scanCount >= runScanLimit
+}
+
+// payCycles pays the cycles that start with edge or, if that is compact.None, with any debt of account.
+func (r *dryRun) payCycles(account graph.Account, edge int32, scanLimit int) {
+	query := graph.Query{
+		Payer: account, Edge: edge, Ledgers: r.request.CycleLedgers[account.Ledger], MinAmount: 1, ScanLimit: scanLimit,
+	}
+	for r.canPay(account) && (edge == compact.None || r.book.network.GetEdge(edge).Capacity > 0) {
 		found := r.book.searcher.FindCycle(query)
-		r.scanCount += found.ScanCount
-		if found.Outcome != graph.OutcomeFound {
-			r.isTruncated = r.scanCount >= runScanLimit
+		if r.scanCount += min(found.ScanCount, query.ScanLimit); found.Outcome != graph.OutcomeFound {
 			return
+		}
+		if edges := found.Cycle.GetEdges(); account == r.funded {
+			r.paidEdges = append(r.paidEdges, paidEdge{edges[0], len(edges)})
 		}
 		r.payCycle(&found.Cycle)
 	}

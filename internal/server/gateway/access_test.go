@@ -72,6 +72,7 @@ func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error 
 		"list accounts":     getError(c.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: "alice"})),
 		"list obligations":  getError(c.ListObligations(ctx, &pb.ListObligationsRequest{Participant: "alice"})),
 		"list cycles":       getError(c.ListCycles(ctx, &pb.ListCyclesRequest{Participant: "ring-0"})),
+		"funding advice":    getError(c.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "alice"})),
 		"list legs":         getError(c.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Participant: "alice"})),
 		"statement":         getError(c.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})),
 		"lock":              getError(c.LockLeg(ctx, &pb.LockLegRequest{Ledger: 1, CycleId: strings.Repeat("0", 64), Payer: "alice"})),

@@ -41,6 +41,11 @@ func TestReadPassesAnotherCallersBacklog(t *testing.T) {
 		expectReadBeforeBacklog(t, func(ctx context.Context) error { return explain(ctx, auditor, "hub") },
 			func(ctx context.Context) error { return explain(ctx, member, "small") })
 	})
+	t.Run("funding advice", func(t *testing.T) {
+		request := &pb.GetFundingAdviceRequest{Participant: "small"}
+		expectReadBeforeBacklog(t, func(ctx context.Context) error { return getError(auditor.GetFundingAdvice(ctx, request)) },
+			func(ctx context.Context) error { return getError(member.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{})) })
+	})
 }
 
 // expectReadBeforeBacklog starts many calls of backlogRead, and then read, which must succeed before most of them.

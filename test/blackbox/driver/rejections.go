@@ -54,6 +54,7 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 
 	probeCall(ctx, s, label, s.GetAccount, account)
 	probeCall(ctx, s, label, s.GetStatement, &pb.GetStatementRequest{Ledger: ledger, Participant: owner})
+	probeCall(ctx, s, label, s.GetFundingAdvice, &pb.GetFundingAdviceRequest{Participant: owner})
 	probeCall(ctx, s, label, s.ListAccounts, &pb.ListAccountsRequest{Participant: owner})
 	probeCall(ctx, s, label, adaptStream(s.WatchAccount), account)
 	probeCall(ctx, s, label, adaptStream(s.StreamParticipantEvents), &pb.StreamParticipantEventsRequest{Participant: owner})

@@ -73,6 +73,7 @@
 
 /** @typedef {{ledger: number, payer: string, payee: string, remainder: string, availableFunds: string}} ExplainedHop */
 /** @typedef {{cause: string, message: string, cycle: ExplainedHop[]}} Explanation */
+/** @typedef {{options: {ledger: number, deposit: string, cleared: string}[], truncated: boolean}} FundingAdvice */
 
 /** @typedef {{ledger: number, payer: string, payee: string, setOff: boolean, allocations: {obligationId: string, amount: string}[]}} Leg */
 
@@ -159,6 +160,7 @@
  * @property {ClusterStatus} GetClusterStatus
  * @property {Cycle} GetCycle
  * @property {{obligation: Obligation, explanation?: Explanation}} ExplainObligation
+ * @property {FundingAdvice} GetFundingAdvice
  * @property {Obligation} GetObligation
  * @property {ListResponse & {cycles: Cycle[]}} ListCycles
  * @property {ListResponse & {obligations: Obligation[]}} ListObligations

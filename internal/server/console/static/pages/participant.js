@@ -1,8 +1,9 @@
-// One participant: its position, accounts, closed days, latest cycles, open obligations and open legs.
+// One participant: its position, funding advice, accounts, closed days, latest cycles, open obligations and open legs.
 
 import {callApi, readListPage} from '../api.js';
 import {createCard, createHeading, createLink, createNotice, createTable} from '../dom.js';
 import {formatAmount, formatCount, formatMoney} from '../format.js';
+import {createAdviceSection} from '../widgets/advice.js';
 import {createDaysSection} from '../widgets/days.js';
 import {createStatementForm} from '../widgets/statement.js';
 import {createAccountTable, createCycleTable, createObligationTable, createOpenLegTable, createPartialNotice, getEmptyText, isIncomplete} from '../widgets/tables.js';
@@ -97,8 +98,8 @@ export function createParticipantPage(parameters) {
       async () => [await checkAccounts()
         ? createHeading(`Participant ${filter.participant}`)
         : createNotice('warning', `No ledger has an account or a debt of “${filter.participant}”.`)],
-      ...[renderPosition, renderAccounts, createDaysSection(filter.participant), renderCycles, renderObligations,
-        renderLegs].map(createSection),
+      ...[renderPosition, createAdviceSection(filter.participant), renderAccounts,
+        createDaysSection(filter.participant), renderCycles, renderObligations, renderLegs].map(createSection),
     ],
   };
 }
