@@ -42,6 +42,9 @@ func writeAdvice(s *session, writer io.Writer, advice *pb.FundingAdvice) {
 	if len(advice.Options) > 1 {
 		fmt.Fprintln(writer, "\nThe rows are alternatives. Ask again after a deposit.")
 	}
+	if ageSeconds := advice.AgeMs / 1000; ageSeconds > 0 {
+		fmt.Fprintf(writer, "\nThis reflects the debts of %d s ago.\n", ageSeconds)
+	}
 	if advice.Truncated {
 		fmt.Fprintln(writer, "\nThe search reached its work limit, so deposits may clear more than this shows.")
 	}

@@ -15,7 +15,7 @@ func waitForAdvice(t *testing.T, c *client.Client, participant string, expected 
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
 		actual, err := c.GetFundingAdvice(t.Context(), &pb.GetFundingAdviceRequest{Participant: participant})
-		if err != nil || !proto.Equal(actual, &pb.FundingAdvice{Options: expected}) {
+		if err != nil || !proto.Equal(actual, &pb.FundingAdvice{Options: expected, AgeMs: actual.AgeMs}) {
 			return fmt.Errorf("GetFundingAdvice returned {%v}, %w, expected %v", actual, err, expected)
 		}
 		return nil

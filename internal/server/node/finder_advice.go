@@ -17,7 +17,7 @@ import (
 const (
 	// A book is reused for bookReuseRatio times the time that the planning goroutine spent on copying it. Copies
 	// therefore take at most 1/bookReuseRatio of that goroutine's time, however many callers ask.
-	bookReuseRatio = 50
+	bookReuseRatio = 20
 	// A computation keeps its slot for advicePauseRatio times its duration. One caller therefore
 	// gets at most a quarter of a core, and all of them together a half.
 	adviceSlotCount  = 2
@@ -30,7 +30,13 @@ type advisor struct {
 	// mutex is held while a book is copied or used.
 	mutex sync.Mutex
 	// book is nil once it has expired.
-	book atomic.Pointer[advice.Book]
+	book atomic.Pointer[timedBook]
+}
+
+// timedBook is a book, and the time at which its copy started.
+type timedBook struct {
+	*advice.Book
+	startTime time.Time
 }
 
 func newAdvisor() *advisor {
@@ -50,15 +56,10 @@ func (r *finderRole) GetFundingAdvice(
 		return nil, status.FromContextError(err).Err()
 	}
 	// The next caller can use a book whose own caller has left.
-	result, duration, err := view.computeAdvice(context.WithoutCancel(ctx), request.Participant)
+	response, duration, err := view.computeAdvice(context.WithoutCancel(ctx), request.Participant)
 	time.AfterFunc(advicePauseRatio*duration, release)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	response := &pb.FundingAdvice{Truncated: result.IsTruncated}
-	for _, option := range result.Options {
-		response.Options = append(response.Options,
-			&pb.FundingOption{Ledger: uint32(option.Ledger) + 1, Deposit: option.Deposit, Cleared: option.Cleared})
 	}
 	return response, nil
 }
@@ -66,32 +67,37 @@ func (r *finderRole) GetFundingAdvice(
 // computeAdvice also returns the duration of the computation, without that of a copy.
 func (v *finderView) computeAdvice(
 	ctx context.Context, participant string,
-) (result advice.Result, duration time.Duration, err error) {
+) (response *pb.FundingAdvice, duration time.Duration, err error) {
 	v.advisor.mutex.Lock()
 	defer v.advisor.mutex.Unlock()
 	book := v.advisor.book.Load()
 	if book == nil {
 		if book, err = v.copyBook(ctx); err != nil {
-			return result, 0, err
+			return nil, 0, err
 		}
 	}
 	var request *advice.Request
 	err = v.executeInput(ctx, func() { request = v.core.BuildAdviceRequest(participant) })
 	if err != nil || request == nil {
-		return result, 0, err
+		return &pb.FundingAdvice{}, 0, err
 	}
 	startTime := time.Now()
-	result = book.ComputeAdvice(request)
-	return result, time.Since(startTime), nil
+	result := book.ComputeAdvice(request)
+	response = &pb.FundingAdvice{Truncated: result.IsTruncated, AgeMs: time.Since(book.startTime).Milliseconds()}
+	for _, option := range result.Options {
+		response.Options = append(response.Options,
+			&pb.FundingOption{Ledger: uint32(option.Ledger) + 1, Deposit: option.Deposit, Cleared: option.Cleared})
+	}
+	return response, time.Since(startTime), nil
 }
 
 // copyBook copies one part of the graph in each step of planning, and stores the book until it expires.
-func (v *finderView) copyBook(ctx context.Context) (*advice.Book, error) {
+func (v *finderView) copyBook(ctx context.Context) (*timedBook, error) {
 	var participantCount, debtCount int
 	if err := v.executeInput(ctx, func() { participantCount, debtCount = v.core.GetGraphSize() }); err != nil {
 		return nil, err
 	}
-	copier := v.core.NewCopier(participantCount, debtCount)
+	copier, book := v.core.NewCopier(participantCount, debtCount), &timedBook{startTime: time.Now()}
 	var copyTime time.Duration
 	for isComplete := false; !isComplete; {
 		err := v.executeInput(ctx, func() {
@@ -103,7 +109,7 @@ func (v *finderView) copyBook(ctx context.Context) (*advice.Book, error) {
 			return nil, err
 		}
 	}
-	book := advice.NewBook(&copier.Snapshot)
+	book.Book = advice.NewBook(&copier.Snapshot)
 	v.advisor.book.Store(book)
 	time.AfterFunc(bookReuseRatio*copyTime, func() { v.advisor.book.Store(nil) })
 	return book, nil

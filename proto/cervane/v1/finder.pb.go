@@ -710,7 +710,9 @@ type FundingAdvice struct {
 	// Alternatives, whose effects do not add up. Within each currency, the one that clears the most is first.
 	Options []*FundingOption `protobuf:"bytes,1,rep,name=options,proto3" json:"options,omitempty"`
 	// True if the computation reached its work limit. A deposit may then clear more than quoted, or be missing.
-	Truncated     bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The age of the copy of the debts. The advice does not reflect cycles that have started since.
+	AgeMs         int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +759,13 @@ func (x *FundingAdvice) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *FundingAdvice) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type FundingOption struct {
@@ -873,10 +882,11 @@ const file_cervane_v1_finder_proto_rawDesc = "" +
 	"\x0favailable_funds\x18\x05 \x01(\x03R\x0eavailableFunds\x12\x1c\n" +
 	"\tshortfall\x18\x06 \x01(\x03R\tshortfall\";\n" +
 	"\x17GetFundingAdviceRequest\x12 \n" +
-	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"b\n" +
+	"\vparticipant\x18\x01 \x01(\tR\vparticipant\"y\n" +
 	"\rFundingAdvice\x123\n" +
 	"\aoptions\x18\x01 \x03(\v2\x19.cervane.v1.FundingOptionR\aoptions\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"[\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"[\n" +
 	"\rFundingOption\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x18\n" +
 	"\adeposit\x18\x02 \x01(\x03R\adeposit\x12\x18\n" +

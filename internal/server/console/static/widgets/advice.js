@@ -10,7 +10,7 @@ import {formatClock, formatMoney} from '../format.js';
 const ADVICE_INTERVAL_MS = 10_000;
 
 /** @param {FundingAdvice} advice @param {number} timeMs */
-function createAdviceCard({options, truncated}, timeMs) {
+function createAdviceCard({options, truncated, ageMs}, timeMs) {
   return createCard('Funding advice', null,
     truncated && createNotice('warning', 'The search reached its work limit, so deposits may clear more than this shows.'),
     createTable([
@@ -19,7 +19,7 @@ function createAdviceCard({options, truncated}, timeMs) {
       {title: 'Clears about', isNumeric: true, getCell: ({ledger, cleared}) => formatMoney(ledger, cleared)},
     ], options, 'No deposit was found that lets a cycle clear more debts.'),
     options.length > 0 && createElement('p', {}, options.length > 1 && 'The rows are alternatives. ',
-      `Estimated at ${formatClock(timeMs)} UTC.`));
+      `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`));
 }
 
 /** @param {string} participant */
