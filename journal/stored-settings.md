@@ -43,6 +43,10 @@ distributed, and a load balancer would drop all gateways together. A revision nu
 
 A node whose file differs in a fixed key exits, because its connections and its state machine were built from that file.
 
+A shard admits cycles by a policy in its own state, which its driver proposed after it had seen the new settings. A cycle
+that arrived in between got the old timeouts, in 6 of 25 runs of a test. The entry that stores the settings now ends with
+the policy's command (0 of 25). Waiting for the policy in `cluster restart` would have left the gap open for other clients.
+
 ## From that moment only
 
 A change of drift folds the drift so far into a constant, and counts the new rate from its own entry. A shorter retention

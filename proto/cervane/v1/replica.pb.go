@@ -933,7 +933,7 @@ type MemberReport struct {
 	MedianWallTimeNs int64 `protobuf:"varint,16,opt,name=median_wall_time_ns,json=medianWallTimeNs,proto3" json:"median_wall_time_ns,omitempty"`
 	// Set in an answer: the members that the sender has not heard for their exclusion timeout, as in excluded_members.
 	AbsentMembers uint32 `protobuf:"varint,17,opt,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
-	// Set in a question by a follower that applies entries more slowly than they arrive: the leader briefly refuses new work.
+	// Set in a question by a follower that applies entries too slowly: the leader briefly refuses new work.
 	RequestsThrottling bool `protobuf:"varint,18,opt,name=requests_throttling,json=requestsThrottling,proto3" json:"requests_throttling,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
