@@ -8,6 +8,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -142,16 +143,15 @@ func (c *Cluster) CountOpenLegs() (count uint64) {
 }
 
 // GetCommands decodes a message to a ledger. It returns nil for one to the shard.
-func (m *Message) GetCommands() []*pb.LedgerCommand {
+func (m *Message) GetCommands() []wire.Command {
 	if m.Ledger == 0 {
 		return nil
 	}
-	commands, _ := decodeCommands(m.Ledger, m.Payload)
+	commands, _ := decodeCommands(m.Payload)
 	return commands
 }
 
-// HasCommand reports whether the message has a command for which get, such as
-// (*pb.LedgerCommand).GetClaim, is not nil.
-func HasCommand[T any](message *Message, get func(*pb.LedgerCommand) *T) bool {
-	return slices.ContainsFunc(message.GetCommands(), func(command *pb.LedgerCommand) bool { return get(command) != nil })
+// HasCommand reports whether the message has a command of kind.
+func (m *Message) HasCommand(kind wire.CommandKind) bool {
+	return slices.ContainsFunc(m.GetCommands(), func(command wire.Command) bool { return command.Kind == kind })
 }

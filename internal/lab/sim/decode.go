@@ -5,24 +5,30 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The rules inspect flat batches in the form of protobuf messages.
-
-func decodeCommands(ledger uint32, payload []byte) (commands []*pb.LedgerCommand, err error) {
-	if !wire.IsCommandBatch(payload) {
-		request := &pb.LedgerRequest{}
-		err = request.UnmarshalVT(payload)
-		return request.Commands, err
+// decodeCommands returns an element for each command of payload. Of a protobuf command it keeps only a claim.
+func decodeCommands(payload []byte) (commands []wire.Command, err error) {
+	if wire.IsCommandBatch(payload) {
+		reader := wire.NewCommandReader(payload)
+		for command := (wire.Command{}); reader.ReadCommand(&command); {
+			commands = append(commands, command)
+		}
+		return commands, reader.GetError()
 	}
-	var command wire.Command
-	reader := wire.NewCommandReader(payload)
-	for reader.ReadCommand(&command) {
-		commands = append(commands, command.BuildMessage(ledger))
+	request := &pb.LedgerRequest{}
+	err = request.UnmarshalVT(payload)
+	commands = make([]wire.Command, len(request.Commands))
+	for index, message := range request.Commands {
+		if claim, command := message.GetClaim(), &commands[index]; claim != nil {
+			command.Kind, command.Terms.SubmissionID = wire.CommandClaim, claim.SubmissionId
+			command.NotAfterMS, command.FollowUp = claim.NotAfterMs, claim.FollowUp
+			copy(command.Secret[:], claim.Secret)
+		}
 	}
-	return commands, reader.GetError()
+	return commands, err
 }
 
-func (w *world) decodeCommands(ledger uint32, payload []byte) []*pb.LedgerCommand {
-	commands, err := decodeCommands(ledger, payload)
+func (w *world) decodeCommands(payload []byte) []wire.Command {
+	commands, err := decodeCommands(payload)
 	w.requireNoError(err)
 	return commands
 }

@@ -135,7 +135,7 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 		if target := w.ledgers[call.Ledger-1]; call.Kind == coordinator.CallQuery {
 			target.queryLinearizable(client, call.Payload, receive)
 		} else {
-			w.rules.checkCoordinatorCall(call.Ledger, w.decodeCommands(call.Ledger, call.Payload))
+			w.rules.checkCoordinatorCall(call.Ledger, w.decodeCommands(call.Payload))
 			target.submitCommand(client, call.Payload, call.Kind == coordinator.CallHighPriority, receive)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -126,53 +127,53 @@ func (r *rules) recordDecision(a *attempt, isReveal bool) {
 }
 
 // checkCoordinatorCall runs when a driver sends commands to a ledger.
-func (r *rules) checkCoordinatorCall(ledger uint32, commands []*pb.LedgerCommand) {
-	for _, command := range commands {
+func (r *rules) checkCoordinatorCall(ledger uint32, commands []wire.Command) {
+	for index := range commands {
+		command, id := &commands[index], commands[index].Terms.SubmissionID
 		if r.world.isStepped {
 			r.checkCurrentCommand(command)
 		}
-		if terms := command.GetCancelSwap().GetTerms(); terms != nil && !r.getAttempt(terms.GetHashlock()).isAborted {
-			r.world.failRun("S2", "submission_id=%s is cancelled before ABORT has committed", terms.GetSubmissionId())
+		if command.Kind == wire.CommandCancel && !r.getAttempt(command.Terms.Hashlock[:]).isAborted {
+			r.world.failRun("S2", "submission_id=%s is cancelled before ABORT has committed", id)
 		}
-		claim := command.GetClaim()
-		if claim == nil {
+		if command.Kind != wire.CommandClaim {
 			continue
 		}
-		a := r.findAttemptOfSecret(claim.GetSecret())
+		a := r.findAttemptOfSecret(command.Secret[:])
 		if a == nil || !a.isRevealed {
-			r.world.failRun("S2", "the secret of submission_id=%s is sent before REVEAL has committed", claim.GetSubmissionId())
+			r.world.failRun("S2", "the secret of submission_id=%s is sent before REVEAL has committed", id)
 		}
 		terms := a.record.GetTerms()
 		isLastLedger := ledger == terms.GetLedgers()[len(terms.GetLedgers())-1]
 		if a.revealLedger == 0 &&
-			(claim.GetNotAfterMs() != terms.GetFirstTimeoutMs() || claim.GetFollowUp() || !isLastLedger && !terms.GetRefundGuard()) {
-			r.world.failRun("S3", "submission_id=%s has no committed claim, and its secret goes to ledger=%d with not_after_ms=%d, follow_up=%t",
-				terms.GetSubmissionId(), ledger, claim.GetNotAfterMs(), claim.GetFollowUp())
+			(command.NotAfterMS != terms.GetFirstTimeoutMs() || command.FollowUp || !isLastLedger && !terms.GetRefundGuard()) {
+			r.world.failRun("S3",
+				"submission_id=%s has no committed claim, and its secret goes to ledger=%d with not_after_ms=%d, follow_up=%t",
+				terms.GetSubmissionId(), ledger, command.NotAfterMS, command.FollowUp)
 		}
 	}
 }
 
 // checkCurrentCommand holds for a driver that has seen every commit of its shard.
-func (r *rules) checkCurrentCommand(command *pb.LedgerCommand) {
-	if reserve := command.GetReserve(); reserve.GetWaitUntilMs() != 0 {
-		states := r.getAttempt(reserve.GetTerms().GetHashlock()).legStates
-		if isRepeated := states[reserve.GetLegIndex()] != pb.LegState_LEG_STATE_UNSPECIFIED; !isRepeated {
-			r.checkHeldLegs(reserve, true)
+func (r *rules) checkCurrentCommand(command *wire.Command) {
+	switch terms := &command.Terms; {
+	case command.Kind == wire.CommandReserve && command.WaitUntilMS != 0:
+		states := r.getAttempt(terms.Hashlock[:]).legStates
+		if isRepeated := states[command.LegIndex] != pb.LegState_LEG_STATE_UNSPECIFIED; !isRepeated {
+			r.checkHeldLegs(command, true)
 		}
-	}
-	if claim := command.GetClaim(); claim != nil {
-		record := r.getLastRecord(claim.GetSubmissionId())
-		if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_REVEALED || !bytes.Equal(record.GetSecret(), claim.GetSecret()) {
-			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s", claim.GetSubmissionId(), record.GetPhase())
+	case command.Kind == wire.CommandClaim:
+		record := r.getLastRecord(terms.SubmissionID)
+		if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_REVEALED || !bytes.Equal(record.GetSecret(), command.Secret[:]) {
+			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s", terms.SubmissionID, record.GetPhase())
 		}
-	}
-	if terms := command.GetCancelSwap().GetTerms(); terms != nil {
-		record := r.getLastRecord(terms.GetSubmissionId())
-		phase, isSuperseded := record.GetPhase(), terms.GetAttempt() < record.GetTerms().GetAttempt()
+	case command.Kind == wire.CommandCancel:
+		record := r.getLastRecord(terms.SubmissionID)
+		phase, isSuperseded := record.GetPhase(), uint32(terms.Attempt) < record.GetTerms().GetAttempt()
 		isAborted := phase == pb.CyclePhase_CYCLE_PHASE_ABORTED || phase == pb.CyclePhase_CYCLE_PHASE_CANCELLING
-		if command.GetCancelSwap().GetSuperseded() != isSuperseded || !isAborted && !isSuperseded {
+		if command.Superseded != isSuperseded || !isAborted && !isSuperseded {
 			r.world.failRun("S2", "attempt=%d of submission_id=%s is cancelled while attempt=%d has phase=%s",
-				terms.GetAttempt(), terms.GetSubmissionId(), record.GetTerms().GetAttempt(), phase)
+				terms.Attempt, terms.SubmissionID, record.GetTerms().GetAttempt(), phase)
 		}
 	}
 }
@@ -205,8 +206,8 @@ func (r *rules) observeLedgerEntry(ledger uint32, entry *machine.Entry, response
 	}
 	for requestIndex, request := range entry.Requests {
 		results := w.decodeResults(request.Payload, responses[requestIndex])
-		for index, command := range w.decodeCommands(ledger, request.Payload) {
-			r.checkResult(command, results[index], entry.TimeMS)
+		for index, command := range w.decodeCommands(request.Payload) {
+			r.checkResult(&command, results[index], entry.TimeMS)
 		}
 	}
 }
@@ -226,24 +227,26 @@ func (r *rules) observeLeg(ledger uint32, timeMS int64, event *pb.LegEvent) {
 	}
 }
 
-func (r *rules) checkResult(command *pb.LedgerCommand, result *pb.LedgerResult, timeMS int64) {
-	if a := r.findAttemptOfSecret(command.GetClaim().GetSecret()); a != nil && a.revealLedger == 0 {
-		r.world.statistics["rejected reveals"]++
+func (r *rules) checkResult(command *wire.Command, result *pb.LedgerResult, timeMS int64) {
+	if command.Kind == wire.CommandClaim {
+		if a := r.findAttemptOfSecret(command.Secret[:]); a != nil && a.revealLedger == 0 {
+			r.world.statistics["rejected reveals"]++
+		}
 	}
-	reserve := command.GetReserve()
-	if len(result.GetLegs()) == 0 || reserve == nil || result.GetLegs()[0].GetState() != pb.LegState_LEG_STATE_QUEUED {
+	legs := result.GetLegs()
+	if len(legs) == 0 || command.Kind != wire.CommandReserve || legs[0].GetState() != pb.LegState_LEG_STATE_QUEUED {
 		return
 	}
 	r.world.statistics["queued reservations"]++
-	if timeMS >= reserve.GetTerms().GetFirstTimeoutMs() {
-		r.world.failRun("S1", "submission_id=%s still waits at its first timeout", reserve.GetTerms().GetSubmissionId())
+	if timeMS >= command.Terms.FirstTimeoutMS {
+		r.world.failRun("S1", "submission_id=%s still waits at its first timeout", command.Terms.SubmissionID)
 	}
-	r.checkHeldLegs(reserve, false)
+	r.checkHeldLegs(command, false)
 }
 
 // checkHeldLegs requires that a cycle holds no later payer while reserve may wait.
-func (r *rules) checkHeldLegs(reserve *pb.ReserveCommand, includesOwnPayer bool) {
-	id, payer := reserve.GetTerms().GetSubmissionId(), reserve.GetLeg().GetPayer()
+func (r *rules) checkHeldLegs(reserve *wire.Command, includesOwnPayer bool) {
+	id, payer := reserve.Terms.SubmissionID, reserve.Payer
 	for _, a := range r.bySubmission[id] {
 		for index, state := range a.legStates {
 			isHeld := state == pb.LegState_LEG_STATE_RESERVED || state == pb.LegState_LEG_STATE_LOCKED

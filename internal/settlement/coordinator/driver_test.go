@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/lab/sim"
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -183,7 +184,7 @@ func TestTakeoverCompletesCancellations(t *testing.T) {
 	hops := sim.NewTriangle()
 	cluster.Deposit(100, hops[:2]...)
 	cluster.Intercept = func(message *sim.Message) {
-		message.IsLost = message.Ledger == 3 && sim.HasCommand(message, (*pb.LedgerCommand).GetCancelSwap)
+		message.IsLost = message.Ledger == 3 && message.HasCommand(wire.CommandCancel)
 	}
 	cluster.Submit(cluster.PostCycle("cycle", 100, hops...))
 	cluster.RequireOutcome("cycle", time.Second, refused)

@@ -8,7 +8,23 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// wrapCommand returns the command for a message, and the role that normally sends it.
+// reserveCommand and cancelCommand are the kinds of wire.Command that have no protobuf message.
+type reserveCommand struct {
+	Terms       *pb.SwapTerms
+	LegIndex    uint32
+	Leg         *pb.Leg
+	WaitUntilMs int64
+	Lock        bool
+}
+
+type cancelCommand struct {
+	Terms      *pb.SwapTerms
+	Reason     pb.RefusalReason
+	Superseded bool
+}
+
+// wrapCommand returns the command for a message, which is empty for those two kinds,
+// and the role that normally sends it.
 func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 	command, role := &pb.LedgerCommand{}, machine.RoleGateway
 	switch typed := message.(type) {
@@ -32,14 +48,12 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 		command.Kind = &pb.LedgerCommand_RevokeToken{RevokeToken: typed}
 	case *pb.AbandonCommand:
 		command.Kind = &pb.LedgerCommand_Abandon{Abandon: typed}
-	case *pb.ReserveCommand:
-		command.Kind, role = &pb.LedgerCommand_Reserve{Reserve: typed}, machine.RoleCoordinator
+	case *reserveCommand, *cancelCommand:
+		role = machine.RoleCoordinator
 	case *pb.LockCommand:
 		command.Kind, role = &pb.LedgerCommand_Lock{Lock: typed}, machine.RoleCoordinator
 	case *pb.ClaimCommand:
 		command.Kind, role = &pb.LedgerCommand_Claim{Claim: typed}, machine.RoleCoordinator
-	case *pb.CancelSwapCommand:
-		command.Kind, role = &pb.LedgerCommand_CancelSwap{CancelSwap: typed}, machine.RoleCoordinator
 	case *pb.RelayCommand:
 		command.Kind, role = &pb.LedgerCommand_Relay{Relay: typed}, machine.RoleSelf
 	}
@@ -49,7 +63,7 @@ func wrapCommand(message any) (*pb.LedgerCommand, machine.Role) {
 // convertSwapCommand returns the flat form of a shard's message, or nil for another message.
 func convertSwapCommand(message any) *wire.Command {
 	switch typed := message.(type) {
-	case *pb.ReserveCommand:
+	case *reserveCommand:
 		return &wire.Command{
 			Kind: wire.CommandReserve, Terms: wire.ConvertTerms(typed.Terms), LegIndex: uint8(typed.LegIndex),
 			Payer: typed.Leg.Payer, Payee: typed.Leg.Payee, SetOff: typed.Leg.SetOff, WaitUntilMS: typed.WaitUntilMs,
@@ -65,7 +79,7 @@ func convertSwapCommand(message any) *wire.Command {
 			Kind: wire.CommandClaim, Terms: wire.Terms{SubmissionID: typed.SubmissionId}, Secret: wire.Hash(typed.Secret),
 			NotAfterMS: typed.NotAfterMs, FollowUp: typed.FollowUp,
 		}
-	case *pb.CancelSwapCommand:
+	case *cancelCommand:
 		return &wire.Command{
 			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(typed.Terms), Reason: typed.Reason, Superseded: typed.Superseded,
 		}
@@ -87,8 +101,11 @@ func buildRequestAs(role machine.Role, messages []any) machine.Request {
 	for _, message := range messages {
 		command, _ := wrapCommand(message)
 		switch flat, post := convertSwapCommand(message), command.GetPost(); {
-		case role == machine.RoleCoordinator && flat != nil:
+		case flat != nil && role == machine.RoleCoordinator:
 			payload = wire.AppendCommand(payload, flat)
+		case command.Kind == nil:
+			// Another role can send such a command only in a shard's batch.
+			return machine.Request{Caller: role, Payload: wire.AppendCommand(nil, flat)}
 		case role != machine.RoleGateway:
 			payload, _ = pb.AppendMessage(payload, &pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}})
 		case post != nil && post.Rejection == nil:

@@ -203,24 +203,24 @@ func buildTerms(submissionID string, amount int64, ledgers ...uint32) *pb.SwapTe
 	}
 }
 
-func buildReserve(terms *pb.SwapTerms, legIndex uint32, payer, payee, obligationID string) *pb.ReserveCommand {
-	return &pb.ReserveCommand{Terms: terms, LegIndex: legIndex, Leg: &pb.Leg{
+func buildReserve(terms *pb.SwapTerms, legIndex uint32, payer, payee, obligationID string) *reserveCommand {
+	return &reserveCommand{Terms: terms, LegIndex: legIndex, Leg: &pb.Leg{
 		Ledger: 1, Payer: payer, Payee: payee,
 		Allocations: []*pb.Allocation{{ObligationId: obligationID, Amount: terms.Amount}},
 	}}
 }
 
 // buildLastLeg reserves alice's debt to bob as the leg with the first timeout, in a cycle with ledger 2.
-func buildLastLeg(submissionID, obligationID string, amount int64) *pb.ReserveCommand {
+func buildLastLeg(submissionID, obligationID string, amount int64) *reserveCommand {
 	return buildReserve(buildTerms(submissionID, amount, 2, 1), 1, "alice", "bob", obligationID)
 }
 
-func withLock(command *pb.ReserveCommand) *pb.ReserveCommand {
+func withLock(command *reserveCommand) *reserveCommand {
 	command.Lock = true
 	return command
 }
 
-func withWait(command *pb.ReserveCommand) *pb.ReserveCommand {
+func withWait(command *reserveCommand) *reserveCommand {
 	command.WaitUntilMs = startMS + 5_000
 	return command
 }
@@ -229,6 +229,6 @@ func buildClaim(submissionID string) *pb.ClaimCommand {
 	return &pb.ClaimCommand{Secret: getSecret(submissionID), SubmissionId: submissionID}
 }
 
-func buildCancel(reserve *pb.ReserveCommand) *pb.CancelSwapCommand {
-	return &pb.CancelSwapCommand{Terms: reserve.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION}
+func buildCancel(reserve *reserveCommand) *cancelCommand {
+	return &cancelCommand{Terms: reserve.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION}
 }

@@ -261,7 +261,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 
 func isAllowed(caller machine.Role, command *pb.LedgerCommand) bool {
 	switch kind := command.Kind.(type) {
-	case *pb.LedgerCommand_Reserve, *pb.LedgerCommand_CancelSwap, *pb.LedgerCommand_Retain:
+	case *pb.LedgerCommand_Retain:
 		return caller == machine.RoleCoordinator
 	case *pb.LedgerCommand_Lock:
 		return caller == machine.RoleCoordinator || caller == machine.RoleGateway

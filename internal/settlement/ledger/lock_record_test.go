@@ -32,7 +32,7 @@ func TestLockRecordCountsMissedFoundCyclesAndSurvivesARestart(t *testing.T) {
 			f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "r", Participant: "alice", SelfLocking: new(!testCase.hasMandate)})
 			reserve := buildLastLeg(testCase.submissionID, "x", testCase.amount)
 			f.requireAccepted(reserve)
-			f.requireAccepted(&pb.CancelSwapCommand{Terms: reserve.Terms, Reason: testCase.reason})
+			f.requireAccepted(&cancelCommand{Terms: reserve.Terms, Reason: testCase.reason})
 			f.restartLedger()
 			query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Accounts{Accounts: &pb.AccountsQuery{Participant: "alice"}}}
 			if actual := f.executeQuery(query).Accounts[0].LockRecord; !proto.Equal(actual, testCase.expected) {

@@ -38,7 +38,7 @@ type market struct {
 	random    *rand.Rand
 	// debts has, in Amount, what legs have not taken yet of each post.
 	debts                            []dayfile.Event
-	pendingSwaps                     [][]*pb.ReserveCommand
+	pendingSwaps                     [][]*reserveCommand
 	entryCount, postCount, swapCount int
 	legCount                         int
 }
@@ -136,11 +136,11 @@ func (m *market) drawSwap() (reserves []any) {
 func (m *market) drawRequests() [][]any {
 	posts := m.drawPosts()
 	var reserves, claims []any
-	var started []*pb.ReserveCommand
+	var started []*reserveCommand
 	for range len(posts) * swapsPerHundredPosts / 100 {
 		if len(m.debts) > len(posts)+len(legCountPercents) {
 			legs := m.drawSwap()
-			reserves, started = append(reserves, legs...), append(started, legs[0].(*pb.ReserveCommand))
+			reserves, started = append(reserves, legs...), append(started, legs[0].(*reserveCommand))
 		}
 	}
 	relay := &pb.RelayCommand{SourceLedger: 2, ToMs: m.getTimeMS(), AcknowledgedMs: m.getTimeMS()}

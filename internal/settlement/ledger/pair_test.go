@@ -14,7 +14,7 @@ import (
 )
 
 // buildPairLeg locks amount of alice's debts to bob without naming them.
-func buildPairLeg(submissionID string, amount int64) *pb.ReserveCommand {
+func buildPairLeg(submissionID string, amount int64) *reserveCommand {
 	command := withLock(buildLastLeg(submissionID, "", amount))
 	command.Leg.Allocations = nil
 	return command
@@ -30,7 +30,7 @@ func formatAllocations(allocations []*pb.Allocation) string {
 
 // expectReserve checks the result of command, with its allocations as formatAllocations gives them.
 func (f *fixture) expectReserve(
-	command *pb.ReserveCommand,
+	command *reserveCommand,
 	state pb.LegState,
 	reason pb.RefusalReason,
 	allocations string,
@@ -152,7 +152,7 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 			}
 		}
 		postDebts(draw("initial_count", 1, 2*swap.MaxAllocations))
-		reserves := []*pb.ReserveCommand{buildPairLeg("unused", 1)}
+		reserves := []*reserveCommand{buildPairLeg("unused", 1)}
 		for step := range 60 {
 			id, amount := fmt.Sprint(draw("id", 0, postCount-1)), int64(draw("amount", 1, 6))
 			switch submissionID := fmt.Sprint("s", step); draw("kind", 0, 10) {

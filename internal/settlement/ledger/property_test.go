@@ -17,7 +17,7 @@ var participants = []string{"a", "b", "c"}
 // commandSource draws commands that often collide on accounts, obligations and swaps.
 type commandSource struct {
 	*rapid.T
-	reserves []*pb.ReserveCommand
+	reserves []*reserveCommand
 }
 
 func (s *commandSource) drawNumber(label string, low, high int64) int64 {

@@ -42,11 +42,11 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "own", Participant: "alice", SelfLocking: new(true)})
 	missed := buildLastLeg("finder/2", "x", 60)
 	f.requireAccepted(missed)
-	f.requireAccepted(&pb.CancelSwapCommand{
+	f.requireAccepted(&cancelCommand{
 		Terms: missed.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
 	})
 	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "mandate", Participant: "alice", SelfLocking: new(false)})
-	reserves := map[string]*pb.ReserveCommand{}
+	reserves := map[string]*reserveCommand{}
 	for _, id := range []string{"finder/1", "cancelled", "locked", "queued"} {
 		reserves[id] = buildReserve(buildTerms(id, 10, 1, 2, 3), 0, "alice", "bob", "x")
 		reserves[id].Lock = true
@@ -69,10 +69,10 @@ func TestSnapshotHoldsEveryField(t *testing.T) {
 // A repeated command is compared with the stored terms, which are in a snapshot, a history key or the journal.
 func TestBusinessDateSurvivesEachStore(t *testing.T) {
 	const businessDate = 20_826
-	for name, buildEnd := range map[string]func(*pb.ReserveCommand) any{
-		"snapshot":    func(reserve *pb.ReserveCommand) any { return reserve },
-		"history key": func(reserve *pb.ReserveCommand) any { return buildCancel(reserve) },
-		"journal":     func(*pb.ReserveCommand) any { return buildClaim("s") },
+	for name, buildEnd := range map[string]func(*reserveCommand) any{
+		"snapshot":    func(reserve *reserveCommand) any { return reserve },
+		"history key": func(reserve *reserveCommand) any { return buildCancel(reserve) },
+		"journal":     func(*reserveCommand) any { return buildClaim("s") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, reserve := newFundedFixture(t), buildReserve(buildTerms("s", 10, 1, 2, 3), 0, "alice", "bob", "x")

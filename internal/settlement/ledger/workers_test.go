@@ -73,7 +73,7 @@ func (r *tracedReplica) applyEntry(t *testing.T, source *machine.Entry, isSnapsh
 // drawDisturbance returns a command that takes an infrequent path for earlier, which is a post or a reservation.
 func (m *market) drawDisturbance(earlier any) any {
 	requestID := fmt.Sprint(m.random.Uint64())
-	if reserve, isReserve := earlier.(*pb.ReserveCommand); isReserve {
+	if reserve, isReserve := earlier.(*reserveCommand); isReserve {
 		return []any{reserve, buildCancel(reserve), buildClaim(reserve.Terms.SubmissionId)}[m.random.IntN(3)]
 	}
 	post := earlier.(*pb.PostCommand)

@@ -61,8 +61,7 @@ func ConvertTerms(message *pb.SwapTerms) Terms {
 // CommandKind selects the fields of a Command.
 type CommandKind uint8
 
-// The kinds correspond to pb.ReserveCommand, pb.LockCommand, pb.ClaimCommand and
-// pb.CancelSwapCommand. Their values are stored in Raft logs.
+// Lock and Claim correspond to pb.LockCommand and pb.ClaimCommand. The values are stored in Raft logs.
 const (
 	CommandReserve CommandKind = iota + 1
 	CommandLock
@@ -81,7 +80,9 @@ type Command struct {
 	// Reserve.
 	Payer, Payee string
 	Allocations  Allocations
-	WaitUntilMS  int64
+	// WaitUntilMS queues the leg until then if other cycles hold the shortfall. With 0, contention refuses it at once.
+	WaitUntilMS int64
+	// Lock also locks the leg when it is granted, if the payer has a mandate.
 	SetOff, Lock bool
 
 	// Claim.
@@ -90,7 +91,8 @@ type Command struct {
 	FollowUp   bool
 
 	// Cancel.
-	Reason     pb.RefusalReason
+	Reason pb.RefusalReason
+	// Superseded is true if another attempt follows. Otherwise, before the first timeout, the ledger records a refusal.
 	Superseded bool
 }
 
@@ -180,32 +182,4 @@ func (r *CommandReader) ReadCommand(command *Command) bool {
 		r.setError(fmt.Errorf("command has kind=%d, expected %d to %d", command.Kind, CommandReserve, CommandCancel))
 	}
 	return !r.IsMalformed()
-}
-
-// BuildMessage returns a copy of a command to ledger.
-func (c *Command) BuildMessage(ledger uint32) *pb.LedgerCommand {
-	terms := c.Terms.BuildMessage()
-	switch c.Kind {
-	case CommandReserve:
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Reserve{Reserve: &pb.ReserveCommand{
-			Terms: terms, LegIndex: uint32(c.LegIndex), WaitUntilMs: c.WaitUntilMS, Lock: c.Lock,
-			Leg: &pb.Leg{
-				Ledger: ledger, Payer: strings.Clone(c.Payer), Payee: strings.Clone(c.Payee),
-				Allocations: c.Allocations.BuildMessages(), SetOff: c.SetOff,
-			},
-		}}}
-	case CommandLock:
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
-			Hashlock: terms.Hashlock, LegIndex: uint32(c.LegIndex), SubmissionId: terms.SubmissionId,
-		}}}
-	case CommandClaim:
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
-			Secret: slices.Clone(c.Secret[:]), NotAfterMs: c.NotAfterMS,
-			SubmissionId: terms.SubmissionId, FollowUp: c.FollowUp,
-		}}}
-	default:
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelSwap{CancelSwap: &pb.CancelSwapCommand{
-			Terms: terms, Reason: c.Reason, Superseded: c.Superseded,
-		}}}
-	}
 }

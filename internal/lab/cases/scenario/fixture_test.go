@@ -9,6 +9,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -45,7 +46,7 @@ func startTriangle(cluster *sim.Cluster) {
 }
 
 func isCoordinatorClaim(message *sim.Message) bool {
-	return sim.HasCommand(message, (*pb.LedgerCommand).GetClaim)
+	return message.HasCommand(wire.CommandClaim)
 }
 
 // startRevealedTriangle runs until REVEAL has committed and the first claim is

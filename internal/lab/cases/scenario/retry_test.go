@@ -15,7 +15,11 @@ import (
 )
 
 func carriesSecret(message *sim.Message) bool {
-	return slices.ContainsFunc(message.GetCommands(), func(command *pb.LedgerCommand) bool {
+	var request pb.LedgerRequest
+	if message.Ledger == 0 || wire.IsCommandBatch(message.Payload) || request.UnmarshalVT(message.Payload) != nil {
+		return message.HasCommand(wire.CommandClaim)
+	}
+	return slices.ContainsFunc(request.Commands, func(command *pb.LedgerCommand) bool {
 		return command.GetClaim() != nil || len(command.GetRelay().GetReveals()) > 0
 	})
 }
