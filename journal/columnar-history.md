@@ -16,7 +16,7 @@ follows its lock after 80 ms at the median and 320 ms at p99; on ledger 7, 280 a
 
 | Design | Result |
 |---|---|
-| Columns within one block | Not built. A leg keeps its hashlock and its secret: about 0.55 of the size. |
+| Columns within one block | Not built. A leg keeps its hashlock and its secret: an estimated 0.55 of the size. |
 | Self-contained groups of several seconds | Not built. The busiest ledger would decode 30 MB for one look-up. |
 | A background pass over sealed segments | Not built. It does the same work and writes twice, and when it yields, the disk fills at the rate that it was meant to cut. |
 | References between records of the journal | Not built. The finder, gateways and Apply would each need earlier batches. |
@@ -58,6 +58,17 @@ the highest rate is the one that needs the space. When claims are seconds late, 
 
 The rest of the store is small in the same profile: snapshots 1.7% of the replicas' CPU, used IDs 1.8%, keys 0.9%, writebacks 0.3%.
 
+| Longer runs: bytes of history for a posted obligation, as `cervane bench` reports them | S2 | Columnar |
+|---|---|---|
+| `peak`, 3 minutes, with `snapshot_bytes=4000000` so that little stays in memory | not run | 673 |
+| `peak` with every debt settled, 15 minutes | not run | 571 |
+| `tiered-peak`, 30 and 12 minutes | 1,385 | 764 |
+
+Five minutes at 275,000 postings a second then need 52 to 63 GB of history, computed and not run. The shard's outcomes are now a
+third of it, and were left with S2, because columns would cost the shard CPU too.
+
+A snapshot encodes the queued records and writes the waiting blocks on the applying goroutine. That pause was not measured.
+
 ## Reads
 
 Decoding costs 4 to 7 ns a byte, and 1.2 to 4 for the locks of each of the two to six blocks that a block refers to. Decoded
@@ -78,6 +89,7 @@ A page's budget charges four times the decoded bytes. Charging four times the mi
 
 Thirty minutes of `tiered-peak` grew from 3.3 GiB at minute 3 to 4.6, and by 0.6 GiB in the second half. Heap profiles at minutes 12,
 19 and 27 show no leak. That traffic leaves 810 debts a second open, and the ledgers' heaps grew by 205 bytes for each on each replica.
+With every debt settled, 15 minutes of `peak` stayed between 4.0 and 4.4 GiB, and read 4.4 at minutes 3 and 15.
 
 - The posting order looked like a leak, at 15 MB for 313,000 debts. It is compacted at twice the open count.
 - Block indexes and filters of history grow by about 2 KB a second in the whole cluster, computed from their unit sizes.
