@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// overloadPause follows a refusal. A ledger refuses with at least 250 ms of work queued, so it does not run dry.
-	overloadPause = 50 * time.Millisecond
+	// A pause follows a refusal, and doubles until an item is accepted. A ledger refuses
+	// with at least 250 ms of work queued, so it is not idle during the longest one.
+	minOverloadPause, maxOverloadPause = 50 * time.Millisecond, 200 * time.Millisecond
 	// initialWindow carries 80,000 items/s at a round trip of 100 ms.
 	initialWindow = 8192
-	minWindow     = 128
+	// minWindow is about 10 ms of a ledger's work. A smaller window takes seconds to grow back.
+	minWindow = 2048
 )
 
 // overloadQueue holds the items of one ledger, or all submissions, from a refusal with OVERLOADED until it is
@@ -22,13 +24,14 @@ type overloadQueue[Result any] struct {
 	refused, held []*pipelineEntry[Result]
 	// inFlightCount is the number of released entries without a result.
 	window, inFlightCount int
+	pause                 time.Duration
 	resumeAt              time.Time
 }
 
 // countResult takes the result of an entry that the queue has released.
 func (q *overloadQueue[Result]) countResult(err *pb.Error) {
 	if q.inFlightCount--; !err.GetRetryable() {
-		q.window++
+		q.window, q.pause = q.window+1, 0
 	}
 }
 
@@ -70,8 +73,9 @@ func (p *Pipeline[Item, Result]) handleRefusalLocked(
 		queue.refused = append(queue.refused, entry)
 	}
 	if !now.Before(queue.resumeAt) {
-		queue.window, queue.resumeAt = max(queue.window/2, minWindow), now.Add(overloadPause)
-		time.AfterFunc(overloadPause, p.wakeSender)
+		queue.pause = min(max(2*queue.pause, minOverloadPause), maxOverloadPause)
+		queue.window, queue.resumeAt = max(queue.window/2, minWindow), now.Add(queue.pause)
+		time.AfterFunc(queue.pause, p.wakeSender)
 	}
 	return queue.takeExpired(now)
 }
