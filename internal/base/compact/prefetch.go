@@ -61,7 +61,7 @@ func (p *Prefetcher) FlushForWriting() {
 }
 
 // FlushPart is FlushForWriting for the oldest 1/partCount of the queued addresses. A processor
-// drops prefetches beyond the misses that it can track, so a long queue is better spread over other work.
+// tracks a limited number of misses, so a queue of hundreds is better spread over other work.
 func (p *Prefetcher) FlushPart(partCount int) {
 	end := p.issuedCount + (len(p.addresses)-p.issuedCount)/partCount
 	issueWritePrefetches(p.addresses[p.issuedCount:end])
