@@ -86,8 +86,7 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 		"submitted cycles in flight; 0 submits at --rate in an open loop")
 	flags.IntVar(&load.PoolSize, "pool-size", load.PoolSize,
 		"distinct chains that the submitted cycles pay in instalments")
-	flags.BoolVar(&load.DeferAudit, "defer-audit", false,
-		"audit every event after the traffic instead of during it, to spare the CPU")
+	addDeferAuditFlag(command, &load.DeferAudit)
 	flags.Float64Var(&load.ReadsPerSecond, "reads", load.ReadsPerSecond,
 		"look-ups, statements and lists per second, of each kind")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")

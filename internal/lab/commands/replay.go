@@ -18,6 +18,7 @@ func newReplayCommand() *cobra.Command {
 		options     replay.Options
 		local       cluster.Options
 		clusterPath string
+		deferAudit  bool
 	)
 	command := &cobra.Command{
 		Use:   "replay DIRECTORY --output OUTPUT_DIRECTORY",
@@ -34,12 +35,19 @@ report.json, and exits with 0 only if the audit passes.`,
 			}
 			heap.RequestHugePages()
 			options.Observer = replay.NewProgressPrinter(command.ErrOrStderr())
+			loadDay := func(settings config.Settings) (*replay.Day, error) {
+				day, err := replay.LoadDay(arguments[0], settings)
+				if err == nil {
+					day.DeferAudit = deferAudit
+				}
+				return day, err
+			}
 			var report *replay.Report
 			var err error
 			if clusterPath == "" {
-				report, err = replayLocally(command, arguments[0], local, options)
+				report, err = replayLocally(command, loadDay, local, options)
 			} else {
-				report, err = replayOnCluster(command, arguments[0], clusterPath, options)
+				report, err = replayOnCluster(command, loadDay, clusterPath, options)
 			}
 			return errors.Join(err, printRunReport(command, report))
 		},
@@ -47,7 +55,13 @@ report.json, and exits with 0 only if the audit passes.`,
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for the results (required)")
 	addLocalClusterFlags(command, &local)
 	addRunningClusterFlag(command, &clusterPath)
+	addDeferAuditFlag(command, &deferAudit)
 	return command
+}
+
+func addDeferAuditFlag(command *cobra.Command, deferAudit *bool) {
+	command.Flags().BoolVar(deferAudit, "defer-audit", false,
+		"audit every event after the traffic instead of during it, to spare the CPU")
 }
 
 // addRunningClusterFlag defines --cluster as the alternative to the flags of addLocalClusterFlags.
@@ -69,14 +83,16 @@ func addLocalClusterFlags(command *cobra.Command, options *cluster.Options) {
 		"serve Go profiles on each node's metrics address")
 }
 
+type dayLoader func(config.Settings) (*replay.Day, error)
+
 func replayLocally(
-	command *cobra.Command, directory string, local cluster.Options, options replay.Options,
+	command *cobra.Command, loadDay dayLoader, local cluster.Options, options replay.Options,
 ) (*replay.Report, error) {
 	settings, err := config.NewSettings(local.Overrides...)
 	if err != nil {
 		return nil, err
 	}
-	day, err := replay.LoadDay(directory, settings)
+	day, err := loadDay(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -84,14 +100,14 @@ func replayLocally(
 }
 
 func replayOnCluster(
-	command *cobra.Command, directory, clusterPath string, options replay.Options,
+	command *cobra.Command, loadDay dayLoader, clusterPath string, options replay.Options,
 ) (*replay.Report, error) {
 	access, err := cluster.OpenRunning(command.Context(), clusterPath)
 	if err != nil {
 		return nil, err
 	}
 	defer access.Close()
-	day, err := replay.LoadDay(directory, access.Config.Settings)
+	day, err := loadDay(access.Config.Settings)
 	if err != nil {
 		return nil, err
 	}

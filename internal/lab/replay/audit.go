@@ -2,10 +2,9 @@ package replay
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/audit"
 	"github.com/cervane/cervane/internal/operator/audit/live"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -17,6 +16,10 @@ const lostNodeTimeout = 10 * time.Second
 
 // startAudit starts to follow the cluster or, if the audit is deferred, to record what the runner is told.
 func (r *run) startAudit(ctx context.Context) (err error) {
+	// Only an audit that follows the legs notices, and asks for, the outcomes that a lost shard withholds.
+	if r.day.DeferAudit && r.day.hasLastingFault() {
+		return errors.New("--defer-audit takes no fault that never ends, and no wipe")
+	}
 	r.divideLedgers()
 	r.auditor = r.createAuditor()
 	if err := r.connectRunners(ctx); err != nil {
@@ -59,9 +62,7 @@ func (r *run) getAuditOptions() live.Options {
 	options := live.Options{
 		Reread: len(r.day.Faults) > 0, StreamClients: r.streamClients, Recording: r.recording, Exchange: r.exchange,
 	}
-	if slices.ContainsFunc(r.day.Faults, func(injected fault.Fault) bool {
-		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
-	}) {
+	if r.day.hasLastingFault() {
 		options.UnreachableTimeout = lostNodeTimeout
 	}
 	return options

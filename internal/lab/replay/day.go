@@ -223,6 +223,13 @@ func (d *Day) getCycleScheduledMS(cycle *pb.Cycle, startMS int64) (scheduledMS i
 	return scheduledMS
 }
 
+// hasLastingFault reports whether a group may never return.
+func (d *Day) hasLastingFault() bool {
+	return slices.ContainsFunc(d.Faults, func(injected fault.Fault) bool {
+		return injected.DurationMS == nil || injected.Action == fault.ActionWipe
+	})
+}
+
 // getFaultPeriod returns the offset until which faults may keep a write from its ledger.
 func (d *Day) getFaultPeriod() time.Duration {
 	var lastEndMS int64

@@ -41,3 +41,11 @@ func TestDeferredAuditKeepsTheFiguresOfPostedTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestDeferredAuditOfAReplayWritesTheSameFiles(t *testing.T) {
+	input := generateDay(t, `[{"at_ms": 1000, "duration_ms": 500, "action": "kill", "target": "coordinator/leader"}]`)
+	output := t.TempDir()
+	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output, "--defer-audit")
+	requireCompleteFigures(t, &report)
+	requireConsistentFiles(t, input, output, report)
+}
