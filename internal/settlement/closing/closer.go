@@ -118,10 +118,11 @@ func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 			return err
 		}
 	}
-	// The shards are first, so that the next day's deposits seldom fund a cycle of this one. One that
-	// does not answer is told later, and does not keep the ledgers from their cut-off.
-	shardError := c.raiseBusinessDates(ctx, day.Date)
-	return cmp.Or(c.advanceLedgers(ctx, day, pb.DayCutOff), shardError)
+	// The shards are last, so that no cycle of the next day funds a transfer of this one.
+	if err := c.advanceLedgers(ctx, day, pb.DayCutOff); err != nil {
+		return err
+	}
+	return c.raiseBusinessDates(ctx, day.Date)
 }
 
 func (c *Closer) forEachShard(ctx context.Context, date uint32, run func(int, *pb.ShardDayStatus) *pb.Error) *pb.Error {

@@ -3,7 +3,7 @@
 // A close has no owner and no state but that of the groups, so any gateway continues it after any failure:
 //
 //  1. Ledger 1 logs the date, and then every ledger does. The due debts are paid, if that was asked for.
-//  2. The shards date new cycles with the next day, and each ledger logs its cut-off.
+//  2. Each ledger logs its cut-off, and then the shards date new cycles with the next day.
 //  3. Once no shard has an undecided cycle of the day, or after a timeout, each ledger is fenced: it refuses new legs
 //     of the day.
 //  4. Once a ledger has no open leg of the day, its statements are built from its journal, stored and sealed.

@@ -92,6 +92,42 @@ func TestClosedDayAcceptsNoLeg(t *testing.T) {
 	}
 }
 
+func TestLegCannotSpendTheFundsOfALaterDay(t *testing.T) {
+	for name, addLaterFunds := range map[string]func(f *fixture){
+		"deposit": func(f *fixture) {
+			f.applyText(1, `transfer {request_id: "late" payer: "$issuer" payee: "alice" amount: 50}`)
+		},
+		"receipt": func(f *fixture) {
+			f.applyText(1, `transfer {request_id: "late" payer: "$issuer" payee: "bob" amount: 50}`,
+				`post {debtor: "bob" id: "debt" creditor: "alice" amount: 50}`)
+			reserve := buildReserve(2, "new", monday+1, 50)
+			reserve.Terms.Ledgers = [swap.MaxHops]uint8{2, 1}
+			f.applySwapCommand(1, reserve)
+			f.claimLeg(1, "new")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.applyText(1, `transfer {request_id: "early" payer: "alice" payee: "$issuer" amount: 80}`,
+				`day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2}}`)
+			addLaterFunds(f)
+			f.restartLedger(1)
+			for _, leg := range []struct {
+				businessDate uint32
+				amount       int64
+				expected     pb.LegState
+			}{{monday, 21, pb.LegRefused}, {monday, 20, pb.LegLocked}, {monday, 1, pb.LegRefused},
+				{monday + 1, 50, pb.LegLocked}} {
+				actual := f.lockLeg(1, fmt.Sprint("cycle-", leg.amount), leg.businessDate, leg.amount)
+				if actual != leg.expected {
+					t.Errorf("a leg with business_date=%d and amount=%d has state=%s, expected %s",
+						leg.businessDate, leg.amount, actual, leg.expected)
+				}
+			}
+		})
+	}
+}
+
 func TestFirstDayLeavesOutCyclesThatHavePartlyExpired(t *testing.T) {
 	f := newFixture(t)
 	f.lockLeg(1, "old", 0, 30)

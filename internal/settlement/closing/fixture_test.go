@@ -1,6 +1,7 @@
 package closing_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"testing"
@@ -88,8 +89,12 @@ func (f *fixture) applyText(number uint32, texts ...string) {
 
 // lockLeg locks the leg of a cycle between alice and bob that is on a ledger, and returns its state.
 func (f *fixture) lockLeg(number uint32, id string, businessDate uint32, amount int64) pb.LegState {
+	return f.applySwapCommand(number, buildReserve(number, id, businessDate, amount))
+}
+
+func buildReserve(number uint32, id string, businessDate uint32, amount int64) *wire.Command {
 	secret, names := sha256.Sum256([]byte(id)), []string{"alice", "bob", "alice"}
-	return f.applySwapCommand(number, &wire.Command{
+	return &wire.Command{
 		Kind: wire.CommandReserve, LegIndex: uint8(number - 1), Lock: true, Payer: names[number-1],
 		Payee:       names[number],
 		Allocations: wire.AppendAllocation(nil, "debt", amount),
@@ -98,7 +103,15 @@ func (f *fixture) lockLeg(number uint32, id string, businessDate uint32, amount 
 			Ledgers: [swap.MaxHops]uint8{1, 2}, HopCount: 2,
 			FirstTimeoutMS: startTimeMS + 30_000, LeaseUntilMS: startTimeMS + 30_000, StaggerMS: 30_000,
 		},
-	})
+	}
+}
+
+// restartLedger replaces a ledger with one that is restored from its snapshot.
+func (f *fixture) restartLedger(number uint32) {
+	var snapshot bytes.Buffer
+	require.NoError(f.t, f.ledgers[number-1].Snapshot()(&snapshot))
+	f.ledgers[number-1] = ledger.New(ledger.Config{ID: number, LedgerCount: 2})
+	require.NoError(f.t, f.ledgers[number-1].Restore(&snapshot))
 }
 
 func (f *fixture) claimLeg(number uint32, id string) {

@@ -52,6 +52,7 @@ type transfer struct {
 func (l *Ledger) moveFunds(source transfer) {
 	l.changeFunds(source.payer, fundsChange{balance: -source.amount})
 	l.changeFunds(source.payee, fundsChange{balance: source.amount})
+	l.recordLaterTransfer(source)
 	l.emitTransfer(source)
 }
 

@@ -67,6 +67,7 @@ func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, 
 		}
 		l.changeFunds(target.payer, fundsChange{escrowed: -target.getCash(state)})
 		l.changeFunds(target.payee, fundsChange{balance: transition.credited})
+		l.recordLaterClaim(state, target, transition.credited)
 		l.moveAllocations(target, moveSettle)
 		l.setLegState(state, target, pb.LegClaimed)
 		l.emitLeg(state, target, transition)

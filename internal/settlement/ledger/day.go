@@ -87,7 +87,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 		}))
 	}
 	if day.Phase >= pb.DayFenced {
-		l.days.MinBusinessDate = max(l.days.MinBusinessDate, day.Date+1)
+		l.fenceDay(day.Date)
 	}
 	if command.LeaseHolder != "" && day.Phase == pb.DayFenced &&
 		(day.LeaseHolder == command.LeaseHolder || day.LeaseUntilMs <= l.timeMS) {

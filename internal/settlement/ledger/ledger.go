@@ -65,8 +65,10 @@ type Ledger struct {
 	journal   *journal.Writer
 	retention retention
 	// days is nil until the first close. It is replaced, never modified.
-	days        *pb.DayState
-	inheritance inheritance
+	days *pb.DayState
+	// laterChanges has, for each day between its cut-off and its fence, what later days have added to an account.
+	laterChanges map[dayAccount]int64
+	inheritance  inheritance
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
@@ -107,13 +109,14 @@ func New(config Config) *Ledger {
 func newEmpty(config Config) *Ledger {
 	names := &accountNames{}
 	return &Ledger{
-		config:    config,
-		accounts:  accountTable{names: names},
-		chunks:    newChunkSource(config.ID, names),
-		records:   &journal.Queue{},
-		journal:   journal.NewWriter(config.ID),
-		heldSwaps: map[int32]struct{}{},
-		queues:    map[int32]*waitQueue{},
+		config:       config,
+		accounts:     accountTable{names: names},
+		chunks:       newChunkSource(config.ID, names),
+		records:      &journal.Queue{},
+		journal:      journal.NewWriter(config.ID),
+		laterChanges: map[dayAccount]int64{},
+		heldSwaps:    map[int32]struct{}{},
+		queues:       map[int32]*waitQueue{},
 	}
 }
 

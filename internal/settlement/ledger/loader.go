@@ -41,6 +41,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	l.inheritance.hasBegun, l.inheritance.hasFinished = header.HasBegunInheritance, header.HasFinishedInheritance
 	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}
 	l.days = header.Days
+	for _, change := range header.LaterChanges {
+		l.laterChanges[dayAccount{change.Date, change.Account}] = change.Amount
+	}
 	l.obligations.lastSequence = status.PostedObligationCount
 	l.totals.dischargedObligationCount = status.DischargedObligationCount
 	l.totals.legCounts[pb.LegClaimed], l.totals.legCounts[pb.LegRefunded] = status.ClaimedLegCount, status.RefundedLegCount

@@ -74,7 +74,7 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 	switch refusal := l.swaps.getSubmission(state).refusal; {
 	case refusal != noRefusal:
 		return refusal
-	case state.isCancelled || l.timeMS >= state.leaseUntilMS || state.businessDate < l.days.GetMinBusinessDate():
+	case state.isCancelled || l.timeMS >= state.leaseUntilMS:
 		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case !isResolved:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
@@ -88,6 +88,8 @@ func (l *Ledger) checkNewLeg(state *swapState, target *leg, isResolved bool) pb.
 func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb.RefusalReason {
 	payer, cash := l.accounts.records.Get(target.payer), target.getCash(state)
 	switch {
+	case state.businessDate < l.days.GetMinBusinessDate():
+		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case l.paused:
 		return pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
 	case payer.suspended || l.accounts.records.Get(target.payee).suspended:
@@ -96,7 +98,8 @@ func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb
 	target.pair = l.pairs.findIndex(target.payer, target.payee)
 	debtReason := l.checkDebts(target, state.amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
-	ceiling, available := payer.balance+payer.escrowed, payer.balance-payer.reserved
+	ceiling, laterFunds := payer.balance+payer.escrowed, l.getLaterFunds(target.payer, state.businessDate)
+	available := payer.balance - payer.reserved - laterFunds
 	if payer.escrowCap > 0 {
 		available = min(available, payer.escrowCap-payer.reserved-payer.escrowed)
 	}
@@ -105,6 +108,8 @@ func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb
 		return debtReason
 	case cash > ceiling:
 		return pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE
+	case cash > 0 && cash > ceiling-laterFunds:
+		return pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED
 	case payer.escrowCap > 0 && cash > payer.escrowCap:
 		return pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP
 	case cash > 0 && cash+earmarkedCash > available:

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
+	"maps"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -47,6 +48,7 @@ func (w *snapshotWriter) writeBytes(field protowire.Number, value []byte) {
 func (l *Ledger) Snapshot() func(io.Writer) error {
 	header, peers, open := l.buildSnapshotHeader(), l.peers, l.captureOpenState()
 	swaps, encodeJournal := l.captureSwaps(open.accounts), l.journal.CaptureState()
+	laterChanges := maps.Clone(l.laterChanges)
 	var buckets []*pb.TombstoneBucket
 	for _, bucket := range l.tombstones.buckets {
 		buckets = append(buckets,
@@ -60,6 +62,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 				})
 			}
 		}
+		header.LaterChanges = encodeLaterChanges(laterChanges)
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
 		writer.writeMessage(fieldSnapshotHeader, header)
 		message := &pb.Account{}

@@ -1126,6 +1126,67 @@ func (x *DayState) GetRetainsHistory() bool {
 	return false
 }
 
+// LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
+type LaterChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	Account       int32                  `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaterChange) Reset() {
+	*x = LaterChange{}
+	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaterChange) ProtoMessage() {}
+
+func (x *LaterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaterChange.ProtoReflect.Descriptor instead.
+func (*LaterChange) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LaterChange) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *LaterChange) GetAccount() int32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *LaterChange) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type LedgerDay struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Date   uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
@@ -1151,7 +1212,7 @@ type LedgerDay struct {
 
 func (x *LedgerDay) Reset() {
 	*x = LedgerDay{}
-	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	mi := &file_cervane_v1_days_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1224,7 @@ func (x *LedgerDay) String() string {
 func (*LedgerDay) ProtoMessage() {}
 
 func (x *LedgerDay) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[11]
+	mi := &file_cervane_v1_days_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1237,7 @@ func (x *LedgerDay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDay.ProtoReflect.Descriptor instead.
 func (*LedgerDay) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerDay) GetDate() uint32 {
@@ -1281,7 +1342,7 @@ type DaySeal struct {
 
 func (x *DaySeal) Reset() {
 	*x = DaySeal{}
-	mi := &file_cervane_v1_days_proto_msgTypes[12]
+	mi := &file_cervane_v1_days_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1354,7 @@ func (x *DaySeal) String() string {
 func (*DaySeal) ProtoMessage() {}
 
 func (x *DaySeal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[12]
+	mi := &file_cervane_v1_days_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1367,7 @@ func (x *DaySeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DaySeal.ProtoReflect.Descriptor instead.
 func (*DaySeal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DaySeal) GetDate() uint32 {
@@ -1375,7 +1436,7 @@ type DayCommand struct {
 
 func (x *DayCommand) Reset() {
 	*x = DayCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[13]
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1448,7 @@ func (x *DayCommand) String() string {
 func (*DayCommand) ProtoMessage() {}
 
 func (x *DayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[13]
+	mi := &file_cervane_v1_days_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1461,7 @@ func (x *DayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayCommand.ProtoReflect.Descriptor instead.
 func (*DayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DayCommand) GetKind() isDayCommand_Kind {
@@ -1503,7 +1564,7 @@ type PayDueCommand struct {
 
 func (x *PayDueCommand) Reset() {
 	*x = PayDueCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1576,7 @@ func (x *PayDueCommand) String() string {
 func (*PayDueCommand) ProtoMessage() {}
 
 func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[14]
+	mi := &file_cervane_v1_days_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1589,7 @@ func (x *PayDueCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDueCommand.ProtoReflect.Descriptor instead.
 func (*PayDueCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PayDueCommand) GetDate() uint32 {
@@ -1556,7 +1617,7 @@ type StoreBlocksCommand struct {
 
 func (x *StoreBlocksCommand) Reset() {
 	*x = StoreBlocksCommand{}
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1629,7 @@ func (x *StoreBlocksCommand) String() string {
 func (*StoreBlocksCommand) ProtoMessage() {}
 
 func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[15]
+	mi := &file_cervane_v1_days_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1642,7 @@ func (x *StoreBlocksCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBlocksCommand.ProtoReflect.Descriptor instead.
 func (*StoreBlocksCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreBlocksCommand) GetDate() uint32 {
@@ -1609,7 +1670,7 @@ type SetCloseScheduleRequest struct {
 
 func (x *SetCloseScheduleRequest) Reset() {
 	*x = SetCloseScheduleRequest{}
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1682,7 @@ func (x *SetCloseScheduleRequest) String() string {
 func (*SetCloseScheduleRequest) ProtoMessage() {}
 
 func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[16]
+	mi := &file_cervane_v1_days_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1695,7 @@ func (x *SetCloseScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCloseScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetCloseScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetCloseScheduleRequest) GetRequestId() string {
@@ -1666,7 +1727,7 @@ type DayQuery struct {
 
 func (x *DayQuery) Reset() {
 	*x = DayQuery{}
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1739,7 @@ func (x *DayQuery) String() string {
 func (*DayQuery) ProtoMessage() {}
 
 func (x *DayQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[17]
+	mi := &file_cervane_v1_days_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1752,7 @@ func (x *DayQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayQuery.ProtoReflect.Descriptor instead.
 func (*DayQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DayQuery) GetKind() isDayQuery_Kind {
@@ -1780,7 +1841,7 @@ type JournalRange struct {
 
 func (x *JournalRange) Reset() {
 	*x = JournalRange{}
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1853,7 @@ func (x *JournalRange) String() string {
 func (*JournalRange) ProtoMessage() {}
 
 func (x *JournalRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[18]
+	mi := &file_cervane_v1_days_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1866,7 @@ func (x *JournalRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRange.ProtoReflect.Descriptor instead.
 func (*JournalRange) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JournalRange) GetAfterCursor() uint64 {
@@ -1844,7 +1905,7 @@ type DayResult struct {
 
 func (x *DayResult) Reset() {
 	*x = DayResult{}
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1917,7 @@ func (x *DayResult) String() string {
 func (*DayResult) ProtoMessage() {}
 
 func (x *DayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[19]
+	mi := &file_cervane_v1_days_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1930,7 @@ func (x *DayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayResult.ProtoReflect.Descriptor instead.
 func (*DayResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DayResult) GetDay() *LedgerDay {
@@ -1948,7 +2009,7 @@ type ShardDayStatus struct {
 
 func (x *ShardDayStatus) Reset() {
 	*x = ShardDayStatus{}
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2021,7 @@ func (x *ShardDayStatus) String() string {
 func (*ShardDayStatus) ProtoMessage() {}
 
 func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_days_proto_msgTypes[20]
+	mi := &file_cervane_v1_days_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2034,7 @@ func (x *ShardDayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDayStatus.ProtoReflect.Descriptor instead.
 func (*ShardDayStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_days_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_days_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardDayStatus) GetBusinessDate() uint32 {
@@ -2094,7 +2155,11 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0earchive_cursor\x18\x03 \x01(\x04R\rarchiveCursor\x125\n" +
 	"\bschedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12+\n" +
 	"\x12schedule_set_at_ms\x18\x05 \x01(\x03R\x0fscheduleSetAtMs\x12'\n" +
-	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\"\xb2\x03\n" +
+	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\"S\n" +
+	"\vLaterChange\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xb2\x03\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2190,7 +2255,7 @@ func file_cervane_v1_days_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_days_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cervane_v1_days_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cervane_v1_days_proto_goTypes = []any{
 	(DayPhase)(0),                   // 0: cervane.v1.DayPhase
 	(StatementFormat)(0),            // 1: cervane.v1.StatementFormat
@@ -2205,45 +2270,46 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*ArchiveBlock)(nil),            // 10: cervane.v1.ArchiveBlock
 	(*ArchiveLocation)(nil),         // 11: cervane.v1.ArchiveLocation
 	(*DayState)(nil),                // 12: cervane.v1.DayState
-	(*LedgerDay)(nil),               // 13: cervane.v1.LedgerDay
-	(*DaySeal)(nil),                 // 14: cervane.v1.DaySeal
-	(*DayCommand)(nil),              // 15: cervane.v1.DayCommand
-	(*PayDueCommand)(nil),           // 16: cervane.v1.PayDueCommand
-	(*StoreBlocksCommand)(nil),      // 17: cervane.v1.StoreBlocksCommand
-	(*SetCloseScheduleRequest)(nil), // 18: cervane.v1.SetCloseScheduleRequest
-	(*DayQuery)(nil),                // 19: cervane.v1.DayQuery
-	(*JournalRange)(nil),            // 20: cervane.v1.JournalRange
-	(*DayResult)(nil),               // 21: cervane.v1.DayResult
-	(*ShardDayStatus)(nil),          // 22: cervane.v1.ShardDayStatus
-	(*StatementEntry)(nil),          // 23: cervane.v1.StatementEntry
+	(*LaterChange)(nil),             // 13: cervane.v1.LaterChange
+	(*LedgerDay)(nil),               // 14: cervane.v1.LedgerDay
+	(*DaySeal)(nil),                 // 15: cervane.v1.DaySeal
+	(*DayCommand)(nil),              // 16: cervane.v1.DayCommand
+	(*PayDueCommand)(nil),           // 17: cervane.v1.PayDueCommand
+	(*StoreBlocksCommand)(nil),      // 18: cervane.v1.StoreBlocksCommand
+	(*SetCloseScheduleRequest)(nil), // 19: cervane.v1.SetCloseScheduleRequest
+	(*DayQuery)(nil),                // 20: cervane.v1.DayQuery
+	(*JournalRange)(nil),            // 21: cervane.v1.JournalRange
+	(*DayResult)(nil),               // 22: cervane.v1.DayResult
+	(*ShardDayStatus)(nil),          // 23: cervane.v1.ShardDayStatus
+	(*StatementEntry)(nil),          // 24: cervane.v1.StatementEntry
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
 	0,  // 2: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
 	4,  // 3: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
-	23, // 4: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	24, // 4: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
 	7,  // 5: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
 	4,  // 6: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
 	9,  // 7: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
 	11, // 8: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
 	6,  // 9: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
-	13, // 10: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
+	14, // 10: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
 	5,  // 11: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
 	0,  // 12: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	14, // 13: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	15, // 13: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
 	11, // 14: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
 	4,  // 15: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	13, // 16: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	16, // 17: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	17, // 18: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	14, // 19: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	18, // 20: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	14, // 16: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	17, // 17: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	18, // 18: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	15, // 19: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	19, // 20: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
 	7,  // 21: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
 	5,  // 22: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	20, // 23: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	21, // 23: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
 	11, // 24: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	13, // 25: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	14, // 25: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
 	12, // 26: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
@@ -2258,14 +2324,14 @@ func file_cervane_v1_days_proto_init() {
 		return
 	}
 	file_cervane_v1_events_proto_init()
-	file_cervane_v1_days_proto_msgTypes[13].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[14].OneofWrappers = []any{
 		(*DayCommand_Advance)(nil),
 		(*DayCommand_PayDue)(nil),
 		(*DayCommand_StoreBlocks)(nil),
 		(*DayCommand_Seal)(nil),
 		(*DayCommand_SetSchedule)(nil),
 	}
-	file_cervane_v1_days_proto_msgTypes[17].OneofWrappers = []any{
+	file_cervane_v1_days_proto_msgTypes[18].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),
 		(*DayQuery_OpenLegsDate)(nil),
 		(*DayQuery_Journal)(nil),
@@ -2277,7 +2343,7 @@ func file_cervane_v1_days_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_days_proto_rawDesc), len(file_cervane_v1_days_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

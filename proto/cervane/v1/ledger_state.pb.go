@@ -122,8 +122,9 @@ type LedgerSnapshotHeader struct {
 	// The latest RetainCommand.first_timeout_ms of each shard, indexed by shard - 1.
 	RetainedFirstTimeoutsMs []int64 `protobuf:"varint,40,rep,packed,name=retained_first_timeouts_ms,json=retainedFirstTimeoutsMs,proto3" json:"retained_first_timeouts_ms,omitempty"`
 	// The longest interval from a swap's first command to its first timeout.
-	MaxLeadMs int64     `protobuf:"varint,41,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
-	Days      *DayState `protobuf:"bytes,60,opt,name=days,proto3" json:"days,omitempty"`
+	MaxLeadMs    int64          `protobuf:"varint,41,opt,name=max_lead_ms,json=maxLeadMs,proto3" json:"max_lead_ms,omitempty"`
+	Days         *DayState      `protobuf:"bytes,60,opt,name=days,proto3" json:"days,omitempty"`
+	LaterChanges []*LaterChange `protobuf:"bytes,90,rep,name=later_changes,json=laterChanges,proto3" json:"later_changes,omitempty"`
 	// The highest LedgerCommand.announce_ledger. It applies only in the cluster with cluster_id.
 	AnnouncedLedgerCount uint32 `protobuf:"varint,50,opt,name=announced_ledger_count,json=announcedLedgerCount,proto3" json:"announced_ledger_count,omitempty"`
 	// True after the first InheritControlsCommand, and after the last one.
@@ -222,6 +223,13 @@ func (x *LedgerSnapshotHeader) GetMaxLeadMs() int64 {
 func (x *LedgerSnapshotHeader) GetDays() *DayState {
 	if x != nil {
 		return x.Days
+	}
+	return nil
+}
+
+func (x *LedgerSnapshotHeader) GetLaterChanges() []*LaterChange {
+	if x != nil {
+		return x.LaterChanges
 	}
 	return nil
 }
@@ -481,7 +489,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xb2\x04\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xf0\x04\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -493,7 +501,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"cluster_id\x18\a \x01(\tR\tclusterId\x12;\n" +
 	"\x1aretained_first_timeouts_ms\x18( \x03(\x03R\x17retainedFirstTimeoutsMs\x12\x1e\n" +
 	"\vmax_lead_ms\x18) \x01(\x03R\tmaxLeadMs\x12(\n" +
-	"\x04days\x18< \x01(\v2\x14.cervane.v1.DayStateR\x04days\x124\n" +
+	"\x04days\x18< \x01(\v2\x14.cervane.v1.DayStateR\x04days\x12<\n" +
+	"\rlater_changes\x18Z \x03(\v2\x17.cervane.v1.LaterChangeR\flaterChanges\x124\n" +
 	"\x16announced_ledger_count\x182 \x01(\rR\x14announcedLedgerCount\x122\n" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
 	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\"c\n" +
@@ -541,7 +550,8 @@ var file_cervane_v1_ledger_state_proto_goTypes = []any{
 	(*SubmissionRecord)(nil),     // 7: cervane.v1.SubmissionRecord
 	(*LedgerStatus)(nil),         // 8: cervane.v1.LedgerStatus
 	(*DayState)(nil),             // 9: cervane.v1.DayState
-	(*LedgerResult)(nil),         // 10: cervane.v1.LedgerResult
+	(*LaterChange)(nil),          // 10: cervane.v1.LaterChange
+	(*LedgerResult)(nil),         // 11: cervane.v1.LedgerResult
 }
 var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	1,  // 0: cervane.v1.LedgerSnapshot.header:type_name -> cervane.v1.LedgerSnapshotHeader
@@ -551,12 +561,13 @@ var file_cervane_v1_ledger_state_proto_depIdxs = []int32{
 	8,  // 4: cervane.v1.LedgerSnapshotHeader.status:type_name -> cervane.v1.LedgerStatus
 	2,  // 5: cervane.v1.LedgerSnapshotHeader.peers:type_name -> cervane.v1.PeerSnapshot
 	9,  // 6: cervane.v1.LedgerSnapshotHeader.days:type_name -> cervane.v1.DayState
-	10, // 7: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 7: cervane.v1.LedgerSnapshotHeader.later_changes:type_name -> cervane.v1.LaterChange
+	11, // 8: cervane.v1.RequestRecord.result:type_name -> cervane.v1.LedgerResult
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_state_proto_init() }

@@ -45,7 +45,8 @@ type ledgerDay struct {
 // VerifyDays checks the closed days with dates, which are consecutive closes, and returns the first fault:
 //
 //   - Every block has the digest in its index, and every index that of the previous one.
-//   - An account opens with its previous closing balance, and its entries lead to its closing balance.
+//   - An account opens with its previous closing balance, and its entries lead to its closing balance, which
+//     is not negative.
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
@@ -157,6 +158,9 @@ func (d *ledgerDay) startPart(part *pb.AccountStatement) error {
 	if d.previous != nil && part.OpeningBalance != d.previous.balances[part.Participant] {
 		return fmt.Errorf("opening_balance=%d, expected the closing_balance=%d of date=%s",
 			part.OpeningBalance, d.previous.balances[part.Participant], d.previous.index.Date)
+	}
+	if part.ClosingBalance < 0 {
+		return fmt.Errorf("closing_balance=%d, expected at least 0", part.ClosingBalance)
 	}
 	d.balance, d.balances[part.Participant] = part.OpeningBalance, part.ClosingBalance
 	d.closingTotal += part.ClosingBalance

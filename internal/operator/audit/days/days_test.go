@@ -63,6 +63,7 @@ func TestVerifyDaysFindsEachFault(t *testing.T) {
 		"it follows date":        func(_, second *storedDay) { second.index.PreviousSha256 = nil },
 		"opening_balance=11":     func(_, second *storedDay) { second.alice.OpeningBalance++ },
 		"closing_balance=21":     func(_, second *storedDay) { second.alice.ClosingBalance++ },
+		"closing_balance=-1":     func(_, second *storedDay) { second.alice.ClosingBalance = -1 },
 		"does not follow from":   func(_, second *storedDay) { second.alice.Entries[0].Amount++ },
 		"between the statements": func(_, second *storedDay) { second.alice.Entries[0].RequestId = "other" },
 		"entry_count=2":          func(_, second *storedDay) { second.index.Totals.EntryCount++ },
