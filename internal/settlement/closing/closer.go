@@ -61,9 +61,9 @@ func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.
 		}
 	}
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
-	date := findScheduledDate(calendar.States[0], calendar.timeMS)
+	date := findDueDate(calendar.States[0], calendar.timeMS)
 	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
-		return true, BeginClose(ctx, c.environment, date, calendar.States[0].Schedule.PayDue)
+		return true, BeginClose(ctx, c.environment, date, calendar.States[0].Schedule.GetPayDue())
 	}
 	if cutOffDate == 0 {
 		return false, nil

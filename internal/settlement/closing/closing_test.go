@@ -9,6 +9,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/operator/audit/days"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -189,6 +190,29 @@ func TestScheduleClosesTheLatestDueDate(t *testing.T) {
 				t.Errorf("days = %v, expected the close of %q", f.readCalendar().ListDays(), testCase.expectedDate)
 			}
 		})
+	}
+}
+
+func TestHistoryExpiresAfterASingleClose(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday)
+	for _, step := range []struct {
+		elapsedMS    int64
+		expectedDate uint32
+	}{{8*swap.DayMS - 1, monday}, {8 * swap.DayMS, monday + 6}, {15 * swap.DayMS, monday + 6}} {
+		f.timeMS = startTimeMS + step.elapsedMS
+		f.applyText(1, fmt.Sprintf(`transfer {request_id: "%d" payer: "$issuer" payee: "alice" amount: 1}`, f.timeMS))
+		if f.advanceCloses(); f.closer.GetClosedDate() != step.expectedDate {
+			t.Errorf("after %d ms, closed date = %d, expected %d",
+				step.elapsedMS, f.closer.GetClosedDate(), step.expectedDate)
+		}
+	}
+	retain := &pb.RetainCommand{Shard: 1, ShardCount: 1, FirstTimeoutMs: f.timeMS}
+	f.applyPayload(1, machine.RoleCoordinator, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{
+		{Kind: &pb.LedgerCommand_Retain{Retain: retain}},
+	}}))
+	if actual, expected := f.ledgers[0].GetRetainedFromMS(), int64(startTimeMS+8*swap.DayMS); actual != expected {
+		t.Errorf("GetRetainedFromMS() = %d, expected %d", actual, expected)
 	}
 }
 

@@ -10,7 +10,14 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const daysPerWeek = 7
+const (
+	daysPerWeek = 7
+	// maxOpenDayMS after the latest cut-off, a date is closed even without a schedule, because no history expires
+	// until then. It is one day more than the default history_retention, so that a weekly command comes first.
+	maxOpenDayMS = 8 * swap.DayMS
+	// endedDateAge days before the date in UTC, a date has ended in every time zone.
+	endedDateAge = 2
+)
 
 // timeOfDay is a parsed CloseSchedule.
 type timeOfDay struct {
@@ -51,12 +58,20 @@ func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.
 	return parsed, nil
 }
 
+// findDueDate returns the date to close without a command, or 0.
+func findDueDate(state *pb.DayState, nowMS int64) uint32 {
+	switch last := state.GetLastDay(); {
+	case state.GetSchedule() != nil:
+		return findScheduledDate(state, nowMS)
+	case last.GetPhase() == pb.DayClosed && nowMS >= last.CutOffAtMs+maxOpenDayMS:
+		return uint32(nowMS/swap.DayMS) - endedDateAge
+	}
+	return 0
+}
+
 // findScheduledDate returns the latest date whose cut-off has passed since the schedule was set, or 0.
 func findScheduledDate(state *pb.DayState, nowMS int64) uint32 {
-	schedule := state.GetSchedule()
-	if schedule == nil {
-		return 0
-	}
+	schedule := state.Schedule
 	parsed, err := parseSchedule(schedule)
 	if err != nil {
 		return 0
