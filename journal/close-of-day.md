@@ -20,8 +20,24 @@ The first design waited until no shard had a cycle of the day. That trusts every
 one does not, and a lost shard would block every close. The fence makes the rule local: a ledger refuses new legs of the day, and
 seals it when none is open. The wait for the shards remains only so that the fence refuses nothing, and ends after 60 s.
 
-The price is that a cycle of the old day can be funded by money of the new one, which makes a balance by date negative. Refusing such
-legs needs a second balance in the account's one cache line. Telling the shards before the ledgers makes it rare instead.
+## Negative closing balances
+
+Between the cut-off and the fence, money of the new day could fund a cycle of the old one.
+
+| Option | Verdict |
+|---|---|
+| Tell the shards before the ledgers | The first design. It made the fault rare, and added its reverse: a new day's receipt funded an old day's withdrawal. |
+| Fence at the cut-off | Exact, but every cycle that is still reserving is refused. |
+| A second balance in each account | It does not fit the account's one cache line. |
+| A map of the later days' changes, from the cut-off to the fence | Chosen, with the ledgers told first. It is empty at other times, and refuses only the legs that need later money. |
+
+A ledger that is added between another's cut-off and fence gets its own cut-off up to a second after its first legs of the new day.
+A withdrawal of such a receipt in that second is not prevented; the verification reports the negative balance.
+
+## History after one close
+
+The next close needs the journal since the last, so a single trial close stopped expiry for good. Letting that history expire would
+leave payments in no statement. The cluster closes a date by itself after 8 days instead, which loses nothing.
 
 ## Where the archive is
 

@@ -51,6 +51,8 @@ type DayReport struct {
 	AccountCount uint64 `json:"account_count"`
 	EntryCount   uint64 `json:"entry_count"`
 	CycleCount   uint64 `json:"cycle_count"`
+	// ComparedDayCount days were also compared with the ledgers' events.
+	ComparedDayCount int `json:"compared_day_count,omitempty"`
 }
 
 // Verdict is the result for one promise.

@@ -215,6 +215,14 @@ func newDayVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		first, err := source.ReadIndex(command.Context(), dates[0], 1)
+		if err != nil {
+			return fmt.Errorf("date=%s: %w", dates[0], err)
+		}
+		if first.PreviousDate != "" && first.PreviousDate >= fromDate {
+			return fmt.Errorf("the archive lacks the closed day %s; pass --from %s to verify the later days",
+				first.PreviousDate, dates[0])
+		}
 		report, err := days.VerifyDays(command.Context(), source, dates)
 		if err != nil {
 			return err
@@ -227,6 +235,9 @@ func newDayVerifyCommand() *cobra.Command {
 func writeDayReport(writer io.Writer, report audit.DayReport) {
 	fmt.Fprintf(writer, "Verified %d closed days: %d account statements, %d entries, %d whole cycles.\n",
 		report.DayCount, report.AccountCount, report.EntryCount, report.CycleCount)
+	if report.ComparedDayCount > 0 {
+		fmt.Fprintf(writer, "The payments of %d of them equal the events.\n", report.ComparedDayCount)
+	}
 }
 
 // verifyRecentDays checks the days that were closed during the period of report, and the day that they
@@ -235,7 +246,7 @@ func verifyRecentDays(s *session, report *audit.Report) (*audit.DayReport, error
 	if len(report.UnreadLedgers) > 0 {
 		return nil, nil
 	}
-	var dates []string
+	var closedDays []*pb.BusinessDay
 	for day, err := range s.api.IterateDays(s.ctx, "") {
 		if err != nil {
 			return nil, err
@@ -244,13 +255,13 @@ func verifyRecentDays(s *session, report *audit.Report) (*audit.DayReport, error
 			break
 		}
 		if day.Ledgers[0].CutOffAtMs < report.SinceMS {
-			dates = dates[:0]
+			closedDays = closedDays[:0]
 		}
-		dates = append(dates, day.Date)
+		closedDays = append(closedDays, day)
 	}
-	if len(dates) == 0 {
+	if len(closedDays) == 0 {
 		return nil, nil
 	}
-	dayReport, err := days.VerifyDays(s.ctx, s.api.ReadArchive, dates)
+	dayReport, err := days.AuditDays(s.ctx, s.api.ReadArchive, s.api.FollowLedger, closedDays, report.SinceMS)
 	return &dayReport, err
 }

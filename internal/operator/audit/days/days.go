@@ -18,6 +18,7 @@ import (
 type closedLedger struct {
 	index    *archive.Index
 	balances map[string]int64
+	payments paymentSum
 }
 
 // dayVerifier checks consecutive days. Its sums are of seeded hashes times amounts, modulo 2^64.
@@ -28,6 +29,10 @@ type dayVerifier struct {
 	// cycleSums is keyed by the hash of a cycle ID. A sum is 0 if each participant has received what it has paid.
 	cycleSums map[uint64]uint64
 	report    audit.DayReport
+}
+
+func newDayVerifier(source archive.Source) *dayVerifier {
+	return &dayVerifier{source: source, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
 }
 
 // ledgerDay accumulates one ledger's day.
@@ -50,12 +55,11 @@ type ledgerDay struct {
 //   - A ledger's closing balances sum to the supply, and both parties have each entry and unpaid debt.
 //   - Each cycle is whole: every participant receives, on some ledger and on that day, what it pays.
 func VerifyDays(ctx context.Context, source archive.Source, dates []string) (audit.DayReport, error) {
-	v := &dayVerifier{source: source, seed: maphash.MakeSeed(), previous: map[uint32]*closedLedger{}}
+	v := newDayVerifier(source)
 	for _, date := range dates {
 		if err := v.verifyDay(ctx, date); err != nil {
 			return v.report, fmt.Errorf("date=%s: %w", date, err)
 		}
-		v.report.DayCount++
 	}
 	return v.report, nil
 }
@@ -81,6 +85,7 @@ func (v *dayVerifier) verifyDay(ctx context.Context, date string) error {
 				v.findCycleID(ctx, date, key))
 		}
 	}
+	v.report.DayCount++
 	return nil
 }
 
@@ -100,7 +105,8 @@ func (v *dayVerifier) findCycleID(ctx context.Context, date string, key uint64) 
 }
 
 func (v *dayVerifier) verifyLedger(ctx context.Context, index *archive.Index) error {
-	day := &ledgerDay{closedLedger: closedLedger{index, map[string]int64{}}, previous: v.previous[index.Ledger]}
+	day := &ledgerDay{previous: v.previous[index.Ledger]}
+	day.index, day.balances = index, map[string]int64{}
 	if previous := day.previous; previous != nil && !bytes.Equal(index.PreviousSha256, previous.index.SHA256[:]) {
 		return fmt.Errorf("it follows date=%q with sha256=%x, expected date=%s with sha256=%x",
 			index.PreviousDate, index.PreviousSha256, previous.index.Date, previous.index.SHA256)
@@ -176,11 +182,12 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 		if day.balance += change; entry.Balance != day.balance || entry.Amount != max(change, -change) {
 			return fmt.Errorf("entry {%v} does not follow from balance=%d", entry, day.balance-change)
 		}
-		parties := [...]string{entry.Counterparty, part.Participant, entry.ObligationId, entry.CycleId, entry.RequestId}
+		paid := payment{entry.Counterparty, part.Participant, entry.ObligationId, entry.CycleId, entry.RequestId}
 		if change < 0 {
-			parties[0], parties[1] = parties[1], parties[0]
+			paid.payer, paid.payee = paid.payee, paid.payer
+			day.payments.addPayment(v.seed, paid, entry.Amount)
 		}
-		day.mirrorSum += maphash.Comparable(v.seed, parties) * uint64(change)
+		day.mirrorSum += maphash.Comparable(v.seed, paid) * uint64(change)
 		if entry.CycleId != "" {
 			cycleKey := maphash.String(v.seed, entry.CycleId)
 			v.cycleSums[cycleKey] += maphash.String(v.seed, part.Participant) * uint64(change)
