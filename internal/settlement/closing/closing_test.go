@@ -211,7 +211,7 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	f.applyPayload(1, machine.RoleCoordinator, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{
 		{Kind: &pb.LedgerCommand_Retain{Retain: retain}},
 	}}))
-	if actual, expected := f.ledgers[0].GetRetainedFromMS(), int64(startTimeMS+8*swap.DayMS); actual != expected {
+	if actual, expected := f.ledgers[0].GetRetainedFromMS(), startTimeMS+8*swap.DayMS; actual != expected {
 		t.Errorf("GetRetainedFromMS() = %d, expected %d", actual, expected)
 	}
 }
