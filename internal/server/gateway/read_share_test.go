@@ -44,7 +44,9 @@ func TestReadPassesAnotherCallersBacklog(t *testing.T) {
 	t.Run("funding advice", func(t *testing.T) {
 		request := &pb.GetFundingAdviceRequest{Participant: "small"}
 		expectReadBeforeBacklog(t, func(ctx context.Context) error { return getError(auditor.GetFundingAdvice(ctx, request)) },
-			func(ctx context.Context) error { return getError(member.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{})) })
+			func(ctx context.Context) error {
+				return getError(member.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{}))
+			})
 	})
 }
 
