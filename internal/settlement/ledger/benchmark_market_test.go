@@ -33,6 +33,7 @@ func measureMarket(b *testing.B, usesWorkers bool) {
 	heap.RequestHugePages()
 	store, err := storage.Open(storage.Options{Directory: b.TempDir()})
 	require.NoError(b, err)
+	store.History.AllowColumnarSegments(true)
 	state := ledger.New(ledger.Config{ID: 1, LedgerCount: 14, UsesWorkers: func(int) bool { return usesWorkers }})
 	applyEntry := func(entry *machine.Entry) {
 		store.History.BeginEntry(entry.Index, entry.TimeMS, 0)
