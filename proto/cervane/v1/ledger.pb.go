@@ -162,10 +162,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
 	//	*LedgerCommand_Day
-	//	*LedgerCommand_Reserve
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
-	//	*LedgerCommand_CancelSwap
 	//	*LedgerCommand_Relay
 	//	*LedgerCommand_Retain
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
@@ -327,15 +325,6 @@ func (x *LedgerCommand) GetDay() *DayCommand {
 	return nil
 }
 
-func (x *LedgerCommand) GetReserve() *ReserveCommand {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_Reserve); ok {
-			return x.Reserve
-		}
-	}
-	return nil
-}
-
 func (x *LedgerCommand) GetLock() *LockCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Lock); ok {
@@ -349,15 +338,6 @@ func (x *LedgerCommand) GetClaim() *ClaimCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Claim); ok {
 			return x.Claim
-		}
-	}
-	return nil
-}
-
-func (x *LedgerCommand) GetCancelSwap() *CancelSwapCommand {
-	if x != nil {
-		if x, ok := x.Kind.(*LedgerCommand_CancelSwap); ok {
-			return x.CancelSwap
 		}
 	}
 	return nil
@@ -439,21 +419,13 @@ type LedgerCommand_Day struct {
 	Day *DayCommand `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
 }
 
-type LedgerCommand_Reserve struct {
-	// From a coordinator. A gateway may send lock and claim for a participant.
-	Reserve *ReserveCommand `protobuf:"bytes,9,opt,name=reserve,proto3,oneof"`
-}
-
 type LedgerCommand_Lock struct {
+	// From a gateway, for a participant. A coordinator sends its swap commands as a flat batch.
 	Lock *LockCommand `protobuf:"bytes,10,opt,name=lock,proto3,oneof"`
 }
 
 type LedgerCommand_Claim struct {
 	Claim *ClaimCommand `protobuf:"bytes,11,opt,name=claim,proto3,oneof"`
-}
-
-type LedgerCommand_CancelSwap struct {
-	CancelSwap *CancelSwapCommand `protobuf:"bytes,12,opt,name=cancel_swap,json=cancelSwap,proto3,oneof"`
 }
 
 type LedgerCommand_Relay struct {
@@ -492,13 +464,9 @@ func (*LedgerCommand_InheritControls) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
 
-func (*LedgerCommand_Reserve) isLedgerCommand_Kind() {}
-
 func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Claim) isLedgerCommand_Kind() {}
-
-func (*LedgerCommand_CancelSwap) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
 
@@ -513,10 +481,9 @@ type LedgerResult struct {
 	Obligation *Obligation `protobuf:"bytes,3,opt,name=obligation,proto3" json:"obligation,omitempty"`
 	// Set by configure_account, and by pay_obligation and transfer: the payer's account, or the payee's for a deposit.
 	Account *Account `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
-	// Set by reserve and lock (that leg) and by claim and cancel_swap (the swap's legs on this ledger), also with
-	// an error. A refused reservation is a leg state, not an error.
+	// Set by lock (that leg) and by claim (the swap's legs on this ledger), also with an error.
 	Legs []*LegStatus `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
-	// Set by cancel_swap and abandon: the ledger durably holds the submission's refusal marker, with this reason.
+	// Set by abandon: the ledger durably holds the submission's refusal marker, with this reason.
 	Refusal RefusalReason `protobuf:"varint,6,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
 	// See WriteResult.obligation_state.
 	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
@@ -1519,84 +1486,6 @@ func (x *RetainCommand) GetLeadMs() int64 {
 	return 0
 }
 
-type ReserveCommand struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Terms    *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	LegIndex uint32                 `protobuf:"varint,2,opt,name=leg_index,json=legIndex,proto3" json:"leg_index,omitempty"`
-	Leg      *Leg                   `protobuf:"bytes,3,opt,name=leg,proto3" json:"leg,omitempty"`
-	// Queue until this time if other cycles hold the shortfall. With 0, refuse for contention at once.
-	WaitUntilMs int64 `protobuf:"varint,4,opt,name=wait_until_ms,json=waitUntilMs,proto3" json:"wait_until_ms,omitempty"`
-	// Also lock the leg when it is granted, if the payer has a mandate.
-	Lock          bool `protobuf:"varint,5,opt,name=lock,proto3" json:"lock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReserveCommand) Reset() {
-	*x = ReserveCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReserveCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReserveCommand) ProtoMessage() {}
-
-func (x *ReserveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReserveCommand.ProtoReflect.Descriptor instead.
-func (*ReserveCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ReserveCommand) GetTerms() *SwapTerms {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *ReserveCommand) GetLegIndex() uint32 {
-	if x != nil {
-		return x.LegIndex
-	}
-	return 0
-}
-
-func (x *ReserveCommand) GetLeg() *Leg {
-	if x != nil {
-		return x.Leg
-	}
-	return nil
-}
-
-func (x *ReserveCommand) GetWaitUntilMs() int64 {
-	if x != nil {
-		return x.WaitUntilMs
-	}
-	return 0
-}
-
-func (x *ReserveCommand) GetLock() bool {
-	if x != nil {
-		return x.Lock
-	}
-	return false
-}
-
 type LockCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Hashlock []byte                 `protobuf:"bytes,1,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
@@ -1611,7 +1500,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1512,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1525,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1683,7 +1572,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1584,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1597,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1739,67 +1628,6 @@ func (x *ClaimCommand) GetFollowUp() bool {
 	return false
 }
 
-type CancelSwapCommand struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Terms  *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	Reason RefusalReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
-	// True if another attempt follows. Otherwise, before the first timeout, the ledger records a refusal marker.
-	Superseded    bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelSwapCommand) Reset() {
-	*x = CancelSwapCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelSwapCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelSwapCommand) ProtoMessage() {}
-
-func (x *CancelSwapCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelSwapCommand.ProtoReflect.Descriptor instead.
-func (*CancelSwapCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *CancelSwapCommand) GetTerms() *SwapTerms {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *CancelSwapCommand) GetReason() RefusalReason {
-	if x != nil {
-		return x.Reason
-	}
-	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
-}
-
-func (x *CancelSwapCommand) GetSuperseded() bool {
-	if x != nil {
-		return x.Superseded
-	}
-	return false
-}
-
 // RelayCommand carries every reveal on source_ledger, for the receiving ledger, with from_ms <= time_ms < to_ms.
 type RelayCommand struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1816,7 +1644,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1656,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1669,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1907,7 +1735,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1747,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +1760,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2225,7 +2053,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2065,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2078,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 // PostsQuery asks for the result that a new attempt of each post would have.
@@ -2263,7 +2091,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2103,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2116,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2308,7 +2136,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2148,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2161,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2353,7 +2181,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2193,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2206,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2400,7 +2228,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2240,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2253,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2474,7 +2302,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2314,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2327,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2589,7 +2417,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2429,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2442,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2640,7 +2468,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2480,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2493,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2686,7 +2514,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2526,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2539,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2741,7 +2569,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2581,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2594,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2809,7 +2637,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2649,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2662,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2872,7 +2700,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2712,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2725,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2938,7 +2766,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +2778,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +2791,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3011,7 +2839,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +2851,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +2864,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3060,7 +2888,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +2900,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +2913,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3130,7 +2958,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +2970,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +2983,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3220,7 +3048,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3060,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3073,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3431,7 +3259,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3271,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3284,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3626,7 +3454,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3466,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3479,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3690,7 +3518,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3530,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3543,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3769,7 +3597,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3609,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3622,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3853,7 +3681,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\x94\t\n" +
+	"writeCount\"\xa6\b\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3868,16 +3696,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12*\n" +
-	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x126\n" +
-	"\areserve\x18\t \x01(\v2\x1a.cervane.v1.ReserveCommandH\x00R\areserve\x12-\n" +
+	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
-	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x12@\n" +
-	"\vcancel_swap\x18\f \x01(\v2\x1d.cervane.v1.CancelSwapCommandH\x00R\n" +
-	"cancelSwap\x120\n" +
+	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retainB\x06\n" +
-	"\x04kind\"\x8d\x03\n" +
+	"\x04kindJ\x04\b\t\x10\n" +
+	"J\x04\b\f\x10\r\"\x8d\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -3973,13 +3799,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12(\n" +
 	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\x12\x17\n" +
-	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\"\xb5\x01\n" +
-	"\x0eReserveCommand\x12+\n" +
-	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12\x1b\n" +
-	"\tleg_index\x18\x02 \x01(\rR\blegIndex\x12!\n" +
-	"\x03leg\x18\x03 \x01(\v2\x0f.cervane.v1.LegR\x03leg\x12\"\n" +
-	"\rwait_until_ms\x18\x04 \x01(\x03R\vwaitUntilMs\x12\x12\n" +
-	"\x04lock\x18\x05 \x01(\bR\x04lock\"\x81\x01\n" +
+	"\alead_ms\x18\x04 \x01(\x03R\x06leadMs\"\x81\x01\n" +
 	"\vLockCommand\x12\x1a\n" +
 	"\bhashlock\x18\x01 \x01(\fR\bhashlock\x12\x1b\n" +
 	"\tleg_index\x18\x02 \x01(\rR\blegIndex\x12\x14\n" +
@@ -3990,13 +3810,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\fnot_after_ms\x18\x02 \x01(\x03R\n" +
 	"notAfterMs\x12#\n" +
 	"\rsubmission_id\x18\x03 \x01(\tR\fsubmissionId\x12\x1b\n" +
-	"\tfollow_up\x18\x04 \x01(\bR\bfollowUp\"\x93\x01\n" +
-	"\x11CancelSwapCommand\x12+\n" +
-	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x121\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x1e\n" +
-	"\n" +
-	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"\xa4\x01\n" +
+	"\tfollow_up\x18\x04 \x01(\bR\bfollowUp\"\xa4\x01\n" +
 	"\fRelayCommand\x12#\n" +
 	"\rsource_ledger\x18\x01 \x01(\rR\fsourceLedger\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
@@ -4182,7 +3996,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4200,52 +4014,50 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*RevokedToken)(nil),            // 13: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 14: cervane.v1.AbandonCommand
 	(*RetainCommand)(nil),           // 15: cervane.v1.RetainCommand
-	(*ReserveCommand)(nil),          // 16: cervane.v1.ReserveCommand
-	(*LockCommand)(nil),             // 17: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 18: cervane.v1.ClaimCommand
-	(*CancelSwapCommand)(nil),       // 19: cervane.v1.CancelSwapCommand
-	(*RelayCommand)(nil),            // 20: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 22: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 23: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 24: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 25: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 26: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 27: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 28: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 29: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 30: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 31: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 32: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 33: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 34: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 35: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 36: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 37: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 38: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 39: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 40: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 41: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 42: cervane.v1.LegRecord
-	nil,                             // 43: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 44: cervane.v1.DayCommand
-	(*Error)(nil),                   // 45: cervane.v1.Error
-	(*Obligation)(nil),              // 46: cervane.v1.Obligation
-	(*Account)(nil),                 // 47: cervane.v1.Account
-	(*LegStatus)(nil),               // 48: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 49: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 50: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 51: cervane.v1.DayResult
-	(*SwapTerms)(nil),               // 52: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 53: cervane.v1.Leg
-	(*OperatorActionsQuery)(nil),    // 54: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 55: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 56: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 57: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 58: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 59: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 60: cervane.v1.Position
-	(*OperatorAction)(nil),          // 61: cervane.v1.OperatorAction
+	(*LockCommand)(nil),             // 16: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 17: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 18: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 19: cervane.v1.LedgerQuery
+	(*LedgerStatusQuery)(nil),       // 20: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 21: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 22: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 26: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 27: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 28: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 29: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 30: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 31: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 32: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 33: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 34: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 35: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 36: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 37: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 38: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 39: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 40: cervane.v1.LegRecord
+	nil,                             // 41: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 42: cervane.v1.DayCommand
+	(*Error)(nil),                   // 43: cervane.v1.Error
+	(*Obligation)(nil),              // 44: cervane.v1.Obligation
+	(*Account)(nil),                 // 45: cervane.v1.Account
+	(*LegStatus)(nil),               // 46: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 47: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 48: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 49: cervane.v1.DayResult
+	(*OperatorActionsQuery)(nil),    // 50: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 51: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 52: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 53: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 54: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 55: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 56: cervane.v1.Position
+	(*OperatorAction)(nil),          // 57: cervane.v1.OperatorAction
+	(*SwapTerms)(nil),               // 58: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 59: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4261,76 +4073,70 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	44, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	16, // 14: cervane.v1.LedgerCommand.reserve:type_name -> cervane.v1.ReserveCommand
-	17, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	18, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	19, // 17: cervane.v1.LedgerCommand.cancel_swap:type_name -> cervane.v1.CancelSwapCommand
-	20, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	15, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	45, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	46, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	47, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	48, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	49, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	50, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	51, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	45, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	47, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	49, // 29: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	52, // 30: cervane.v1.ReserveCommand.terms:type_name -> cervane.v1.SwapTerms
-	53, // 31: cervane.v1.ReserveCommand.leg:type_name -> cervane.v1.Leg
-	52, // 32: cervane.v1.CancelSwapCommand.terms:type_name -> cervane.v1.SwapTerms
-	49, // 33: cervane.v1.CancelSwapCommand.reason:type_name -> cervane.v1.RefusalReason
-	22, // 34: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	26, // 35: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	27, // 36: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	30, // 37: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	31, // 38: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	32, // 39: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	25, // 40: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	33, // 41: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	34, // 42: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	35, // 43: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	36, // 44: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	37, // 45: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	23, // 46: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	24, // 47: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	54, // 48: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	29, // 49: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	55, // 50: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	4,  // 51: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	9,  // 52: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	50, // 53: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	56, // 54: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	28, // 55: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	45, // 56: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	39, // 57: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	47, // 58: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	46, // 59: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	40, // 60: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 61: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	57, // 62: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	58, // 63: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	59, // 64: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	60, // 65: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	60, // 66: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 67: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	61, // 68: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	51, // 69: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	43, // 70: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 71: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	41, // 72: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	49, // 73: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	52, // 74: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	42, // 75: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	53, // 76: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	48, // 77: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	42, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	16, // 14: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	17, // 15: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	18, // 16: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	15, // 17: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	43, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	44, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	45, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	46, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	47, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	48, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	49, // 24: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	43, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	45, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	47, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	20, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	24, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	25, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	28, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	29, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	30, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	23, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	31, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	32, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	33, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	34, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	35, // 39: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	21, // 40: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	22, // 41: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	50, // 42: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	27, // 43: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	51, // 44: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	4,  // 45: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	9,  // 46: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	48, // 47: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	52, // 48: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	26, // 49: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	43, // 50: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	37, // 51: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	45, // 52: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	44, // 53: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	38, // 54: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	18, // 55: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	53, // 56: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	54, // 57: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	55, // 58: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	56, // 59: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	56, // 60: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 61: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	57, // 62: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	49, // 63: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	41, // 64: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 65: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	39, // 66: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	47, // 67: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	58, // 68: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	40, // 69: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	59, // 70: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	46, // 71: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4356,16 +4162,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
 		(*LedgerCommand_Day)(nil),
-		(*LedgerCommand_Reserve)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
-		(*LedgerCommand_CancelSwap)(nil),
 		(*LedgerCommand_Relay)(nil),
 		(*LedgerCommand_Retain)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4390,7 +4194,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
