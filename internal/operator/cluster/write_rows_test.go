@@ -203,7 +203,7 @@ var exemptKinds = map[string][]string{
 	"carries the kinds of Write": {"PostObligations", "WriteBatch", "WriteStream"},
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
-		"LedgerCommand.reserve", "LedgerCommand.lock", "LedgerCommand.claim", "LedgerCommand.cancel_swap",
+		"LedgerCommand.lock", "LedgerCommand.claim",
 		"LedgerCommand.relay", "LedgerCommand.retain",
 	},
 	"a restored cluster refuses every earlier token": {
