@@ -117,7 +117,9 @@ func (d *Driver) pollLegs(c *cycle, legs legSet) {
 	unavailable := d.selectUnavailableLegs(c)
 	if c.taskCount > 0 && (unavailable == 0 || c.selectUnansweredLegs(taskReveal)&^unavailable != 0) {
 		c.pollDeadline = deadline{}
-	} else if c.pollDeadline.hasPassed(d.nowMS, pollIntervalMS) {
+	} else if c.pollDeadline.hasPassed(d.nowMS, pollIntervalMS) && legs&^unavailable != 0 {
+		// The answer may arrive before the next call, and must not start another poll.
+		c.pollDeadline = deadline{}
 		c.requested[taskQuery] &= unavailable
 		c.answered[taskQuery] &= unavailable
 		d.requestOnLedgers(c, taskQuery, legs&^unavailable)
