@@ -34,3 +34,29 @@ driver cores, which agrees with the prototype.
 
 Where a design choice was open, PostgreSQL got the cheaper one; `bench/postgres/README.md` lists them. Not tried: stored
 procedures, and a separate server for each ledger.
+
+## Where Cervane's time goes
+
+A profile of `bench settlement` on 8 shared cores, at 60,000 cycles/s and 961e9e3, gave 120 us a cycle: ledgers 76, shard 21, load
+generator 16 and gateway 5. Twice PostgreSQL needs about 55, which the ledgers alone exceed. Their `Apply` is 44 us, or 3.6 us for a leg on
+each replica, and has no peak.
+
+| Change alone, one run each | us a cycle |
+|---|---|
+| The generator sends prepared encodings, decodes into one message, and keeps deferred replies in a file | 16 to 5 |
+| A memtable skips the search for a kind of key that it lacks, such as a refusal marker | Loading a submission, 4 to 1 |
+| `fast_history=true` instead of columnar history | 20 to 4 for encoding, and more disk |
+
+On an idle machine, 14 s runs of 2d89a34 in pairs on separate cores:
+
+| In flight | `batch_window` | Other settings | Cycles/s | p99 |
+|---|---|---|---|---|
+| 80,000 | 100 ms | | 64,242 | 1,727 ms |
+| 80,000 | 100 ms | `snapshot_bytes` of 256 MiB, as in the rows below | 65,809 | 1,649 ms |
+| 40,000 | 50 ms | | 60,639 | 884 ms |
+| 80,000 | 50 ms | | 70,038 | 1,575 ms |
+| 160,000 | 200 ms | | 71,188 | 2,909 ms |
+| 80,000 | 100 ms | `GOMAXPROCS=1` | 56,366 | 1,793 ms |
+
+Wrong guess: zeroing new pages took 14 us a cycle in a short run, and looked like a heap that is released and faulted in again.
+It fell to 3 us after the first 15 s.
