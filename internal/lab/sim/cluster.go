@@ -1,29 +1,26 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cervane/cervane/internal/operator/audit"
-	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/server/config"
-	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
-	// StepMS is the resolution of virtual time, and the batch window of every group.
+	// StepMS is the interval of the instants at which a Cluster delivers requests.
 	StepMS = 10
-	// idleIntervalMS is the interval between a group's entries without requests.
-	idleIntervalMS = 100
+	// idleInterval is the longest interval between a group's entries.
+	idleInterval = 200 * time.Millisecond
 	// warmUp lets the shard log its policy and measure the ledgers.
 	warmUp = 3 * time.Second
 )
 
-// Cluster is a simulation that a test drives step by step, for cases that need exact
-// timing. It has the roles, rules and audit of Run, but one shard and no Raft. A test
-// can delay, hold or lose any message. It is not safe for concurrent use.
+// Cluster is a simulation that a test drives in place of random faults, for cases that need exact
+// timing. It has one shard, one member in each group, and no latency but the commit delay. A test
+// can delay, hold or lose any request. It is not safe for concurrent use.
 type Cluster struct {
 	Settings config.Settings
 	Shard    *Shard
@@ -41,42 +38,34 @@ type Cluster struct {
 	requestCount uint64
 }
 
-// Message is one request on its way to a group's log.
-type Message struct {
-	// Ledger is the destination, or 0 for the shard.
-	Ledger uint32
-	machine.Request
-	// IsNewWork is true if an overloaded ledger may refuse the message.
-	IsNewWork bool
-	// CommitAtMS is the earliest time, on the Cluster's clock, at which it is applied.
-	CommitAtMS int64
-	// IsHeld keeps the message uncommitted until the test clears it.
-	IsHeld bool
-	// IsLost loses the request, and IsResponseLost its response, without notice to the sender.
-	IsLost, IsResponseLost bool
-	// IsRefused loses the request and reports the failure to the sender.
-	IsRefused bool
-
-	respond func(response []byte)
-}
-
 // NewCluster starts four ledgers and a shard with the standard settings, changed by overrides.
 func NewCluster(t testing.TB, overrides ...string) *Cluster {
 	t.Helper()
 	w := newWorld(0)
-	w.isStepped, w.onViolation = true, func(violation *Violation) { t.Fatal(violation) }
-	w.applySettings(append([]string{"ledger_count=4"}, overrides...)...)
+	w.isTestDriven, w.onViolation = true, func(violation *Violation) { t.Fatal(violation) }
+	w.applySettings(append([]string{"ledger_count=4", "replica_count=1"}, overrides...)...)
+	w.snapshotBytes, w.memtableBytes, w.maxWakeLatency = 32<<20, 1<<20, 0
 	w.addGroups()
 	c := &Cluster{Settings: w.settings, Auditor: w.auditor, t: t, world: w}
 	for id := range uint32(w.settings.LedgerCount) {
-		c.ledgers = append(c.ledgers, newSteppedLedger(c, id+1))
+		c.ledgers = append(c.ledgers, &Ledger{groupControl: newGroupControl(c, w.ledgers[id], id+1), ID: id + 1})
 	}
 	w.onLegEvent = func(ledger uint32, event *pb.LegEvent) {
 		if handle := c.GetLedger(ledger).OnLegEvent; handle != nil {
 			handle(event)
 		}
 	}
-	c.Shard = newSteppedShard(c)
+	c.Shard = &Shard{groupControl: newGroupControl(c, w.shards[0], 0)}
+	w.onLoggedOutcome = func(cycle *pb.Cycle) {
+		if c.Shard.OnOutcome != nil {
+			c.Shard.OnOutcome(cycle)
+		}
+	}
+	for _, ledger := range c.ledgers {
+		ledger.startMember()
+		ledger.scheduleClockEntries()
+	}
+	c.Shard.startMember()
 	c.RunFor(warmUp)
 	return c
 }
@@ -90,20 +79,24 @@ func (c *Cluster) GetLedger(id uint32) *Ledger { return c.ledgers[id-1] }
 // GetLedgers returns every ledger.
 func (c *Cluster) GetLedgers() []*Ledger { return c.ledgers }
 
-// Step advances time by StepMS.
-func (c *Cluster) Step() {
-	c.world.runFor(StepMS * time.Millisecond)
+// applyFaults passes the fields that a test has set to the world.
+func (c *Cluster) applyFaults() {
+	w := c.world
+	w.areNoticesLost = c.DropNotices
 	for _, ledger := range c.ledgers {
-		ledger.runStep()
+		w.watcherLags[ledger.ID], w.isWatcherPaused[ledger.ID] = ledger.WatcherLag, ledger.IsWatcherPaused
+		ledger.applyFaults()
 	}
-	c.Shard.runStep()
+	c.Shard.applyFaults()
 }
 
-// RunFor advances time by duration.
+// Step advances time by StepMS.
+func (c *Cluster) Step() { c.RunFor(StepMS * time.Millisecond) }
+
+// RunFor advances time by duration, rounded down to whole steps.
 func (c *Cluster) RunFor(duration time.Duration) {
-	for range duration.Milliseconds() / StepMS {
-		c.Step()
-	}
+	c.applyFaults()
+	c.world.runFor(max(duration, 0).Truncate(StepMS * time.Millisecond))
 }
 
 // RunUntil advances time until condition holds, and fails the test after timeout.
@@ -118,7 +111,7 @@ func (c *Cluster) RunUntil(description string, timeout time.Duration, condition 
 
 // FinishAudit gives the ledgers' final state to the auditor and returns its report.
 func (c *Cluster) FinishAudit() *audit.Report {
-	c.RunFor(idleIntervalMS * time.Millisecond)
+	c.RunFor(idleInterval)
 	return c.world.buildReport()
 }
 
@@ -140,18 +133,4 @@ func (c *Cluster) CountOpenLegs() (count uint64) {
 		count += status.QueuedLegCount + status.ReservedLegCount + status.LockedLegCount
 	}
 	return count
-}
-
-// GetCommands decodes a message to a ledger. It returns nil for one to the shard.
-func (m *Message) GetCommands() []wire.Command {
-	if m.Ledger == 0 {
-		return nil
-	}
-	commands, _ := decodeCommands(m.Payload)
-	return commands
-}
-
-// HasCommand reports whether the message has a command of kind.
-func (m *Message) HasCommand(kind wire.CommandKind) bool {
-	return slices.ContainsFunc(m.GetCommands(), func(command wire.Command) bool { return command.Kind == kind })
 }

@@ -151,22 +151,3 @@ func (c *Cluster) RunUntilLegs(submissionID string, count int, state pb.LegState
 	c.RunUntil(strconv.Itoa(count)+" legs of "+submissionID+" in "+state.String(), timeout,
 		func() bool { return c.CountLegs(submissionID, state) >= count })
 }
-
-// HoldMessages holds each later message that matches, until the result is
-// called. That ends the interception and returns the number that were held.
-func (c *Cluster) HoldMessages(matches func(message *Message) bool) (release func() int) {
-	var held []*Message
-	c.Intercept = func(message *Message) {
-		if matches(message) {
-			message.IsHeld = true
-			held = append(held, message)
-		}
-	}
-	return func() int {
-		c.Intercept = nil
-		for _, message := range held {
-			message.IsHeld = false
-		}
-		return len(held)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	"github.com/cervane/cervane/internal/settlement/watcher"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -11,7 +12,7 @@ import (
 
 // Ledger is one ledger of a Cluster, with its watcher.
 type Ledger struct {
-	steppedGroup
+	groupControl
 	ID uint32
 	// WatcherLag delays what the watcher reads from the other ledgers.
 	WatcherLag time.Duration
@@ -19,37 +20,33 @@ type Ledger struct {
 	IsWatcherPaused bool
 	// OnLegEvent, if set, receives each committed leg event.
 	OnLegEvent func(event *pb.LegEvent)
-
-	process *process
-	role    *ledgerRole
 }
 
-func newSteppedLedger(cluster *Cluster, id uint32) *Ledger {
-	g := cluster.world.ledgers[id-1]
-	l := &Ledger{ID: id, process: cluster.world.newProcess(g.name)}
-	l.attachGroup(cluster, g, id)
-	l.Restart()
-	return l
-}
-
-// Restart replaces the ledger with one restored from a snapshot, and its
-// watcher with a new one. Requests that are on their way still arrive.
+// Restart replaces the ledger with one restored from a snapshot, and its watcher with a
+// new one, which polls in the next step. Requests that are on their way still arrive.
 func (l *Ledger) Restart() {
-	l.role = newLedgerRole(host{l.process, l.submitToSelf}, l.ID)
-	l.cluster.world.replaceStateMachine(l.group.reference, l.role.state)
+	l.stopMember()
+	l.startMember()
+	l.member.runAfter(StepMS*time.Millisecond, l.member.role.(*ledgerRole).pollSources)
+}
+
+// scheduleClockEntries commits an empty request in the step before each poll of the watchers. A watcher's
+// lag is then WatcherLag to within one step, instead of to within idleInterval.
+func (l *Ledger) scheduleClockEntries() {
+	clock := l.cluster.world.newProcess(l.member.group.name + "/clock")
+	commitEntry := func() bool {
+		if !l.IsDown {
+			l.member.submitCommand(machine.Request{Caller: machine.RoleGateway}, true, func([]byte) {})
+		}
+		return true
+	}
+	phase := watcher.PollInterval - StepMS*time.Millisecond
+	clock.runAfter(phase, func() { clock.runEvery(watcher.PollInterval, commitEntry) })
 }
 
 // GetStatus returns the ledger's totals.
-func (l *Ledger) GetStatus() *pb.LedgerStatus { return l.role.state.GetStatus() }
-
-func (l *Ledger) runStep() {
-	if l.IsDown {
-		return
-	}
-	l.commitDueMessages()
-	if !l.IsWatcherPaused && l.cluster.GetNowMS()%watcher.PollInterval.Milliseconds() == 0 {
-		l.role.pollSources(l.WatcherLag)
-	}
+func (l *Ledger) GetStatus() *pb.LedgerStatus {
+	return l.getStateMachine().(*ledger.Ledger).GetStatus()
 }
 
 // Execute commits commands now, without the commit delay, and returns their results.
@@ -64,14 +61,14 @@ func (l *Ledger) ExecuteAt(timeMS int64, caller machine.Role, commands ...*pb.Le
 		l.cluster.t.Fatalf("ledger=%d has time_ms=%d, which is past the requested %d", l.ID, l.GetTimeMS(), timeMS)
 	}
 	request := machine.Request{Caller: caller, Payload: pb.Encode(&pb.LedgerRequest{Commands: commands})}
-	return decodeMessage[pb.LedgerResponse](l.cluster.world, l.applyEntry(timeMS, request)[0]).Results
+	return decodeMessage[pb.LedgerResponse](l.cluster.world, l.commitRequest(timeMS, request)).Results
 }
 
 // ExecuteSwapCommand applies command as a shard sends it, and returns its result with the reported legs.
 func (l *Ledger) ExecuteSwapCommand(command *wire.Command) (wire.Result, []wire.LegStatus) {
 	var reader wire.ResultReader
 	request := machine.Request{Caller: machine.RoleCoordinator, Payload: wire.AppendCommand(nil, command)}
-	reader.Reset(l.applyEntry(l.readClockMS(), request)[0])
+	reader.Reset(l.commitRequest(l.readClockMS(), request))
 	result, legs, _ := reader.ReadResult()
 	l.cluster.world.requireNoError(reader.GetError())
 	return result, legs
@@ -80,7 +77,7 @@ func (l *Ledger) ExecuteSwapCommand(command *wire.Command) (wire.Result, []wire.
 // Query answers a query, also while the ledger is down.
 func (l *Ledger) Query(query *pb.LedgerQuery) *pb.LedgerQueryResult {
 	l.cluster.t.Helper()
-	result := l.group.reference.queryLedger(query)
+	result := decodeMessage[pb.LedgerQueryResult](l.cluster.world, l.runQuery(pb.Encode(query)))
 	if result.Error != nil {
 		l.cluster.t.Fatalf("query of ledger=%d: %v", l.ID, result.Error)
 	}

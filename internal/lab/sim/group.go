@@ -27,8 +27,10 @@ type group struct {
 	config  core.Config
 	members []*member
 	newRole func(*member) role
-	// stepped takes the place of the members in a Cluster.
-	stepped *steppedGroup
+	// route, if set, takes each command in place of the network.
+	route func(sender *process, request machine.Request, isHighPriority bool, done func(response []byte))
+	// clockOffset is added to the wall clock of every member.
+	clockOffset time.Duration
 
 	reference     *reference
 	subscriptions []*subscription
@@ -43,9 +45,6 @@ func (w *world) newGroup(name string, config core.Config, newRole func(*member) 
 	config.MemberCount, config.ElectionTimeout = w.settings.ReplicaCount, electionTimeout
 	config.BatchWindow, config.Retention = w.settings.BatchWindow, w.settings.HistoryRetention
 	g := &group{world: w, name: name, config: config, newRole: newRole}
-	if w.isStepped {
-		config.MemberCount = 0
-	}
 	for id := range uint64(config.MemberCount) {
 		g.members = append(g.members, &member{
 			process: w.newProcess(fmt.Sprintf("%s/%d", name, id+1)),
@@ -127,17 +126,24 @@ func (g *group) callWithRetries(client *process, drawServer func() *member, serv
 }
 
 func (g *group) submitCommand(client caller, payload []byte, isHighPriority bool, done func(response []byte)) {
-	if g.stepped != nil {
-		g.stepped.submitCommand(machine.Request{Caller: client.role, Payload: payload}, isHighPriority, done)
+	request := machine.Request{Caller: client.role, Payload: payload}
+	if g.route != nil {
+		g.route(client.process, request, isHighPriority, done)
 		return
 	}
 	g.callWithRetries(client.process, g.drawLeader, func(server *member, reply func([]byte)) {
-		server.submitCommand(machine.Request{Caller: client.role, Payload: payload}, isHighPriority, reply)
+		server.submitCommand(request, isHighPriority, reply)
 	}, done)
 }
 
 // submitCommand gives done the response, or nil after a failure.
 func (m *member) submitCommand(request machine.Request, isHighPriority bool, done func(response []byte)) {
+	m.admitCommand(request, isHighPriority, done)
+	m.wakeCore()
+}
+
+// admitCommand is submitCommand without the Core's step, so that further commands can share the entry.
+func (m *member) admitCommand(request machine.Request, isHighPriority bool, done func(response []byte)) {
 	arrivedAt := m.world.now
 	command := core.Command{Request: request, HighPriority: isHighPriority, Done: func(response []byte, err error) {
 		if err != nil {
@@ -148,11 +154,9 @@ func (m *member) submitCommand(request machine.Request, isHighPriority bool, don
 		// An empty response is a success.
 		done(append([]byte{}, response...))
 	}}
-	m.driveCore(func(now core.Instant) {
-		if m.core.Submit(now, command) != nil {
-			m.runAfter(0, func() { done(nil) })
-		}
-	})
+	if m.core.Submit(m.readClocks(), command) != nil {
+		m.runAfter(0, func() { done(nil) })
+	}
 }
 
 // submitToSelf is replica.Node.Submit. A few commands are delayed, and go to the
@@ -160,6 +164,10 @@ func (m *member) submitCommand(request machine.Request, isHighPriority bool, don
 // leadership, and then submits a relay or a decision that is out of date.
 func (m *member) submitToSelf(payload []byte, done func(response []byte)) {
 	w, request := m.world, machine.Request{Caller: machine.RoleSelf, Payload: payload}
+	if m.group.route != nil {
+		m.group.route(m.process, request, true, done)
+		return
+	}
 	if w.now >= faultDuration || !w.drawPercent(w.stalePercent) {
 		m.submitCommand(request, true, done)
 		return
@@ -174,12 +182,6 @@ func (m *member) submitToSelf(payload []byte, done func(response []byte)) {
 }
 
 func (g *group) queryLinearizable(client caller, payload []byte, done func(response []byte)) {
-	if g.stepped != nil {
-		if answer := g.stepped.answerQuery(payload); answer != nil {
-			done(answer)
-		}
-		return
-	}
 	// Any member that has applied an entry may have shown it to a client, on a stream.
 	visibleIndex := g.reference.index
 	g.callWithRetries(client.process, g.drawLeader, func(server *member, reply func([]byte)) {
@@ -200,10 +202,6 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 }
 
 func (g *group) queryStale(client caller, payload []byte, done func(response []byte)) {
-	if g.stepped != nil {
-		done(g.stepped.answerQuery(payload))
-		return
-	}
 	drawServer := func() *member { return drawElement(g.world, g.members) }
 	g.callWithRetries(client.process, drawServer, func(server *member, reply func([]byte)) {
 		if !server.core.IsFenced() {

@@ -35,6 +35,8 @@ type member struct {
 	// oldDisk is a copy from an earlier crash, for a rollback.
 	oldDisk        *vfs.MemFS
 	wallClockError time.Duration
+	// monotonicOffset is the lead of the monotonic clock over simulated time.
+	monotonicOffset time.Duration
 	// extraWriteLatency is that of a slow disk.
 	extraWriteLatency time.Duration
 	// killCount is the number of faults that keep the member down.
@@ -63,12 +65,15 @@ type incarnationState struct {
 func (m *member) getStorageOptions() storage.Options {
 	return storage.Options{
 		FS: m.disk, Directory: dataDirectory, Group: m.group.name, Member: m.id,
-		Schedule: m.scheduleStorageWork, SegmentBytes: 16 << 10, MemtableBytes: 8 << 10, BufferBytes: 8 << 10,
+		Schedule: m.scheduleStorageWork, SegmentBytes: 16 << 10,
+		MemtableBytes: m.world.memtableBytes, BufferBytes: m.world.memtableBytes,
 	}
 }
 
 func (m *member) readClocks() core.Instant {
-	return core.Instant{Monotonic: m.world.now, Wall: m.world.getWallTime() + m.wallClockError}
+	return core.Instant{
+		Monotonic: m.world.now + m.monotonicOffset, Wall: m.world.getWallTime() + m.group.clockOffset + m.wallClockError,
+	}
 }
 
 func (m *member) startIncarnation() {
@@ -93,7 +98,7 @@ func (m *member) startIncarnation() {
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
 	config.MaxVersion = machine.NewestVersion
 	if m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks()); !m.checkStorage(err) {
-		m.driveCore(func(core.Instant) {})
+		m.wakeCore()
 	}
 }
 
@@ -149,6 +154,8 @@ func (m *member) endDowntime() {
 	}
 }
 
+func (m *member) wakeCore() { m.driveCore(func(core.Instant) {}) }
+
 // driveCore gives the Core an input and carries out its output.
 func (m *member) driveCore(input func(now core.Instant)) {
 	w, now := m.world, m.readClocks()
@@ -175,11 +182,11 @@ func (m *member) driveCore(input func(now core.Instant)) {
 		m.isApplying = true
 		m.runAfter(w.drawDuration(0, w.maxApplyLatency), m.runTasks)
 	}
-	if deadline := m.core.GetDeadline(); deadline < m.timerDeadline || m.timerDeadline <= w.now {
+	if deadline := m.core.GetDeadline(); deadline < m.timerDeadline || m.timerDeadline <= now.Monotonic {
 		m.timerDeadline = deadline
-		m.runAfter(deadline-w.now, func() {
+		m.runAfter(deadline-now.Monotonic, func() {
 			if m.timerDeadline == deadline {
-				m.driveCore(func(core.Instant) {})
+				m.wakeCore()
 			}
 		})
 	}
@@ -190,7 +197,7 @@ func (m *member) driveCore(input func(now core.Instant)) {
 func (m *member) startWrites() {
 	writes, remaining := core.SplitWrites(m.writes)
 	m.writes, m.isWriting = remaining, true
-	latency := m.world.drawDuration(100*time.Microsecond, m.world.maxWriteLatency) + m.extraWriteLatency
+	latency := m.world.drawLatency(100*time.Microsecond, m.world.maxWriteLatency) + m.extraWriteLatency
 	durableAfter := m.world.drawDuration(0, latency)
 	m.runAfter(durableAfter, func() {
 		if staged := writes[0].Snapshot; staged != nil {

@@ -31,7 +31,7 @@ func (w *world) sendMessage(source, destination *process, receive func()) {
 	}
 	for range copyCount {
 		isLost := w.drawPercent(w.network.lossPercent)
-		delay := w.drawDuration(50*time.Microsecond, w.network.maxLatency)
+		delay := w.drawLatency(50*time.Microsecond, w.network.maxLatency)
 		for _, fault := range w.network.faults {
 			if slices.Contains(fault.sources, source) && slices.Contains(fault.destinations, destination) {
 				isLost = isLost || w.drawPercent(fault.lossPercent)

@@ -67,30 +67,34 @@ func (r *reference) digestState(stateMachine machine.StateMachine) uint64 {
 	return digest.Sum64()
 }
 
+// isStateCheckDue is false in a Cluster, whose states can be too large to serialize so often.
+func (r *reference) isStateCheckDue(index uint64) bool {
+	return index%stateCheckInterval == 0 && !r.group.world.isTestDriven
+}
+
 func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 	w := r.group.world
 	if entry.Index > r.index {
 		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
 		r.applyEntry(*entry)
-	}
-	if digestEntry(entry) != r.entryDigests[entry.Index] {
+	} else if digestEntry(entry) != r.entryDigests[entry.Index] {
 		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost", m.name, entry.Index)
 	}
-	if entry.Index%stateCheckInterval == 0 && r.digestState(m.role.getStateMachine()) != r.stateDigests[entry.Index] {
+	if r.isStateCheckDue(entry.Index) && r.digestState(m.role.getStateMachine()) != r.stateDigests[entry.Index] {
 		w.failRun("determinism", "%s has another state than the reference at index=%d", m.name, entry.Index)
 	}
 }
 
 func (r *reference) applyEntry(entry machine.Entry) {
 	w := r.group.world
-	latest := w.getWallTime() + r.group.config.ClockSkew + clockTolerance
+	latest := w.getWallTime() + r.group.config.ClockSkew + r.group.clockOffset + clockTolerance
 	if entry.TimeMS < r.timeMS || entry.TimeMS > latest.Milliseconds() {
 		w.failRun("clock", "%s has time_ms=%d at index=%d, expected %d to %d", r.group.name, entry.TimeMS, entry.Index, r.timeMS, latest.Milliseconds())
 	}
 	r.executeEntry(&entry)
 	r.entryDigests[entry.Index] = digestEntry(&entry)
 	w.digest = w.digest*31 + r.entryDigests[entry.Index]
-	if entry.Index%stateCheckInterval == 0 {
+	if r.isStateCheckDue(entry.Index) {
 		r.stateDigests[entry.Index] = r.digestState(r.stateMachine)
 	}
 }

@@ -21,15 +21,9 @@ const (
 	ledgerSilenceTimeout = 2 * time.Second
 )
 
-// host is the process that runs a role beside its group's state machine.
-type host struct {
-	*process
-	submitToSelf func(payload []byte, done func(response []byte))
-}
-
-// ledgerRole is a ledger with its watcher, which runs while its host leads.
+// ledgerRole is a ledger with its watcher, which runs while its member leads.
 type ledgerRole struct {
-	host
+	*member
 	id        uint32
 	state     *ledger.Ledger
 	watcher   *watcher.Watcher
@@ -41,19 +35,13 @@ func (w *world) newLedger(id uint32) *ledger.Ledger {
 	return ledger.New(ledger.Config{ID: id, LedgerCount: w.settings.LedgerCount})
 }
 
-func newLedgerRole(h host, id uint32) *ledgerRole {
-	w := h.world
-	return &ledgerRole{
-		host: h, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{},
-	}
-}
-
 func startLedgerRole(m *member, id uint32) *ledgerRole {
-	w, r := m.world, newLedgerRole(host{m.process, m.submitToSelf}, id)
+	w := m.world
+	r := &ledgerRole{
+		member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{},
+	}
 	m.runEvery(watcher.GetPollInterval(w.settings.Stagger), func() bool {
-		if r.isLeader {
-			r.pollSources(w.watcherLags[id])
-		}
+		r.pollSources()
 		return true
 	})
 	return r
@@ -63,18 +51,21 @@ func (r *ledgerRole) getStateMachine() machine.StateMachine { return r.state }
 func (r *ledgerRole) onApplied()                            {}
 func (r *ledgerRole) onLeadership(isLeader bool)            { r.isLeader = isLeader }
 
-func (r *ledgerRole) pollSources(lag time.Duration) {
+func (r *ledgerRole) pollSources() {
+	if !r.isLeader || r.world.isWatcherPaused[r.id] {
+		return
+	}
 	for source := uint32(1); int(source) <= len(r.world.ledgers); source++ {
 		if source != r.id && !r.isPolling[source] {
-			r.pollSource(source, lag)
+			r.pollSource(source)
 		}
 	}
 }
 
-func (r *ledgerRole) pollSource(source uint32, lag time.Duration) {
+func (r *ledgerRole) pollSource(source uint32) {
 	w := r.world
 	r.isPolling[source] = true
-	query := r.watcher.BuildQuery(source, r.state.GetWatermarkMS(source), lag)
+	query := r.watcher.BuildQuery(source, r.state.GetWatermarkMS(source), w.watcherLags[r.id])
 	w.ledgers[source-1].queryStale(caller{r.process, machine.RoleLedger}, query, func(answer []byte) {
 		r.isPolling[source] = false
 		if answer == nil {
@@ -90,27 +81,29 @@ func (r *ledgerRole) pollSource(source uint32, lag time.Duration) {
 
 // coordinatorRole is a shard with its driver.
 type coordinatorRole struct {
-	host
+	*member
 	state *coordinator.Machine
-	// driver is nil unless the host leads.
+	// driver is nil unless the member leads.
 	driver *coordinator.Driver
 	// shardCount is that of the driver's configuration.
 	shardCount int
-	// wake schedules runDriver after an input.
-	wake func()
+	isWoken    bool
 }
 
-func (r *coordinatorRole) startDriver(inspect func(cycle *pb.Cycle)) (initial coordinator.Changes) {
-	initial = r.state.BeginChanges(inspect)
+func newCoordinatorRole(m *member, state *coordinator.Machine) *coordinatorRole {
+	return &coordinatorRole{member: m, state: state}
+}
+
+func (r *coordinatorRole) startDriver() {
+	initial := r.state.BeginChanges(func(cycle *pb.Cycle) { r.driver.Inspect(cycle) })
 	driverConfig := r.world.getCoordinatorConfig(initial.Shard)
 	r.shardCount = driverConfig.ShardCount
 	r.driver = coordinator.NewDriver(driverConfig, initial, r.world.now.Milliseconds())
-	return initial
 }
 
 func (r *coordinatorRole) handleNotices(record []byte) {
 	r.world.requireNoError(r.driver.HandleNotices(record, r.world.now.Milliseconds()))
-	r.wake()
+	r.wakeDriver()
 }
 
 func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
@@ -129,7 +122,7 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 		receive := func(response []byte) {
 			if r.driver == driver {
 				w.requireNoError(driver.HandleResponse(call, response, w.now.Milliseconds()))
-				r.wake()
+				r.wakeDriver()
 			}
 		}
 		if target := w.ledgers[call.Ledger-1]; call.Kind == coordinator.CallQuery {
@@ -141,35 +134,23 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 	}
 }
 
-// coordinatorMember runs a coordinatorRole while its member leads.
-type coordinatorMember struct {
-	coordinatorRole
-	isWoken bool
-}
+func (r *coordinatorRole) getStateMachine() machine.StateMachine { return r.state }
+func (r *coordinatorRole) onApplied()                            { r.wakeDriver() }
 
-func newCoordinatorMember(m *member, state *coordinator.Machine) *coordinatorMember {
-	r := &coordinatorMember{coordinatorRole: coordinatorRole{host: host{m.process, m.submitToSelf}, state: state}}
-	r.wake = r.wakeDriver
-	return r
-}
-
-func (r *coordinatorMember) getStateMachine() machine.StateMachine { return r.state }
-func (r *coordinatorMember) onApplied()                            { r.wakeDriver() }
-
-func (r *coordinatorMember) onLeadership(isLeader bool) {
+func (r *coordinatorRole) onLeadership(isLeader bool) {
 	if !isLeader {
 		r.driver = nil
 		r.state.EndChanges()
 		return
 	}
-	r.startDriver(nil)
+	r.startDriver()
 	driver, incarnation := r.driver, r.incarnation
 	isCurrent := func() bool { return r.driver == driver && r.incarnation == incarnation }
 	for _, source := range r.world.ledgers {
 		source.subscriptions = append(source.subscriptions, &subscription{
 			subscriber: r.process, stream: machine.StreamNotices, cursor: source.reference.index, isActive: isCurrent,
 			handle: func(_ uint64, record []byte) {
-				if len(record) > 0 {
+				if len(record) > 0 && !r.world.areNoticesLost {
 					r.handleNotices(record)
 				}
 			},
@@ -181,12 +162,12 @@ func (r *coordinatorMember) onLeadership(isLeader bool) {
 	})
 }
 
-func (r *coordinatorMember) wakeDriver() {
+func (r *coordinatorRole) wakeDriver() {
 	if r.driver == nil || r.isWoken {
 		return
 	}
 	r.isWoken = true
-	r.runAfter(r.world.drawDuration(0, 2*time.Millisecond), func() {
+	r.runAfter(r.world.drawDuration(0, r.world.maxWakeLatency), func() {
 		if r.isWoken = false; r.driver != nil {
 			r.runDriver(r.state.TakeChanges())
 		}

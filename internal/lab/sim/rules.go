@@ -81,7 +81,7 @@ func (r *rules) forgetDecisions() {
 }
 
 func (r *rules) isTooLargeToScan() bool {
-	return r.world.isStepped && len(r.attempts) > maxScannedAttempts
+	return r.world.isTestDriven && len(r.attempts) > maxScannedAttempts
 }
 
 func (r *rules) findAttemptOfSecret(secret []byte) *attempt {
@@ -130,7 +130,7 @@ func (r *rules) recordDecision(a *attempt, isReveal bool) {
 func (r *rules) checkCoordinatorCall(ledger uint32, commands []wire.Command) {
 	for index := range commands {
 		command, id := &commands[index], commands[index].Terms.SubmissionID
-		if r.world.isStepped {
+		if r.world.isTestDriven {
 			r.checkCurrentCommand(command)
 		}
 		if command.Kind == wire.CommandCancel && !r.getAttempt(command.Terms.Hashlock[:]).isAborted {

@@ -3,8 +3,8 @@
 // and outcome logic, with a simulated network, disks, clocks and faults.
 //
 // Package audit checks the five promises, and rules.go and reference.go check the
-// safety rules directly. A seed replays exactly. Cluster runs the same roles and
-// checks step by step, for tests that need exact timing. See docs/simulation.md.
+// safety rules directly. A seed replays exactly. Cluster lets a test drive the same
+// simulation, for cases that need exact timing. See docs/simulation.md.
 package sim
 
 import (

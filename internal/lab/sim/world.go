@@ -37,6 +37,8 @@ type world struct {
 	shardAdditionTimes map[int][]time.Duration
 	maxHopCount        int
 	snapshotBytes      int64
+	memtableBytes      int
+	maxWakeLatency     time.Duration
 	maxWriteLatency    time.Duration
 	maxApplyLatency    time.Duration
 	network            network
@@ -49,6 +51,8 @@ type world struct {
 	workload                *workload
 
 	watcherLags         map[uint32]time.Duration
+	isWatcherPaused     map[uint32]bool
+	areNoticesLost      bool
 	isRevealFaultArmed  bool
 	areCoordinatorsLost bool
 	// healedAt is the end of the last fault that ends.
@@ -60,12 +64,11 @@ type world struct {
 	// isDraining stops new cycles.
 	isDraining bool
 
-	// isStepped is true for a Cluster, whose groups have no members.
-	isStepped bool
+	// isTestDriven is true for a Cluster. It has no workload, and its driver sees each commit of its shard at once.
+	isTestDriven bool
 	// onViolation does not return.
 	onViolation func(violation *Violation)
 	// These receive what each committed entry has produced.
-	onShardChanges  func(changes coordinator.Changes)
 	onLoggedOutcome func(cycle *pb.Cycle)
 	onLegEvent      func(ledger uint32, event *pb.LegEvent)
 
@@ -85,7 +88,9 @@ func newWorld(seed uint64) *world {
 		shardAdditionTimes: map[int][]time.Duration{},
 		watcherLags:        map[uint32]time.Duration{},
 		onViolation:        func(violation *Violation) { panic(violation) },
-		onShardChanges:     func(coordinator.Changes) {},
+		isWatcherPaused:    map[uint32]bool{},
+		memtableBytes:      8 << 10,
+		maxWakeLatency:     2 * time.Millisecond,
 		onLoggedOutcome:    func(*pb.Cycle) {},
 		healedAt:           faultDuration,
 		statistics:         map[string]int{},
@@ -149,7 +154,7 @@ func (w *world) addGroups() {
 		LedgerCount:    w.settings.LedgerCount,
 		FirstTimeoutMS: w.settings.FirstTimeout.Milliseconds(),
 		StaggerMS:      w.settings.Stagger.Milliseconds(),
-		Detached:       w.isStepped,
+		Detached:       w.isTestDriven,
 	})
 	for id := uint32(1); int(id) <= w.settings.LedgerCount; id++ {
 		w.addLedger(id)
@@ -206,13 +211,12 @@ func (w *world) addLedger(id uint32) {
 
 func (w *world) addShard(id int) {
 	newMachine := func() *coordinator.Machine { return coordinator.NewMachine(id) }
-	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return newCoordinatorMember(m, newMachine()) })
+	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return newCoordinatorRole(m, newMachine()) })
 	state := newMachine()
 	state.BeginChanges(nil)
 	g.reference = newReference(g, state)
 	g.reference.observe = func(_ *machine.Entry, _ [][]byte, records [machine.StreamCount][]byte) {
 		changes := g.reference.stateMachine.(*coordinator.Machine).TakeChanges()
-		w.onShardChanges(changes)
 		if slices.ContainsFunc(changes.Admission.GetLedgers(), (*pb.LedgerCondition).GetUnavailable) {
 			w.rules.observeSilentLedger()
 		}
@@ -239,6 +243,11 @@ func (w *world) drawPercent(percent int) bool { return percent > 0 && w.random.I
 
 func (w *world) drawDuration(shortest, longest time.Duration) time.Duration {
 	return shortest + time.Duration(w.random.Int64N(int64(longest-shortest)+1))
+}
+
+// drawLatency returns 0 if longest is 0.
+func (w *world) drawLatency(shortest, longest time.Duration) time.Duration {
+	return w.drawDuration(min(shortest, longest), longest)
 }
 
 func drawElement[T any](w *world, elements []T) T { return elements[w.random.IntN(len(elements))] }

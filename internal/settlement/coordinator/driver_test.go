@@ -27,6 +27,7 @@ const (
 func runWithEachStrategy(t *testing.T, overrides []string, test func(t *testing.T, cluster *sim.Cluster)) {
 	for _, strategy := range []string{"ordered", "optimistic"} {
 		t.Run(strategy, func(t *testing.T) {
+			t.Parallel()
 			test(t, sim.NewCluster(t, append([]string{"reservation=" + strategy}, overrides...)...))
 		})
 	}
@@ -166,6 +167,7 @@ func TestShortTimeoutWorksWithSkewedClocks(t *testing.T) {
 }
 
 func TestTakeoverAtEveryStepSettlesOnce(t *testing.T) {
+	t.Parallel()
 	for stepCount := 0; stepCount < 90; stepCount += 2 {
 		runWithEachStrategy(t, nil, func(t *testing.T, cluster *sim.Cluster) {
 			cluster.StartCycle("cycle", 100, sim.NewTriangle()...)
@@ -238,6 +240,7 @@ func TestRevealUsesOtherLedgersOnlyWithTheGuard(t *testing.T) {
 
 // TestRandomLossAndFailover relies on the simulation's checks of S1 to S3 and on the audit.
 func TestRandomLossAndFailover(t *testing.T) {
+	t.Parallel()
 	const cycleCount = 150
 	for seed := range uint64(10) {
 		runWithEachStrategy(t, nil, func(t *testing.T, cluster *sim.Cluster) {

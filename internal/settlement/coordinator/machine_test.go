@@ -214,6 +214,7 @@ func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
 }
 
 func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
+	t.Parallel()
 	// This many cycles fill some buckets of the index, and leave entries in the others.
 	const cycleCount = 260_000
 	cluster := sim.NewCluster(t)

@@ -35,6 +35,7 @@ func runWithEachSetting(t *testing.T, name string, test func(t *testing.T, clust
 	for _, strategy := range []string{"ordered", "optimistic"} {
 		for _, guard := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/%s/guard=%t", name, strategy, guard), func(t *testing.T) {
+				t.Parallel()
 				test(t, sim.NewCluster(t, "reservation="+strategy, fmt.Sprint("refund_guard=", guard)))
 			})
 		}

@@ -80,6 +80,7 @@ func listTransitionSteps(cluster *sim.Cluster, bob *agent) []int {
 }
 
 func TestParticipantVanishesAtEveryStep(t *testing.T) {
+	t.Parallel()
 	outcomeCounts := map[pb.CycleStatus]int{}
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
 		cluster.RunUntil("an outcome", 5*time.Second, func() bool { return sim.IsFinal(cluster.Shard.GetCycle(triangleID)) })
@@ -98,6 +99,7 @@ func TestParticipantVanishesAtEveryStep(t *testing.T) {
 }
 
 func TestCoordinatorLeaderVanishesAtEveryStep(t *testing.T) {
+	t.Parallel()
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, bob *agent) {
 		cluster.Shard.Kill()
 		runWithAgent(cluster, bob, 1_000/sim.StepMS)
@@ -109,6 +111,7 @@ func TestCoordinatorLeaderVanishesAtEveryStep(t *testing.T) {
 }
 
 func TestEveryCoordinatorAndParticipantVanishesAtEveryStep(t *testing.T) {
+	t.Parallel()
 	outcomeCounts := map[pb.CycleStatus]int{}
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
 		cluster.Shard.Kill()

@@ -31,6 +31,7 @@ func setWatcherLag(cluster *sim.Cluster, lag time.Duration) {
 }
 
 func TestLateRevealUnderWatcherLagLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		hasGuard bool
 		lag      time.Duration
@@ -68,6 +69,7 @@ func TestLateRevealUnderWatcherLagLosesNothing(t *testing.T) {
 // The negative control: the schedule of the preceding test does cause a loss
 // once both protections are gone, and the audit reports it.
 func TestAuditCatchesTheLossWhenUnguardedLagExceedsTheStagger(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t, "refund_guard=false")
 	terms := revealAtLastMoment(t, cluster)
 	setWatcherLag(cluster, 40*time.Second)
@@ -83,6 +85,7 @@ func TestAuditCatchesTheLossWhenUnguardedLagExceedsTheStagger(t *testing.T) {
 }
 
 func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
+	t.Parallel()
 	cluster := sim.NewCluster(t)
 	record, release := startRevealedTriangle(cluster)
 	setWatcherLag(cluster, 5*time.Minute)
@@ -98,6 +101,7 @@ func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
 }
 
 func TestPausedWatcherCatchesUpWithABurstOfClaims(t *testing.T) {
+	t.Parallel()
 	const cycleCount = 5_000
 	cluster := sim.NewCluster(t, "refund_guard=false", "reservation=optimistic")
 	hops, lagging := []sim.Hop{{Payer: "alice", Ledger: 2}, {Payer: "bob", Ledger: 1}}, cluster.GetLedger(2)
@@ -129,6 +133,7 @@ func TestPausedWatcherCatchesUpWithABurstOfClaims(t *testing.T) {
 // The worst case for the release bound is a cycle of two hops whose unheard
 // ledger has the slowest clock and falls silent just before the first timeout.
 func TestReleaseBoundHoldsThroughTheDocumentedOutage(t *testing.T) {
+	t.Parallel()
 	for outage, expectsOverdue := range map[time.Duration]bool{54 * time.Second: false, 57 * time.Second: true} {
 		cluster := sim.NewCluster(t, "reservation=optimistic", "ledger.2.commit_delay=250ms")
 		cluster.StartCycle("pair", 100, sim.Hop{Payer: "alice", Ledger: 2}, sim.Hop{Payer: "bob", Ledger: 1})
