@@ -15,7 +15,8 @@ func TestDecoderReportsEveryTruncation(t *testing.T) {
 		first, large, signed, text := d.ReadUint8(), d.ReadUint(), d.ReadSigned(), d.ReadString()
 		isComplete := first == 7 && large == 1<<63 && signed == -300 && text == "ab"
 		if expected := size == len(encoded); isComplete != expected || d.IsMalformed() == expected || d.HasMore() {
-			t.Errorf("size=%d gave %d, %d, %d and %q with is_malformed=%t", size, first, large, signed, text, d.IsMalformed())
+			t.Errorf("size=%d gave %d, %d, %d and %q with is_malformed=%t",
+				size, first, large, signed, text, d.IsMalformed())
 		}
 	}
 }

@@ -35,8 +35,10 @@ func startLedger(environment *Environment) error {
 	var load applyLoad
 	ledgerConfig := ledger.Config{
 		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
-		IsAdded:     int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
-		UsesWorkers: func(payloadBytes int) bool { return load.beginEntry(time.Now(), payloadBytes) && hasSpareThread() },
+		IsAdded: int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
+		UsesWorkers: func(payloadBytes int) bool {
+			return load.beginEntry(time.Now(), payloadBytes) && hasSpareThread()
+		},
 	}
 	role := &ledgerRole{
 		environment: environment,

@@ -59,7 +59,8 @@ func measureMarket(b *testing.B, usesWorkers bool) {
 		elapsed, processorTime = elapsed+time.Since(start), processorTime+getProcessTime()-startProcessorTime
 	}
 	status, postCount := state.GetStatus(), float64(traffic.postCount-backlogCount)
-	if grantedCount := status.ClaimedLegCount + status.LockedLegCount; float64(grantedCount) < 0.98*float64(traffic.legCount) {
+	grantedCount := status.ClaimedLegCount + status.LockedLegCount
+	if float64(grantedCount) < 0.98*float64(traffic.legCount) {
 		b.Fatalf("granted_leg_count=%d, expected nearly %d", grantedCount, traffic.legCount)
 	}
 	b.ReportMetric(float64(elapsed)/postCount, "apply-ns/posting")

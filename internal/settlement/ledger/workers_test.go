@@ -125,7 +125,8 @@ func TestWorkersChangeNoResult(t *testing.T) {
 			}
 		}
 		requests := traffic.drawRequests()
-		requests[0], requests[1] = traffic.disturbRequest(requests[0], &posts), traffic.disturbRequest(requests[1], &reserves)
+		requests[0] = traffic.disturbRequest(requests[0], &posts)
+		requests[1] = traffic.disturbRequest(requests[1], &reserves)
 		// The last command of the last request is malformed.
 		entry = traffic.buildEntry(requests...)
 		last := &entry.Requests[len(entry.Requests)-1]
