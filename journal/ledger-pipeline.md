@@ -7,7 +7,7 @@ ledger needs 215,000 postings and 450,000 legs a second: under 1 us of serial ti
 4.1 us for a posting with its 2.1 legs. On one machine the total CPU time of three replicas decides instead.
 
 **The aim was missed.** On a shared machine the serial time fell by about 30%, to 5.0 us, and the CPU time without workers by about
-15%. The one comparison on an idle machine, of an earlier version, showed no gain in elapsed time; see below.
+15%. On an idle machine the gains were smaller: 17% with workers, and 11% without.
 
 ## Method
 
@@ -68,16 +68,19 @@ fifth to the process's CPU time, so a node starts them only when its apply loop 
 
 ## On an idle machine
 
-A log of 30 s at 180,000 postings/s, three alternating runs, before the prefetches were spread and while history blocks were
-compressed with S2. The elapsed time includes waiting for the history's writes, which was not separated: with workers a profile
-had 5.7 us in `Apply`.
+A log of 25 s at 180,000 postings/s, with history blocks in S2. Each column has three runs, in which the variants ran at once.
 
-| | Elapsed, us | Whole process, us |
+| | Elapsed in `Apply`, us | Whole process, us |
 |---|---|---|
-| Old code | 6.9, 7.3, 8.0 | 8.1, 8.5, 9.3 |
-| No workers | 6.8, 7.6, 7.2 | 8.0, 8.9, 8.4 |
-| The preparing worker alone | 6.8, 7.0, 7.2 | 9.0, 9.3, 9.5 |
-| Both workers | 7.1, 7.5, 7.1 | 10.6, 11.4, 10.7 |
+| Old code | 9.1, 8.8, 7.8 | 10.2, 9.8, 8.7 |
+| No workers | 8.3, 7.7, 6.9 | 9.2, 8.7, 7.8 |
+| The preparing worker alone | 8.3, 7.8, 7.2 | 10.3, 9.7, 9.0 |
+| Both workers | 7.6, 7.3, 6.8 | 11.5, 10.9, 10.3 |
+| Old code, locked to a thread (other runs) | 6.5, 6.7, 6.7 | 8.1, 8.2, 8.3 |
+| No workers, locked to a thread (those runs) | 6.6, 5.8, 5.6 | 8.2, 7.3, 7.1 |
+
+An earlier comparison there, before the prefetches were spread, showed no gain at all: 6.8 to 7.6 us against 6.9 to 8.0.
+The replays on the shared machine were locked to a thread.
 
 ## Not built
 

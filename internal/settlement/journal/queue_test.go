@@ -1,0 +1,57 @@
+package journal_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/cervane/cervane/internal/replication/storage/memory"
+	"github.com/cervane/cervane/internal/settlement/journal"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// orderedHistory lists the keys in the order of their writes.
+type orderedHistory struct {
+	*memory.History
+	keys []string
+}
+
+func (h *orderedHistory) Put(key, value []byte) {
+	h.keys = append(h.keys, string(key))
+	h.History.Put(key, value)
+}
+
+// listWrittenKeys closes enough obligations to fill chunks of the activity and the ID index in the same entries.
+func listWrittenKeys(version uint8, usesWorker bool) []string {
+	const entryCount, recordCount, accountCount = 70, 4000, 20_000
+	var queue journal.Queue
+	history, writer, sequence := &orderedHistory{History: memory.NewHistory()}, journal.NewWriter(1), uint64(0)
+	for cursor := uint64(1); cursor <= entryCount; cursor++ {
+		history.BeginEntry(cursor, 0, 0)
+		writer.BeginEntry(history, cursor, 0)
+		writer.SetVersion(version, version)
+		queue.Begin(writer, usesWorker)
+		for range recordCount {
+			sequence++
+			*queue.StartChange() = journal.ObligationChange{
+				Debtor: uint32(2 * sequence % accountCount), Creditor: uint32((2*sequence + 1) % accountCount),
+				Action:     pb.ObligationAction_OBLIGATION_ACTION_CANCELLED,
+				Obligation: journal.Obligation{ID: strconv.FormatUint(sequence, 10), Sequence: sequence, IsClosed: true},
+			}
+			queue.FinishChange()
+		}
+		history.Put([]byte("a write of the ledger"), []byte{1})
+		queue.Drain().FinishEntry(0, 0)
+	}
+	return history.keys
+}
+
+func TestWorkerKeepsTheOrderOfHistoryWrites(t *testing.T) {
+	for _, version := range []uint8{2, 3} {
+		expected, actual := listWrittenKeys(version, false), listWrittenKeys(version, true)
+		if len(expected) < 1000 || !slices.Equal(actual, expected) {
+			t.Errorf("version=%d wrote %d keys with a worker and %d without, expected over 1000 in the same order",
+				version, len(actual), len(expected))
+		}
+	}
+}
