@@ -15,8 +15,11 @@ number, and a statement had no reference. None of this may slow posting or legs.
 | `cycle_id` is on participants' streams and in JSON. | On the binary ledger stream it adds 66 bytes to each leg event, and repeats the hashlock. |
 | A refused found cycle lists the debts of each pair that were open and due around its submission. | The finder plans on pairs and the ledger chooses the debts, so a leg that reserved nothing has none. Recording a choice at each refusal would add work to a ledger exactly when it is overloaded. |
 
-**Not covered.** Issuing and revoking tokens, adding members and submitting cycles write no journal record, so they are
-not among the listed actions.
+**Tokens and members** belong to no ledger, so their actions are history keys of the registry. The gateway writes them after the
+action and repeats that until it succeeds: writing first would keep a leaked token valid while shard 1 is down. A gateway that dies
+during such an outage leaves them only in its log.
+
+**Not covered.** A submitted cycle has no actor. It needs a field in the shards' records, which are on the hot path.
 
 **Cost.** Rendering a posting's event takes 81 ns and 110 bytes with its actor, against 75 ns and 69 bytes. Legs have none.
 

@@ -15,12 +15,15 @@ var operatorActionTable = messageTable[*pb.OperatorAction]{
 		{"PARTICIPANT", 0}, {"COUNTERPARTY", 0}, {"AMOUNT", 0}, {"DETAILS", 0},
 	},
 	getCells: func(s *session, action *pb.OperatorAction) []any {
-		amount := "-"
+		ledger, amount := "-", "-"
+		if action.Ledger != 0 {
+			ledger = fmt.Sprint(action.Ledger)
+		}
 		if action.Amount != 0 {
 			amount = s.formatAmount(action.Ledger, action.Amount) + " " + s.getCurrency(action.Ledger)
 		}
 		return []any{
-			action.Ledger, formatTime(action.TimeMs), action.Actor.GetSubject(), cmp.Or(action.Actor.GetTokenId(), "-"),
+			ledger, formatTime(action.TimeMs), action.Actor.GetSubject(), cmp.Or(action.Actor.GetTokenId(), "-"),
 			formatEnum(action.Kind, "ACTION_KIND_"), cmp.Or(action.Participant, "-"), cmp.Or(action.Counterparty, "-"),
 			amount, describeAction(s, action),
 		}
@@ -36,13 +39,13 @@ func describeAction(s *session, action *pb.OperatorAction) string {
 		return fmt.Sprintf("suspended=%t cap=%s mandate=%t",
 			account.Suspended, s.formatAmount(action.Ledger, account.EscrowCap), !account.SelfLocking)
 	}
-	return cmp.Or(action.RequestId, action.CycleId, "-")
+	return cmp.Or(action.RequestId, action.CycleId, action.Details, "-")
 }
 
 func newActionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "actions [PARTICIPANT]",
-		Short: "List what operators have done, ledger by ledger and oldest first",
+		Short: "List what operators have done, ledger by ledger, and then to tokens and members",
 		Long:  "A participant's token lists the actions on its own accounts and debts. A date means midnight UTC.",
 		Args:  cobra.MaximumNArgs(1),
 	}
@@ -52,7 +55,7 @@ func newActionsCommand() *cobra.Command {
 	addLedgerFlag(command, &request.Ledger)
 	addLimitFlag(command, &limit)
 	command.Flags().StringVar(&request.Operator, "operator", "", "only actions of the operator with this `name`")
-	command.Flags().StringVar(&kindName, "kind", "", "only actions of this `kind`, such as deposit, pay or configure")
+	command.Flags().StringVar(&kindName, "kind", "", "only actions of this `kind`, such as pay or issue_token")
 	command.Flags().StringVar(&from, "from", "", "the start, as a `date` or an RFC 3339 time")
 	command.Flags().StringVar(&until, "until", "", "the end, as a `date` or an RFC 3339 time")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {

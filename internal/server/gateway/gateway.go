@@ -61,6 +61,7 @@ type Gateway struct {
 	trackers   []*outcomeTracker
 	tokens     *tokenRegistry
 	members    *memberDirectory
+	actions    actionQueue
 	quotas     *quotaTable
 	metrics    *metrics
 	archive    *dayArchive

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/cervane/cervane/internal/api/contract"
@@ -24,6 +25,7 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 		}
 		references[index] = memberReference{field: "participant", name: name, mayRegister: true}
 	}
+	actions := g.listNewMemberActions(request.Participants...)
 	checkMember, response := g.members.resolveMembers(ctx, references), &pb.AddMembersResponse{}
 	for index, reference := range references {
 		if err := checkMember(reference); err.GetCode() == codeUnavailable {
@@ -32,6 +34,9 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
 		}
 	}
+	g.recordActions(ctx, slices.DeleteFunc(actions, func(action *pb.OperatorAction) bool {
+		return checkMember(memberReference{field: "participant", name: action.Participant}) != nil
+	})...)
 	g.logAction(ctx, "members added", "member_count", len(references)-len(response.Rejections))
 	return response, nil
 }

@@ -47,6 +47,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		_, registryError := g.members.matchNames(ctx, []string{name}, map[string]bool{name: true})
 		return nil, cmp.Or(registryError, err)
 	}
+	g.recordActions(ctx, &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, Participant: name})
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
 }

@@ -251,9 +251,11 @@ func (g *Gateway) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 	if err := swap.ValidateParticipant("participant", request.Participant); err != nil {
 		return nil, err
 	}
+	actions := g.listNewMemberActions(request.Participant)
 	if err := g.members.registerMember(ctx, "participant", request.Participant); err != nil {
 		return nil, err
 	}
+	g.recordActions(ctx, actions...)
 	g.logAction(ctx, "member added", "participant", request.Participant)
 	return &pb.AddMemberResponse{}, nil
 }

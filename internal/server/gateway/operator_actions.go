@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/cervane/cervane/internal/settlement/registry"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -25,12 +26,22 @@ func (g *Gateway) ListOperatorActions(
 		query := &pb.OperatorActionsQuery{Filter: request, PageToken: token}
 		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_OperatorActions{OperatorActions: query}}
 	}, (*pb.LedgerQueryResult).GetOperatorActions)
+	if request.Ledger == 0 {
+		sources = append(sources, g.newRegistryActionSource(request))
+	}
 	listed, err := readPage(ctx, sources, position, pb.GetPageSize(request.Limit), request.AllowPartial)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListOperatorActionsResponse{
+	response := &pb.ListOperatorActionsResponse{
 		Actions: listed.items, NextPageToken: g.sealPageToken(request, listed.next),
-		UnreachableLedgers: listed.unreachableGroups,
-	}, nil
+	}
+	for _, group := range listed.unreachableGroups {
+		if group == 0 {
+			response.UnreachableShards = []uint32{registry.HostShard}
+		} else {
+			response.UnreachableLedgers = append(response.UnreachableLedgers, group)
+		}
+	}
+	return response, nil
 }

@@ -57,6 +57,7 @@ func (g *Gateway) recordTokensPeriodically(ctx context.Context) {
 	for wait.SleepUnlessDone(ctx, revocationPollInterval) {
 		// The next turn repeats what failed.
 		_ = g.recordTokens(ctx)
+		g.flushActions(ctx)
 	}
 }
 

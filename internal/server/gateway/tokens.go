@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -83,6 +84,15 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	}
 	g.tokens.noteToken(claims)
 	g.logAction(ctx, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
+	action := &pb.OperatorAction{
+		Kind:    pb.ActionKind_ACTION_KIND_ISSUE_TOKEN,
+		Details: fmt.Sprintf("token_id=%s scope=%s subject=%s", claims.TokenID, scope, claims.Subject),
+	}
+	// An operator may have the name of a participant.
+	if scope == auth.ScopeParticipant {
+		action.Participant = claims.Subject
+	}
+	g.recordActions(ctx, action)
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 
@@ -115,8 +125,11 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 		return ledger.executeCommand(ctx, newRevokeCommand(revocation))
 	})
 	response := &pb.RevokeTokenResponse{Unchecked: isUnchecked}
+	action := &pb.OperatorAction{
+		Kind: pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, Participant: request.Participant, Details: "all tokens",
+	}
 	if request.Participant == "" {
-		response.TokenId = revokedID
+		response.TokenId, action.Details = revokedID, "token_id="+revokedID
 	}
 	for index, result := range results {
 		if result.Error != nil {
@@ -128,6 +141,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenReques
 	}
 	g.tokens.addRevocations([]*pb.RevokedToken{revocation})
 	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", request.Participant)
+	g.recordActions(ctx, action)
 	return response, nil
 }
 

@@ -57,19 +57,13 @@ func (l *Ledger) listOperatorActions(
 			if filter.UntilMs != 0 && event.TimeMs >= filter.UntilMs {
 				return false
 			}
-			if action := buildOperatorAction(ledger, event); matchesActionFilter(filter, action) {
+			if action := buildOperatorAction(ledger, event); filter.MatchesAction(action) {
 				result.OperatorActions = append(result.OperatorActions, action)
 				budget.ChargeItem(action)
 			}
 			return true
 		})
 	}, nil
-}
-
-func matchesActionFilter(filter *pb.ListOperatorActionsRequest, action *pb.OperatorAction) bool {
-	return action.Kind != pb.ActionKind_ACTION_KIND_UNSPECIFIED && action.TimeMs >= filter.FromMs &&
-		(filter.Kind == pb.ActionKind_ACTION_KIND_UNSPECIFIED || filter.Kind == action.Kind) &&
-		(filter.Operator == "" || filter.Operator == action.Actor.Subject)
 }
 
 // buildOperatorAction leaves the kind unspecified if event is no action of its own.

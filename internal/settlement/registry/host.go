@@ -32,8 +32,8 @@ func isRegistryRequest(request machine.Request) bool {
 }
 
 // Host is a state machine that runs the registry beside another machine, which
-// sees every entry but none of the registry's requests. No request or snapshot
-// of that machine may begin with a zero byte.
+// sees every entry but none of the registry's requests. No request, snapshot
+// or history key of that machine may begin with a zero byte.
 type Host struct {
 	primary  machine.StateMachine
 	registry *state
@@ -56,7 +56,7 @@ func (h *Host) Apply(entry *machine.Entry, history machine.History) [][]byte {
 		if !isRegistryRequest(request) {
 			continue
 		}
-		if result := h.registry.applyCommand(request, entry.TimeMS); entry.NeedsResponses {
+		if result := h.registry.applyCommand(request, entry, history); entry.NeedsResponses {
 			responses = slices.Insert(responses, index, pb.Encode(result))
 		}
 	}
@@ -68,8 +68,7 @@ func (h *Host) Query(request machine.Request) machine.Continuation {
 	if !isRegistryRequest(request) {
 		return h.primary.Query(request)
 	}
-	result := h.registry.executeQuery(request)
-	return func(machine.HistoryReader) ([]byte, error) { return pb.Encode(result), nil }
+	return h.registry.prepareQuery(request)
 }
 
 // Snapshot implements machine.StateMachine. The registry's section precedes the primary machine's snapshot.

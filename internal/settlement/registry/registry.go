@@ -1,5 +1,5 @@
 // Package registry implements the network-wide state that no single ledger
-// owns: the names of the members, and the tokens in use. It performs no I/O.
+// owns: the names of the members, the tokens in use, and operators' actions on both. It performs no I/O.
 // Host replicates it in the group of coordinator shard 1.
 //
 // Invariants: a cached name stays valid until the removal sequence rises; and
@@ -29,7 +29,9 @@ type state struct {
 	tokens            tokenTable
 }
 
-func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.RegistryResult {
+func (s *state) applyCommand(
+	request machine.Request, entry *machine.Entry, history machine.History,
+) *pb.RegistryResult {
 	command := &pb.RegistryCommand{}
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
@@ -47,7 +49,12 @@ func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.Registry
 	case *pb.RegistryCommand_RemoveMember:
 		matches = []string{s.members.removeMember(kind.RemoveMember)}
 	case *pb.RegistryCommand_RecordTokens:
-		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), timeMS)
+		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), entry.TimeMS)
+	case *pb.RegistryCommand_RecordActions:
+		if entry.Version < 3 {
+			return &pb.RegistryResult{Error: newInvalidArgumentError("record_actions needs version 3 on every member")}
+		}
+		recordActions(history, kind.RecordActions)
 	case *pb.RegistryCommand_FinishImport:
 		s.importedClusterID = kind.FinishImport
 	default:
@@ -58,13 +65,24 @@ func (s *state) applyCommand(request machine.Request, timeMS int64) *pb.Registry
 	return result
 }
 
-func (s *state) executeQuery(request machine.Request) *pb.RegistryResult {
-	query := &pb.RegistryQuery{}
-	if err := decodeRequest(request, query); err != nil {
-		return &pb.RegistryResult{Error: err}
+func (s *state) prepareQuery(request machine.Request) machine.Continuation {
+	query, result := &pb.RegistryQuery{}, &pb.RegistryResult{}
+	if result.Error = decodeRequest(request, query); result.Error == nil {
+		result = s.executeQuery(query)
 	}
+	return func(history machine.HistoryReader) (_ []byte, err error) {
+		if result.Error == nil && query.GetActions() != nil {
+			err = listActions(history, query.GetActions(), result)
+		}
+		return pb.Encode(result), err
+	}
+}
+
+func (s *state) executeQuery(query *pb.RegistryQuery) *pb.RegistryResult {
 	result := s.newResult()
 	switch kind := query.Kind.(type) {
+	case *pb.RegistryQuery_Actions:
+		// The actions are in the history.
 	case *pb.RegistryQuery_MembersFromIndex:
 		for index := kind.MembersFromIndex; index < result.MemberCount && len(result.Members) < pageSize; index++ {
 			result.Members = append(result.Members, s.members.getName(int32(index)))

@@ -104,6 +104,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_FinishImport
 	//	*RegistryCommand_RemoveMember
 	//	*RegistryCommand_RecordTokens
+	//	*RegistryCommand_RecordActions
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -191,6 +192,15 @@ func (x *RegistryCommand) GetRecordTokens() *TokenRecords {
 	return nil
 }
 
+func (x *RegistryCommand) GetRecordActions() *ActionBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_RecordActions); ok {
+			return x.RecordActions
+		}
+	}
+	return nil
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -220,6 +230,10 @@ type RegistryCommand_RecordTokens struct {
 	RecordTokens *TokenRecords `protobuf:"bytes,20,opt,name=record_tokens,json=recordTokens,proto3,oneof"`
 }
 
+type RegistryCommand_RecordActions struct {
+	RecordActions *ActionBatch `protobuf:"bytes,21,opt,name=record_actions,json=recordActions,proto3,oneof"`
+}
+
 func (*RegistryCommand_RegisterMembers) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ImportMembers) isRegistryCommand_Kind() {}
@@ -229,6 +243,8 @@ func (*RegistryCommand_FinishImport) isRegistryCommand_Kind() {}
 func (*RegistryCommand_RemoveMember) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_RecordActions) isRegistryCommand_Kind() {}
 
 type MemberNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -478,6 +494,7 @@ type RegistryQuery struct {
 	//	*RegistryQuery_MembersFromIndex
 	//	*RegistryQuery_FindMembers
 	//	*RegistryQuery_Tokens
+	//	*RegistryQuery_Actions
 	Kind          isRegistryQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -547,6 +564,15 @@ func (x *RegistryQuery) GetTokens() *TokensQuery {
 	return nil
 }
 
+func (x *RegistryQuery) GetActions() *OperatorActionsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryQuery_Actions); ok {
+			return x.Actions
+		}
+	}
+	return nil
+}
+
 type isRegistryQuery_Kind interface {
 	isRegistryQuery_Kind()
 }
@@ -566,11 +592,18 @@ type RegistryQuery_Tokens struct {
 	Tokens *TokensQuery `protobuf:"bytes,20,opt,name=tokens,proto3,oneof"`
 }
 
+type RegistryQuery_Actions struct {
+	// Answered with actions and next_page_token.
+	Actions *OperatorActionsQuery `protobuf:"bytes,21,opt,name=actions,proto3,oneof"`
+}
+
 func (*RegistryQuery_MembersFromIndex) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_FindMembers) isRegistryQuery_Kind() {}
 
 func (*RegistryQuery_Tokens) isRegistryQuery_Kind() {}
+
+func (*RegistryQuery_Actions) isRegistryQuery_Kind() {}
 
 // RegistryResult answers a command or a query.
 type RegistryResult struct {
@@ -589,8 +622,10 @@ type RegistryResult struct {
 	// Those names of find_members that were removed.
 	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// The argument of the latest finish_import.
-	ImportedClusterId string         `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
-	Tokens            []*TokenRecord `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
+	Tokens            []*TokenRecord    `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Actions           []*OperatorAction `protobuf:"bytes,21,rep,name=actions,proto3" json:"actions,omitempty"`
+	NextPageToken     []byte            `protobuf:"bytes,22,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -688,6 +723,20 @@ func (x *RegistryResult) GetTokens() []*TokenRecord {
 	return nil
 }
 
+func (x *RegistryResult) GetActions() []*OperatorAction {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *RegistryResult) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 type RegistrySnapshot struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion     uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -779,20 +828,21 @@ var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/registry.proto\x12\n" +
-	"cervane.v1\x1a\x16cervane/v1/types.proto\"\x8d\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\x8d\x01\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\x12'\n" +
 	"\x0fconfusable_keys\x18\x03 \x03(\tR\x0econfusableKeys\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xb0\x02\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xf2\x02\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
 	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12%\n" +
 	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12?\n" +
-	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokensB\x06\n" +
+	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokens\x12@\n" +
+	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActionsB\x06\n" +
 	"\x04kind\";\n" +
 	"\vMemberNames\x12,\n" +
 	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x9e\x01\n" +
@@ -810,12 +860,13 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12$\n" +
 	"\x0eafter_token_id\x18\x03 \x01(\tR\fafterTokenId\x12\x1e\n" +
 	"\vvalid_at_ms\x18\x04 \x01(\x03R\tvalidAtMs\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xb8\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xf6\x01\n" +
 	"\rRegistryQuery\x12.\n" +
 	"\x12members_from_index\x18\x01 \x01(\rH\x00R\x10membersFromIndex\x12<\n" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
-	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokensB\x06\n" +
-	"\x04kind\"\xe6\x02\n" +
+	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
+	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactionsB\x06\n" +
+	"\x04kind\"\xc4\x03\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -825,7 +876,9 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12#\n" +
 	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
-	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\xa6\x02\n" +
+	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
+	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
+	"\x0fnext_page_token\x18\x16 \x01(\fR\rnextPageToken\"\xa6\x02\n" +
 	"\x10RegistrySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x13imported_cluster_id\x18\x02 \x01(\tR\x11importedClusterId\x120\n" +
@@ -851,34 +904,40 @@ func file_cervane_v1_registry_proto_rawDescGZIP() []byte {
 
 var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_registry_proto_goTypes = []any{
-	(*MemberName)(nil),       // 0: cervane.v1.MemberName
-	(*RegistryCommand)(nil),  // 1: cervane.v1.RegistryCommand
-	(*MemberNames)(nil),      // 2: cervane.v1.MemberNames
-	(*TokenRecord)(nil),      // 3: cervane.v1.TokenRecord
-	(*TokenRecords)(nil),     // 4: cervane.v1.TokenRecords
-	(*TokensQuery)(nil),      // 5: cervane.v1.TokensQuery
-	(*RegistryQuery)(nil),    // 6: cervane.v1.RegistryQuery
-	(*RegistryResult)(nil),   // 7: cervane.v1.RegistryResult
-	(*RegistrySnapshot)(nil), // 8: cervane.v1.RegistrySnapshot
-	(*Error)(nil),            // 9: cervane.v1.Error
+	(*MemberName)(nil),           // 0: cervane.v1.MemberName
+	(*RegistryCommand)(nil),      // 1: cervane.v1.RegistryCommand
+	(*MemberNames)(nil),          // 2: cervane.v1.MemberNames
+	(*TokenRecord)(nil),          // 3: cervane.v1.TokenRecord
+	(*TokenRecords)(nil),         // 4: cervane.v1.TokenRecords
+	(*TokensQuery)(nil),          // 5: cervane.v1.TokensQuery
+	(*RegistryQuery)(nil),        // 6: cervane.v1.RegistryQuery
+	(*RegistryResult)(nil),       // 7: cervane.v1.RegistryResult
+	(*RegistrySnapshot)(nil),     // 8: cervane.v1.RegistrySnapshot
+	(*ActionBatch)(nil),          // 9: cervane.v1.ActionBatch
+	(*OperatorActionsQuery)(nil), // 10: cervane.v1.OperatorActionsQuery
+	(*Error)(nil),                // 11: cervane.v1.Error
+	(*OperatorAction)(nil),       // 12: cervane.v1.OperatorAction
 }
 var file_cervane_v1_registry_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
 	2,  // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
 	4,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
-	0,  // 3: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
-	3,  // 4: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
-	2,  // 5: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
-	5,  // 6: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
-	9,  // 7: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
-	3,  // 8: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
-	0,  // 9: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
-	3,  // 10: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 3: cervane.v1.RegistryCommand.record_actions:type_name -> cervane.v1.ActionBatch
+	0,  // 4: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
+	3,  // 5: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
+	2,  // 6: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
+	5,  // 7: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
+	10, // 8: cervane.v1.RegistryQuery.actions:type_name -> cervane.v1.OperatorActionsQuery
+	11, // 9: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
+	3,  // 10: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
+	12, // 11: cervane.v1.RegistryResult.actions:type_name -> cervane.v1.OperatorAction
+	0,  // 12: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
+	3,  // 13: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_registry_proto_init() }
@@ -886,6 +945,7 @@ func file_cervane_v1_registry_proto_init() {
 	if File_cervane_v1_registry_proto != nil {
 		return
 	}
+	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_registry_proto_msgTypes[1].OneofWrappers = []any{
 		(*RegistryCommand_RegisterMembers)(nil),
@@ -893,11 +953,13 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_FinishImport)(nil),
 		(*RegistryCommand_RemoveMember)(nil),
 		(*RegistryCommand_RecordTokens)(nil),
+		(*RegistryCommand_RecordActions)(nil),
 	}
 	file_cervane_v1_registry_proto_msgTypes[6].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
 		(*RegistryQuery_Tokens)(nil),
+		(*RegistryQuery_Actions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -67,6 +67,7 @@
  * @property {string} amount
  * @property {string} requestId
  * @property {string} cycleId
+ * @property {string} details
  * @property {Obligation} [obligation]
  * @property {Account} [account]
  */

@@ -13,10 +13,10 @@ import {
 /** @import {OperatorAction, Page} from '../types.js' */
 
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
-  'lock', 'claim', 'pause', 'resume'];
+  'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member'];
 
 /** Names what the action has changed, in its state after the action. @param {OperatorAction} action */
-function describeAction({ledger, obligation, account, requestId, cycleId}) {
+function describeAction({ledger, obligation, account, requestId, cycleId, details}) {
   if (obligation) {
     return createObligationLink(ledger, obligation.debtor, obligation.id);
   }
@@ -27,7 +27,7 @@ function describeAction({ledger, obligation, account, requestId, cycleId}) {
       account.selfLocking ? 'no mandate' : 'mandate',
     ].join(', ');
   }
-  return cycleId ? createCycleLink(cycleId) : createIdText(requestId);
+  return cycleId ? createCycleLink(cycleId) : createIdText(requestId || details);
 }
 
 /** @param {URLSearchParams} parameters @returns {Page} */
@@ -46,11 +46,12 @@ export function createActionsPage(parameters) {
       createParticipantFilter('actions', parameters),
       createTextFilter('actions', parameters, 'operator', 'any operator'),
       createLedgerFilter('actions', parameters),
-      createFilter('actions', parameters, 'kind', [['', 'any action'], ...KINDS.map((name) => [name, name])])))],
+      createFilter('actions', parameters, 'kind', [['', 'any action'],
+        ...KINDS.map((name) => [name, name.replace('_', ' ')])])))],
     sections: [async () => {
       const response = await readListPage('ListOperatorActions', request);
       return [createPagedCard(`${response.actions.length} shown`, {page: 'actions', parameters}, response, createTable([
-        {title: 'Ledger', getCell: ({ledger}) => ledger},
+        {title: 'Ledger', getCell: ({ledger}) => ledger || undefined},
         {title: 'Time', getCell: ({timeMs}) => formatTime(timeMs)},
         {title: 'Operator', getCell: ({actor}) => createIdText(actor.subject)},
         {title: 'Token', getCell: ({actor}) => createIdText(actor.tokenId)},

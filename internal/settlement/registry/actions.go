@@ -1,0 +1,61 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cervane/cervane/internal/replication/machine"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// actionKeyPrefix starts with the marker, as no history key of the primary machine does.
+	actionKeyPrefix = "\x00action"
+	// maxScannedActions bounds the work for one page of a selective search.
+	maxScannedActions = 20_000
+)
+
+func buildActionKey(timeMS int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(actionKeyPrefix), uint64(timeMS))
+}
+
+// recordActions is idempotent, because the keys depend only on batch.
+func recordActions(history machine.History, batch *pb.ActionBatch) {
+	for index, action := range batch.GetActions() {
+		key := binary.BigEndian.AppendUint64(buildActionKey(action.TimeMs), batch.BatchId)
+		history.Put(binary.BigEndian.AppendUint32(key, uint32(index)), pb.Encode(action))
+	}
+}
+
+// listActions adds one page to result. Its token is the next key.
+func listActions(history machine.HistoryReader, query *pb.OperatorActionsQuery, result *pb.RegistryResult) error {
+	filter := query.GetFilter()
+	start, end := buildActionKey(filter.GetFromMs()), buildActionKey(math.MaxInt64)
+	if filter.GetUntilMs() != 0 {
+		end = buildActionKey(filter.UntilMs)
+	}
+	if bytes.Compare(query.GetPageToken(), start) > 0 {
+		start = query.PageToken
+	}
+	budget, scannedCount := pb.NewPageBudget(filter.GetLimit()), 0
+	var decodeError error
+	scanError := history.Scan(start, end, func(key, value []byte) bool {
+		if scannedCount++; budget.IsSpent() || scannedCount > maxScannedActions {
+			result.NextPageToken = bytes.Clone(key)
+			return false
+		}
+		action := &pb.OperatorAction{}
+		if decodeError = action.UnmarshalVT(value); decodeError != nil {
+			return false
+		}
+		isOfParticipant := filter.GetParticipant() == "" || filter.Participant == action.Participant
+		if isOfParticipant && filter.MatchesAction(action) {
+			result.Actions = append(result.Actions, action)
+			budget.ChargeItem(action)
+		}
+		return true
+	})
+	return errors.Join(scanError, decodeError)
+}
