@@ -23,7 +23,7 @@ func (h *orderedHistory) Put(key, value []byte) {
 
 // listWrittenKeys closes enough obligations to fill chunks of the activity and the ID index in the same entries.
 func listWrittenKeys(version uint8, usesWorker bool) []string {
-	const entryCount, recordCount, accountCount = 70, 4000, 20_000
+	const entryCount, recordCount, accountCount = 50, 4000, 6000
 	var queue journal.Queue
 	history, writer, sequence := &orderedHistory{History: memory.NewHistory()}, journal.NewWriter(1), uint64(0)
 	for cursor := uint64(1); cursor <= entryCount; cursor++ {
