@@ -80,7 +80,8 @@ A log of 25 s at 180,000 postings/s, with history blocks in S2. Each column has 
 | No workers, locked to a thread (those runs) | 6.6, 5.8, 5.6 | 8.2, 7.3, 7.1 |
 
 An earlier comparison there, before the prefetches were spread, showed no gain at all: 6.8 to 7.6 us against 6.9 to 8.0.
-The replays on the shared machine were locked to a thread.
+The replays on the shared machine were locked to a thread. Locking only during each `Apply` gained nothing there (8.2 and 8.3 us
+against 8.1 and 8.4), so nodes do not lock.
 
 ## Not built
 
