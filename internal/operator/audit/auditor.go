@@ -235,6 +235,21 @@ func (a *Auditor) ExpectReply(submissionID string, nowMS int64) {
 		func(record *submission, _ *cycleShard) { record.expectedReplyCount++ })
 }
 
+// ExpectReplyIfUnresolved is ExpectReply for a result of ListUnresolvedSubmissions. It returns false, and expects
+// nothing, if the outcome has arrived since: the auditor may have forgotten the claims that a reply would need.
+func (a *Auditor) ExpectReplyIfUnresolved(submissionID string) bool {
+	key := hashText(submissionID)
+	shard := &a.cycles.shards[key%cycleShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	record, isOpen := shard.open.getValue(key)
+	if !isOpen || record.reportedStatus != pb.CycleStatus_CYCLE_STATUS_UNSPECIFIED {
+		return false
+	}
+	record.expectedReplyCount++
+	return true
+}
+
 // ObserveReply is ObserveOutcome at the end of a call that ExpectReply announced. cycle is nil if the call failed.
 func (a *Auditor) ObserveReply(submissionID string, cycle *pb.Cycle, receivedAtMS int64) {
 	if cycle != nil {

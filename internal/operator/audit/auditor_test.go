@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"go/build"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -224,6 +225,34 @@ func TestAuditorMatchesReplyAndStreamBeyondItsWindow(t *testing.T) {
 		if report := history.assertVerdict(t, ""); report.Outcomes["SETTLED"] != 1 || report.InFlightCycleCount != 0 {
 			t.Errorf("outcomes=%v in_flight=%d, expected one SETTLED and 0", report.Outcomes, report.InFlightCycleCount)
 		}
+	}
+}
+
+func TestAuditorAsksForNoOutcomeThatHasArrivedSinceItWasListed(t *testing.T) {
+	history := newTestHistory()
+	cycle := history.prepareCycle("c", 1, 2)
+	history.moveAllLegs(cycle, locked, claimed)
+	outcome := history.addOutcome(cycle, statusSettled)
+	history.clientRecords = nil
+	history.addSubmission(cycle, testAmount)
+	history.addRecord(func(a *Auditor) {
+		// Only one part of an audit has the submission.
+		for _, id := range a.ListUnresolvedSubmissions(math.MaxInt64) {
+			if !a.ExpectReplyIfUnresolved(id) {
+				t.Errorf("id=%q has no outcome, and is not queried", id)
+			}
+			a.ObserveReply(id, nil, testStartMS)
+		}
+		a.ObserveOutcome(outcome, testStartMS)
+		for index := range a.cycles.shards {
+			a.cycles.shards[index].concluded = recentMap[verdict]{capacity: 1}
+		}
+		if a.ExpectReplyIfUnresolved("c") {
+			a.ObserveReply("c", outcome, testStartMS)
+		}
+	})
+	if report := history.assertVerdict(t, ""); report.Outcomes["SETTLED"] != 1 {
+		t.Errorf("outcomes=%v, expected one SETTLED", report.Outcomes)
 	}
 }
 

@@ -49,9 +49,11 @@ func (f *Follower) queryOutcomes(ctx context.Context, submissionIDs []string) []
 	queries.SetLimit(maxConcurrentQueries)
 	for index, submissionID := range submissionIDs {
 		queries.Go(func() error {
+			if !f.auditor.ExpectReplyIfUnresolved(submissionID) {
+				return nil
+			}
 			queryCtx, cancel := context.WithTimeout(ctx, outcomeQueryTimeout)
 			defer cancel()
-			f.auditor.ExpectReply(submissionID, time.Now().UnixMilli())
 			cycle, _ := f.api.GetCycle(queryCtx, &pb.GetCycleRequest{SubmissionId: submissionID})
 			nowMS := time.Now().UnixMilli()
 			f.auditor.ObserveReply(submissionID, cycle, f.getReceiptTime(cycle, nowMS))
