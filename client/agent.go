@@ -80,7 +80,9 @@ func (a *Agent) Run(ctx context.Context) error {
 		}
 	}
 	loadedLedgers := map[uint32]bool{}
-	request := &pb.StreamParticipantEventsRequest{Participant: a.config.Participant, AfterCursors: a.GetCursors(), FromTip: true}
+	request := &pb.StreamParticipantEventsRequest{
+		Participant: a.config.Participant, AfterCursors: a.GetCursors(), FromTip: true,
+	}
 	calls.Go(func() error {
 		return a.client.FollowParticipant(callCtx, request, func(batch *pb.LedgerEventBatch) error {
 			for _, cycleID := range a.applyBatch(batch) {
@@ -179,7 +181,9 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 	case cycle.needsClaim():
 		cycle.claimStarted = true
 		leg := cycle.incoming
-		request := &pb.ClaimLegRequest{Ledger: leg.Leg.Ledger, Secret: cycle.secret, SubmissionId: leg.Terms.SubmissionId}
+		request := &pb.ClaimLegRequest{
+			Ledger: leg.Leg.Ledger, Secret: cycle.secret, SubmissionId: leg.Terms.SubmissionId,
+		}
 		return func(ctx context.Context) {
 			_, err := a.client.ClaimLeg(ctx, request)
 			a.finishAction(ctx, "claim", cycleID, &cycle.claimStarted, err)

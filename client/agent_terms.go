@@ -58,7 +58,8 @@ func (a *Agent) checkTerms(incoming, outgoing *pb.OpenLeg) error {
 	if expected := (incoming.Status.LegIndex + 1) % uint32(len(terms.Ledgers)); outgoing.Status.LegIndex != expected {
 		return fmt.Errorf("the outgoing leg has leg_index=%d, expected %d", outgoing.Status.LegIndex, expected)
 	}
-	if stagger := time.Duration(terms.StaggerMs) * time.Millisecond; !terms.RefundGuard && stagger < a.config.MinStagger {
+	stagger := time.Duration(terms.StaggerMs) * time.Millisecond
+	if !terms.RefundGuard && stagger < a.config.MinStagger {
 		return fmt.Errorf("stagger=%s without the refund guard, expected at least %s", stagger, a.config.MinStagger)
 	}
 	if a.config.Approve != nil {

@@ -24,11 +24,29 @@ func TestCheckTerms(t *testing.T) {
 		expectedText string
 	}{
 		{name: "valid", modify: func(_, _ *pb.OpenLeg) {}},
-		{name: "last leg pays the first payer", modify: func(incoming, outgoing *pb.OpenLeg) { incoming.Status.LegIndex, outgoing.Status.LegIndex = 2, 0 }},
-		{name: "smaller receipt", modify: func(incoming, _ *pb.OpenLeg) { incoming.Terms.Amount = 4 }, expectedText: "terms"},
-		{name: "earlier receipt timeout", modify: func(incoming, _ *pb.OpenLeg) { incoming.Terms.FirstTimeoutMs = 1 }, expectedText: "terms"},
-		{name: "reversed order", modify: func(incoming, _ *pb.OpenLeg) { incoming.Status.LegIndex = 2 }, expectedText: "leg_index=1"},
-		{name: "short stagger", modify: func(incoming, outgoing *pb.OpenLeg) { incoming.Terms.StaggerMs, outgoing.Terms.StaggerMs = 10, 10 }, expectedText: "stagger=10ms"},
+		{name: "last leg pays the first payer", modify: func(incoming, outgoing *pb.OpenLeg) {
+			incoming.Status.LegIndex, outgoing.Status.LegIndex = 2, 0
+		}},
+		{name: "smaller receipt", modify: func(
+			incoming, _ *pb.OpenLeg,
+		) {
+			incoming.Terms.Amount = 4
+		}, expectedText: "terms"},
+		{name: "earlier receipt timeout", modify: func(
+			incoming, _ *pb.OpenLeg,
+		) {
+			incoming.Terms.FirstTimeoutMs = 1
+		}, expectedText: "terms"},
+		{name: "reversed order", modify: func(
+			incoming, _ *pb.OpenLeg,
+		) {
+			incoming.Status.LegIndex = 2
+		}, expectedText: "leg_index=1"},
+		{name: "short stagger", modify: func(
+			incoming, outgoing *pb.OpenLeg,
+		) {
+			incoming.Terms.StaggerMs, outgoing.Terms.StaggerMs = 10, 10
+		}, expectedText: "stagger=10ms"},
 		{name: "short stagger with the guard", modify: func(incoming, outgoing *pb.OpenLeg) {
 			incoming.Terms.StaggerMs, incoming.Terms.RefundGuard, outgoing.Terms = 10, true, incoming.Terms
 		}},
@@ -39,7 +57,8 @@ func TestCheckTerms(t *testing.T) {
 			incoming, outgoing := newTestLeg(0, "alice", "bob"), newTestLeg(1, "bob", "carol")
 			testCase.modify(incoming, outgoing)
 			err := agent.checkTerms(incoming, outgoing)
-			if (err == nil) != (testCase.expectedText == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedText) {
+			if (err == nil) != (testCase.expectedText == "") ||
+				err != nil && !strings.Contains(err.Error(), testCase.expectedText) {
 				t.Errorf("checkTerms returned %v, expected an error with text %q", err, testCase.expectedText)
 			}
 		})
@@ -53,7 +72,8 @@ func TestAgentActsOnlyOnObservedLegs(t *testing.T) {
 		leg.Status.State = state
 		cycle.recordLeg("bob", leg, secret)
 		if cycle.needsLock() != expectedLock || cycle.needsClaim() != expectedClaim {
-			t.Errorf("after {%v}: needsLock=%t needsClaim=%t, expected %t and %t", leg, cycle.needsLock(), cycle.needsClaim(), expectedLock, expectedClaim)
+			t.Errorf("after {%v}: needsLock=%t needsClaim=%t, expected %t and %t",
+				leg, cycle.needsLock(), cycle.needsClaim(), expectedLock, expectedClaim)
 		}
 	}
 	observe(newTestLeg(1, "bob", "carol"), pb.LegState_LEG_STATE_RESERVED, nil, false, false)

@@ -94,7 +94,8 @@ func newClient(transport *failoverTransport, token string, retryTimeout time.Dur
 	)
 	if transport.compressStreams {
 		options = connect.WithClientOptions(options,
-			connect.WithAcceptCompression(contract.StreamCompression, contract.NewStreamDecompressor, contract.NewStreamCompressor))
+			connect.WithAcceptCompression(contract.StreamCompression, contract.NewStreamDecompressor,
+				contract.NewStreamCompressor))
 	}
 	return &Client{
 		ClearingServiceClient: cervanev1connect.NewClearingServiceClient(httpClient, baseURL, options),

@@ -58,7 +58,9 @@ func (g *scriptedGateway) expectAttempts(t *testing.T, id string, expectedCount 
 	}
 }
 
-func (g *scriptedGateway) PostObligation(_ context.Context, request *pb.PostObligationRequest) (*pb.WriteResult, error) {
+func (g *scriptedGateway) PostObligation(
+	_ context.Context, request *pb.PostObligationRequest,
+) (*pb.WriteResult, error) {
 	if err := g.recordAttempt(request.Id); err != nil {
 		return nil, contract.EncodeError(err)
 	}
@@ -69,7 +71,9 @@ func (g *scriptedGateway) IssueToken(_ context.Context, request *pb.IssueTokenRe
 	return nil, contract.EncodeError(g.recordAttempt(request.Subject))
 }
 
-func (g *scriptedGateway) WriteStream(_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse]) error {
+func (g *scriptedGateway) WriteStream(
+	_ context.Context, stream *connect.BidiStream[pb.WriteBatchRequest, pb.WriteBatchResponse],
+) error {
 	for index := uint64(0); ; index++ {
 		request, err := stream.Receive()
 		if err != nil {
@@ -79,14 +83,18 @@ func (g *scriptedGateway) WriteStream(_ context.Context, stream *connect.BidiStr
 		if failure.GetCode() == codeUnavailable {
 			return contract.EncodeError(failure)
 		}
-		if err := stream.Send(&pb.WriteBatchResponse{Results: []*pb.WriteResult{{Index: index, Error: failure}}}); err != nil {
+		if err := stream.Send(&pb.WriteBatchResponse{
+			Results: []*pb.WriteResult{{Index: index, Error: failure}},
+		}); err != nil {
 			return err
 		}
 	}
 }
 
 // SubmitCycleStream never answers.
-func (g *scriptedGateway) SubmitCycleStream(ctx context.Context, _ *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse]) error {
+func (g *scriptedGateway) SubmitCycleStream(
+	ctx context.Context, _ *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse],
+) error {
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -99,10 +107,14 @@ func startServer(t *testing.T, gateway cervanev1connect.ClearingServiceHandler) 
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	if err := os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	err := os.WriteFile(caFile, certificate, 0o600)
+	if err != nil {
 		t.Fatal(err)
 	}
-	return server, client.Config{Addresses: []string{server.Listener.Addr().String()}, CAFile: caFile, RetryTimeout: time.Minute}
+	return server, client.Config{
+		Addresses: []string{server.Listener.Addr().String()}, CAFile: caFile, RetryTimeout: time.Minute,
+	}
 }
 
 func newClient(t *testing.T, config client.Config) *client.Client {
@@ -118,15 +130,20 @@ func postThroughWriter(ctx context.Context, c *client.Client, request *pb.PostOb
 	return postWithOptions(ctx, c, request, client.PipelineOptions{})
 }
 
-func postWithOptions(ctx context.Context, c *client.Client, request *pb.PostObligationRequest, options client.PipelineOptions) error {
+func postWithOptions(
+	ctx context.Context, c *client.Client, request *pb.PostObligationRequest, options client.PipelineOptions,
+) error {
 	writer := c.NewWriter(options)
 	defer writer.Close()
 	var results []*pb.WriteResult
-	if err := writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: request}}, func(result *pb.WriteResult) { results = append(results, result) }); err != nil {
+	if err := writer.Send(ctx, &pb.Write{Kind: &pb.Write_Post{Post: request}}, func(result *pb.WriteResult) {
+		results = append(results, result)
+	}); err != nil {
 		return err
 	}
 	if err := writer.Flush(ctx); err != nil || len(results) != 1 {
-		return errors.Join(err, pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "got %d results, expected 1", len(results)))
+		return errors.Join(err, pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL, "got %d results, expected 1",
+			len(results)))
 	}
 	if results[0].Error != nil {
 		return results[0].Error
@@ -150,10 +167,17 @@ func TestRetries(t *testing.T) {
 		expectedCode     pb.ErrorCode
 		expectedAttempts int
 	}{
-		{name: "retryable errors", failures: []pb.ErrorCode{codeUnavailable, codeOverloaded}, expectedCode: codeOK, expectedAttempts: 3},
-		{name: "final error", failures: []pb.ErrorCode{codeOverloaded, codeConflict}, expectedCode: codeConflict, expectedAttempts: 2},
 		{
-			name: "retries disabled", failures: []pb.ErrorCode{codeOverloaded}, expectedCode: codeOverloaded, expectedAttempts: 1,
+			name: "retryable errors", failures: []pb.ErrorCode{codeUnavailable, codeOverloaded},
+			expectedCode: codeOK, expectedAttempts: 3,
+		},
+		{
+			name: "final error", failures: []pb.ErrorCode{codeOverloaded, codeConflict},
+			expectedCode: codeConflict, expectedAttempts: 2,
+		},
+		{
+			name: "retries disabled", failures: []pb.ErrorCode{codeOverloaded},
+			expectedCode: codeOverloaded, expectedAttempts: 1,
 			modifyConfig: func(config *client.Config) { config.RetryTimeout = -1 },
 		},
 		{
@@ -165,7 +189,9 @@ func TestRetries(t *testing.T) {
 			modifyConfig: func(config *client.Config) {
 				// The server stays open, so that no other process can take its port.
 				server, _ := startServer(t, &scriptedGateway{})
-				server.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+				server.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+					panic(http.ErrAbortHandler)
+				})
 				config.Addresses = slices.Insert(config.Addresses, 0, server.Listener.Addr().String())
 			},
 		},
@@ -201,9 +227,11 @@ func TestOverloadIsReportedOnlyForAFirstAttempt(t *testing.T) {
 	for _, testCase := range testCases {
 		gateway := &scriptedGateway{failures: testCase.failures}
 		_, config := startServer(t, gateway)
-		err := postWithOptions(t.Context(), newClient(t, config), &pb.PostObligationRequest{Id: "debt"}, client.PipelineOptions{ReportOverload: true})
+		err := postWithOptions(t.Context(), newClient(t, config), &pb.PostObligationRequest{Id: "debt"},
+			client.PipelineOptions{ReportOverload: true})
 		if client.GetError(err).GetCode() != testCase.expectedCode {
-			t.Errorf("after failures=%v the error is %v, expected code=%s", testCase.failures, err, testCase.expectedCode)
+			t.Errorf("after failures=%v the error is %v, expected code=%s",
+				testCase.failures, err, testCase.expectedCode)
 		}
 		gateway.expectAttempts(t, "debt", testCase.expectedAttempts)
 	}
@@ -212,7 +240,8 @@ func TestOverloadIsReportedOnlyForAFirstAttempt(t *testing.T) {
 func TestCallThatIsNotIdempotentIsSentOnce(t *testing.T) {
 	gateway := &scriptedGateway{failures: []pb.ErrorCode{codeUnavailable, codeConflict}}
 	_, config := startServer(t, gateway)
-	if _, err := newClient(t, config).IssueToken(t.Context(), &pb.IssueTokenRequest{Subject: "alice"}); client.GetError(err).GetCode() != codeUnavailable {
+	_, err := newClient(t, config).IssueToken(t.Context(), &pb.IssueTokenRequest{Subject: "alice"})
+	if client.GetError(err).GetCode() != codeUnavailable {
 		t.Errorf("error is %v, expected code=%s", err, codeUnavailable)
 	}
 	gateway.expectAttempts(t, "alice", 1)
@@ -240,7 +269,9 @@ func TestPipelineIsBoundedAndAnswersEveryItemAtClose(t *testing.T) {
 		t.Errorf("Send beyond MaxInFlight returned %v, expected it to block until the deadline", err)
 	}
 	submitter.Close()
-	if err := submitter.Send(t.Context(), submission, handle); !errors.Is(err, client.ErrClosed) || unavailableCount != itemCount {
-		t.Errorf("after Close, %d items are UNAVAILABLE and Send returned %v, expected %d and ErrClosed", unavailableCount, err, itemCount)
+	if err := submitter.Send(t.Context(), submission, handle); !errors.Is(err, client.ErrClosed) ||
+		unavailableCount != itemCount {
+		t.Errorf("after Close, %d items are UNAVAILABLE and Send returned %v, expected %d and ErrClosed",
+			unavailableCount, err, itemCount)
 	}
 }

@@ -16,7 +16,9 @@ func (c *Client) IterateAccounts(ctx context.Context, request *pb.ListAccountsRe
 }
 
 // IterateObligations yields the obligations of every page of request. An error is the last element.
-func (c *Client) IterateObligations(ctx context.Context, request *pb.ListObligationsRequest) iter.Seq2[*pb.Obligation, error] {
+func (c *Client) IterateObligations(
+	ctx context.Context, request *pb.ListObligationsRequest,
+) iter.Seq2[*pb.Obligation, error] {
 	return iterateList(ctx, request, c.ListObligations, (*pb.ListObligationsResponse).GetObligations)
 }
 
@@ -36,7 +38,9 @@ func (c *Client) IterateTokens(ctx context.Context, request *pb.ListTokensReques
 }
 
 // IteratePositions yields the positions of every page of request. An error is the last element.
-func (c *Client) IteratePositions(ctx context.Context, request *pb.ListPositionsRequest) iter.Seq2[*pb.Position, error] {
+func (c *Client) IteratePositions(
+	ctx context.Context, request *pb.ListPositionsRequest,
+) iter.Seq2[*pb.Position, error] {
 	return iterateList(ctx, request, c.ListPositions, (*pb.ListPositionsResponse).GetPositions)
 }
 
@@ -71,7 +75,8 @@ func iterateList[Request proto.Message, Response interface{ GetNextPageToken() s
 				return
 			}
 			fields := pageRequest.ProtoReflect()
-			fields.Set(fields.Descriptor().Fields().ByName("page_token"), protoreflect.ValueOfString(page.GetNextPageToken()))
+			fields.Set(fields.Descriptor().Fields().ByName("page_token"),
+				protoreflect.ValueOfString(page.GetNextPageToken()))
 		}
 	}
 }

@@ -26,7 +26,8 @@ type adviceTrial struct {
 
 // measureAdvice follows the advice of quoteCount random firms, and then that of the busiest, on an idle finder.
 func (s *stream) measureAdvice(loaded *day, quoteCount int) error {
-	postingCounts, firms := make([]int, loaded.names.GetCount()), rand.New(rand.NewPCG(1, 1)).Perm(loaded.names.GetCount())
+	postingCounts := make([]int, loaded.names.GetCount())
+	firms := rand.New(rand.NewPCG(1, 1)).Perm(loaded.names.GetCount())
 	for _, posted := range loaded.postings {
 		postingCounts[posted.debtor]++
 	}
@@ -46,7 +47,8 @@ func (s *stream) measureAdvice(loaded *day, quoteCount int) error {
 			truncatedCount++
 		}
 		if len(trial.result.Options) > 0 {
-			ratios, book = append(ratios, float64(trial.actualCleared)/float64(trial.result.Options[0].Cleared)), s.copyBook(false)
+			ratios = append(ratios, float64(trial.actualCleared)/float64(trial.result.Options[0].Cleared))
+			book = s.copyBook(false)
 		}
 	}
 	printAdviceSummary(durations, ratios, truncatedCount)
@@ -71,7 +73,9 @@ func printAdviceSummary(durations []time.Duration, ratios []float64, truncatedCo
 		return
 	}
 	countWithin := func(tolerance float64) int {
-		return len(slices.DeleteFunc(slices.Clone(ratios), func(ratio float64) bool { return math.Abs(ratio-1) > tolerance }))
+		return len(slices.DeleteFunc(slices.Clone(ratios), func(ratio float64) bool {
+			return math.Abs(ratio-1) > tolerance
+		}))
 	}
 	fmt.Printf("  quotes=%d within_10%%=%d within_25%%=%d actual/quote: min=%.2f p5=%.2f p50=%.2f p95=%.2f max=%.2f\n",
 		len(ratios), countWithin(0.1), countWithin(0.25), ratios[0], ratios[len(ratios)/20], ratios[len(ratios)/2],

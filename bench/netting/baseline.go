@@ -38,7 +38,9 @@ func netShortestCycles(problem *graph.Problem) *measurement {
 				break
 			}
 			cycle, amount := found.Cycle, found.Amount
-			network.PayCycle(&cycle, amount, func(payee graph.Account) { network.SetCash(payee, network.GetCash(payee)+amount) })
+			network.PayCycle(&cycle, amount, func(payee graph.Account) {
+				network.SetCash(payee, network.GetCash(payee)+amount)
+			})
 			result.cycleCount++
 			for _, index := range cycle.GetEdges() {
 				result.legCount++

@@ -132,7 +132,8 @@ func (m *measurement) printDetails() {
 		fmt.Printf("  planned_after_ms: p50=%d p99=%d p99.5=%d p99.9=%d idle_after_ms=%d\n",
 			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), m.idleAfterMS)
 	}
-	fmt.Printf("  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f; plan_wall_seconds=%.1f\n",
+	fmt.Printf(
+		"  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f; plan_wall_seconds=%.1f\n",
 		m.decodeTime.Seconds(), m.applyTime.Seconds(), m.planTime.Seconds(), m.encodeTime.Seconds(),
 		m.finishTime.Seconds(), m.jobTime.Seconds(), m.planWallTime.Seconds())
 }

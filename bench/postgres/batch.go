@@ -14,9 +14,11 @@ import (
 // from 1, of the legs that it refused.
 const lockLegs = `
 WITH requested AS (
-	SELECT * FROM unnest($1::int[], $2::bigint[], $3::bytea[]) WITH ORDINALITY AS r(obligation, amount, hashlock, position)
+	SELECT * FROM unnest($1::int[], $2::bigint[], $3::bytea[])
+		WITH ORDINALITY AS r(obligation, amount, hashlock, position)
 ), owed AS (
-	SELECT r.*, o.debtor, o.creditor, sum(r.amount) OVER (PARTITION BY o.debtor ORDER BY r.position ROWS UNBOUNDED PRECEDING) AS running_total
+	SELECT r.*, o.debtor, o.creditor,
+		sum(r.amount) OVER (PARTITION BY o.debtor ORDER BY r.position ROWS UNBOUNDED PRECEDING) AS running_total
 	FROM requested r JOIN obligations o ON o.id = r.obligation
 	WHERE o.amount - o.settled >= r.amount
 ), locked AS (
@@ -85,7 +87,8 @@ func (r request) getSecret() []byte    { return r.cycle.secret[:] }
 func (b *batch) execute(ctx context.Context, connection *pgx.Conn) error {
 	var statements pgx.Batch
 	if len(b.claims) > 0 {
-		claim := statements.Queue(claimLegs, buildColumn(b.claims, request.getObligation), buildColumn(b.claims, request.getSecret))
+		claim := statements.Queue(claimLegs, buildColumn(b.claims, request.getObligation),
+			buildColumn(b.claims, request.getSecret))
 		claim.Fn = func(results pgx.BatchResults) error {
 			tag, err := results.Exec()
 			if err == nil && tag.RowsAffected() != int64(len(b.claims)) {
@@ -99,7 +102,8 @@ func (b *batch) execute(ctx context.Context, connection *pgx.Conn) error {
 	}
 	if len(b.locks) > 0 {
 		lock := statements.Queue(lockLegs,
-			buildColumn(b.locks, request.getObligation), buildColumn(b.locks, request.getAmount), buildColumn(b.locks, request.getHashlock))
+			buildColumn(b.locks, request.getObligation), buildColumn(b.locks, request.getAmount),
+			buildColumn(b.locks, request.getHashlock))
 		lock.Query(func(rows pgx.Rows) (err error) {
 			b.refusedPositions, err = pgx.CollectRows(rows, pgx.RowTo[int64])
 			return err

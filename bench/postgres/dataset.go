@@ -33,7 +33,8 @@ func generateDataset(parsed options) (*dataset, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := generator.NewCyclePool(parsed.poolSize, int(maxCyclesPerSecond*(parsed.warmup+parsed.workload.Duration).Seconds())+1)
+	pool := generator.NewCyclePool(parsed.poolSize,
+		int(maxCyclesPerSecond*(parsed.warmup+parsed.workload.Duration).Seconds())+1)
 	data := &dataset{instalmentCount: int64(pool.GetCycleCount() / parsed.poolSize)}
 	for range parsed.workload.LedgerCount {
 		data.openingBalances = append(data.openingBalances, make(map[int32]int64))

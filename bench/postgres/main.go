@@ -36,15 +36,19 @@ func parseOptions(arguments []string) (options, error) {
 	parsed := options{workload: workload.NewDefaultParameters()}
 	flags := flag.NewFlagSet("postgres", flag.ExitOnError)
 	flags.Uint64Var(&parsed.workload.Seed, "seed", 1, "seed of the workload")
-	flags.IntVar(&parsed.workload.ParticipantCount, "participants", parsed.workload.ParticipantCount, "number of participants")
-	flags.IntVar(&parsed.workload.LedgerCount, "ledgers", parsed.workload.LedgerCount, "number of ledgers, one database each")
-	flags.Float64Var(&parsed.workload.Liquidity, "liquidity", parsed.workload.Liquidity, "opening balance as a multiple of an account's debts")
+	flags.IntVar(&parsed.workload.ParticipantCount, "participants", parsed.workload.ParticipantCount,
+		"number of participants")
+	flags.IntVar(&parsed.workload.LedgerCount, "ledgers", parsed.workload.LedgerCount,
+		"number of ledgers, one database each")
+	flags.Float64Var(&parsed.workload.Liquidity, "liquidity", parsed.workload.Liquidity,
+		"opening balance as a multiple of an account's debts")
 	flags.DurationVar(&parsed.workload.Duration, "duration", 30*time.Second, "measured period")
 	flags.DurationVar(&parsed.warmup, "warmup", 3*time.Second, "period before the measured one")
 	flags.IntVar(&parsed.poolSize, "pool-size", 100_000, "number of chains of obligations, each paid in instalments")
 	flags.IntVar(&parsed.concurrency, "concurrency", 10_000, "cycles in flight")
 	flags.IntVar(&parsed.connectionCount, "connections", 1, "connections to each ledger")
-	flags.StringVar(&parsed.binaryDirectory, "binary-directory", "", "directory of initdb and postgres (default: Debian's)")
+	flags.StringVar(&parsed.binaryDirectory, "binary-directory", "",
+		"directory of initdb and postgres (default: Debian's)")
 	flags.StringVar(&parsed.parentDirectory, "directory", os.TempDir(), "where to create the temporary data directory")
 	flags.Func("set", "PostgreSQL setting as name=value (repeatable)", func(setting string) error {
 		parsed.settings = append(parsed.settings, setting)
@@ -59,7 +63,8 @@ func parseOptions(arguments []string) (options, error) {
 	case parsed.concurrency < 1 || parsed.concurrency > parsed.poolSize:
 		return parsed, fmt.Errorf("concurrency=%d, expected 1 to pool-size=%d", parsed.concurrency, parsed.poolSize)
 	case parsed.connectionCount < 1 || parsed.warmup < 0:
-		return parsed, fmt.Errorf("connections=%d and warmup=%s, expected at least 1 and 0", parsed.connectionCount, parsed.warmup)
+		return parsed, fmt.Errorf("connections=%d and warmup=%s, expected at least 1 and 0",
+			parsed.connectionCount, parsed.warmup)
 	}
 	return parsed, parsed.workload.Validate()
 }

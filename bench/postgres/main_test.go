@@ -18,7 +18,8 @@ func TestScarceBalancesAreConserved(t *testing.T) {
 		t.Skip(err)
 	}
 	parsed, err := parseOptions(strings.Fields(
-		"-ledgers 3 -participants 200 -pool-size 500 -concurrency 200 -connections 2 -liquidity 0.0005 -warmup 0s -duration 2s -set shared_buffers=32MB"))
+		"-ledgers 3 -participants 200 -pool-size 500 -concurrency 200 -connections 2 " +
+			"-liquidity 0.0005 -warmup 0s -duration 2s -set shared_buffers=32MB"))
 	requireNoError(t, err)
 	data, err := generateDataset(parsed)
 	requireNoError(t, err)

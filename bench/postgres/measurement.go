@@ -37,7 +37,10 @@ func newMeasurement(database *server, warmup, duration time.Duration) *measureme
 func (m *measurement) takeSample(now time.Time) *sample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return &sample{time: now, serverCPU: m.database.getCPUTime(), driverCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	return &sample{
+		time: now, serverCPU: m.database.getCPUTime(),
+		driverCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+	}
 }
 
 // advance takes each sample when it is due, and reports whether the run continues.
@@ -66,7 +69,8 @@ func (m *measurement) String() string {
 	seconds, settledCount := m.last.time.Sub(m.first.time).Seconds(), float64(m.latenciesMS.TotalCount())
 	serverCores := (m.last.serverCPU - m.first.serverCPU).Seconds() / seconds
 	driverCores := (m.last.driverCPU - m.first.driverCPU).Seconds() / seconds
-	return fmt.Sprintf("%.0f cycles/s of %.2f hops, %d refused, p50 %d ms, p99 %d ms, %.2f server cores, %.2f driver cores, %.0f cycles/s per core",
+	return fmt.Sprintf("%.0f cycles/s of %.2f hops, %d refused, p50 %d ms, p99 %d ms, "+
+		"%.2f server cores, %.2f driver cores, %.0f cycles/s per core",
 		settledCount/seconds, float64(m.legCount)/max(settledCount, 1), m.refusedCount,
 		m.latenciesMS.ValueAtQuantile(50), m.latenciesMS.ValueAtQuantile(99),
 		serverCores, driverCores, settledCount/seconds/(serverCores+driverCores))

@@ -34,7 +34,9 @@ func formatDatabaseName(ledgerIndex int) string {
 }
 
 // visitLedgers runs visit concurrently, with a connection to each ledger's database.
-func visitLedgers(ctx context.Context, database *server, data *dataset, visit func(connection *pgx.Conn, ledgerIndex int) error) error {
+func visitLedgers(
+	ctx context.Context, database *server, data *dataset, visit func(connection *pgx.Conn, ledgerIndex int) error,
+) error {
 	var group errgroup.Group
 	for ledgerIndex := range data.openingBalances {
 		group.Go(func() error {
@@ -82,13 +84,16 @@ func loadLedger(ctx context.Context, connection *pgx.Conn, data *dataset, ledger
 		accounts = append(accounts, []any{account, balances[account]})
 	}
 	data.visitLegs(ledgerIndex, func(owner *chain, owed leg) {
-		obligations = append(obligations, []any{owed.obligation, owed.payer, owed.payee, owner.amount * data.instalmentCount})
+		obligations = append(obligations,
+			[]any{owed.obligation, owed.payer, owed.payee, owner.amount * data.instalmentCount})
 	})
-	if _, err := connection.CopyFrom(ctx, pgx.Identifier{"accounts"}, []string{"id", "balance"}, pgx.CopyFromRows(accounts)); err != nil {
+	if _, err := connection.CopyFrom(ctx, pgx.Identifier{"accounts"}, []string{"id", "balance"},
+		pgx.CopyFromRows(accounts)); err != nil {
 		return err
 	}
 	columns := []string{"id", "debtor", "creditor", "amount"}
-	if _, err := connection.CopyFrom(ctx, pgx.Identifier{"obligations"}, columns, pgx.CopyFromRows(obligations)); err != nil {
+	if _, err := connection.CopyFrom(ctx, pgx.Identifier{"obligations"}, columns,
+		pgx.CopyFromRows(obligations)); err != nil {
 		return err
 	}
 	_, err := connection.Exec(ctx, "VACUUM ANALYZE accounts, obligations")

@@ -40,7 +40,8 @@ var tunedSettings = []string{
 	"autovacuum_naptime=2s", "autovacuum_vacuum_cost_delay=0",
 }
 
-var errPostgresMissing = errors.New("PostgreSQL is not in /usr/lib/postgresql: install the postgresql package or pass -binary-directory")
+var errPostgresMissing = errors.New("PostgreSQL is not in /usr/lib/postgresql: " +
+	"install the postgresql package or pass -binary-directory")
 
 // server is a PostgreSQL instance in a temporary directory. It inherits the CPU
 // affinity of this process.
@@ -110,7 +111,8 @@ func (s *server) launch(ctx context.Context, binaryDirectory string, settings []
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: credential, Pdeathsig: syscall.SIGQUIT}
 		return command
 	}
-	if err := newCommand("initdb", "--username=bench", "--auth=trust", "--locale=C", "--wal-segsize=64").Run(); err != nil {
+	initialization := newCommand("initdb", "--username=bench", "--auth=trust", "--locale=C", "--wal-segsize=64")
+	if err := initialization.Run(); err != nil {
 		return err
 	}
 	arguments := []string{"-k", s.directory}

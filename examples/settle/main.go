@@ -53,7 +53,8 @@ func settleCycle(ctx context.Context, config client.Config, output io.Writer) er
 	}
 
 	// Birch withdraws its mandate, so only its agent can move its funds into escrow.
-	if _, err := firms["birch"].ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: id, SelfLocking: new(true)}); err != nil {
+	if _, err := firms["birch"].ConfigureParticipant(ctx,
+		&pb.ConfigureParticipantRequest{RequestId: id, SelfLocking: new(true)}); err != nil {
 		return err
 	}
 	ctx, stopAgent := context.WithCancelCause(ctx)
@@ -70,18 +71,22 @@ func settleCycle(ctx context.Context, config client.Config, output io.Writer) er
 		if err != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}
-		fmt.Fprintf(output, "%s paid %s %d on ledger %d\n", obligation.Debtor, obligation.Creditor, obligation.Settled, obligation.Ledger)
+		fmt.Fprintf(output, "%s paid %s %d on ledger %d\n",
+			obligation.Debtor, obligation.Creditor, obligation.Settled, obligation.Ledger)
 	}
 	return nil
 }
 
 // enrollFirm funds the debtor of debt and returns a client with that firm's own token.
 func enrollFirm(ctx context.Context, operator *client.Client, debt *pb.PostObligationRequest) (*client.Client, error) {
-	deposit := &pb.FundsRequest{Ledger: debt.Ledger, Participant: debt.Debtor, Amount: debt.Amount, RequestId: "deposit/" + debt.Id}
+	deposit := &pb.FundsRequest{
+		Ledger: debt.Ledger, Participant: debt.Debtor, Amount: debt.Amount, RequestId: "deposit/" + debt.Id,
+	}
 	if _, err := operator.Deposit(ctx, deposit); err != nil {
 		return nil, err
 	}
-	issued, err := operator.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: debt.Debtor})
+	issued, err := operator.IssueToken(ctx,
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: debt.Debtor})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,9 @@ func TestExampleSettlesCycle(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
-	const expected = "acme paid birch 25000 on ledger 1\nbirch paid cedar 25000 on ledger 2\ncedar paid acme 25000 on ledger 3\n"
+	const expected = "acme paid birch 25000 on ledger 1\n" +
+		"birch paid cedar 25000 on ledger 2\n" +
+		"cedar paid acme 25000 on ledger 3\n"
 	for run := range 2 {
 		var output strings.Builder
 		if err := settleCycle(ctx, config, &output); err != nil || output.String() != expected {

@@ -63,11 +63,14 @@ func convertLedgerHeader(old *oldpb.LedgerSnapshotHeader) (*pb.LedgerSnapshotHea
 		for index, reveal := range source.Reveals {
 			hashlock := sha256.Sum256(reveal.Secret)
 			reveals[index] = wire.Reveal{
-				Secret: wire.Hash(reveal.Secret), TimeMS: reveal.TimeMs, HashlockPrefix: wire.GetHashlockPrefix(&hashlock),
+				Secret: wire.Hash(reveal.Secret), TimeMS: reveal.TimeMs,
+				HashlockPrefix: wire.GetHashlockPrefix(&hashlock),
 			}
 		}
 		header.Peers = append(header.Peers,
-			&pb.PeerSnapshot{Ledger: uint32(number), WatermarkMs: source.WatermarkMs, Reveals: wire.EncodeReveals(reveals...)})
+			&pb.PeerSnapshot{
+				Ledger: uint32(number), WatermarkMs: source.WatermarkMs, Reveals: wire.EncodeReveals(reveals...),
+			})
 	}
 	return header, header.Status.UnmarshalVT(pb.Encode(old.Status))
 }

@@ -62,7 +62,9 @@ func TestLedgerIDsOfFormat1OutliveHistory(t *testing.T) {
 		transfer("overdraft", "bob", "alice"), transfer("deposit", swap.Issuer, "bob"),
 		{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: suspend}}, post("rejected"),
 	}}
-	expectedCodes := map[int]pb.ErrorCode{3: pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, 6: pb.ErrorCode_ERROR_CODE_SUSPENDED}
+	expectedCodes := map[int]pb.ErrorCode{
+		3: pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, 6: pb.ErrorCode_ERROR_CODE_SUSPENDED,
+	}
 	config := ledger.Config{ID: 1, LedgerCount: 2}
 	target := ledger.New(config)
 	history := convertAndExpire(t, migration.NewForLedger(config, target), newGatewayRequest(request))
@@ -72,7 +74,8 @@ func TestLedgerIDsOfFormat1OutliveHistory(t *testing.T) {
 	executeRequest(t, target, history, request, response)
 	for index, command := range request.Commands {
 		if result := response.Results[index]; !result.Duplicate || result.Error.GetCode() != expectedCodes[index] {
-			t.Errorf("command={%v} has result={%v}, expected a duplicate with code=%s", command, result, expectedCodes[index])
+			t.Errorf("command={%v} has result={%v}, expected a duplicate with code=%s",
+				command, result, expectedCodes[index])
 		}
 	}
 }

@@ -42,26 +42,32 @@ func parseFlags() (options, error) {
 	flag.Uint64Var(&o.load.Seed, "seed", 1, "seed of the load and of the faults")
 	flag.IntVar(&o.load.ParticipantCount, "participants", 4000, "participants with ample balances")
 	flag.StringVar(&o.binary, "binary", "", "the cervane `executable` (default: built from this checkout)")
-	flag.StringVar(&o.clusterFile, "cluster", "", "use the existing cluster of this `file` or directory, and inject no faults")
-	flag.Func("address", "use the existing cluster with these gateway `HOST:PORT`s, --ca-file and $CERVANE_TOKEN", func(value string) error {
-		o.load.Connection.Addresses = strings.Split(value, ",")
-		return nil
-	})
+	flag.StringVar(&o.clusterFile, "cluster", "",
+		"use the existing cluster of this `file` or directory, and inject no faults")
+	flag.Func("address", "use the existing cluster with these gateway `HOST:PORT`s, --ca-file and $CERVANE_TOKEN",
+		func(value string) error {
+			o.load.Connection.Addresses = strings.Split(value, ",")
+			return nil
+		})
 	flag.StringVar(&o.load.Connection.CAFile, "ca-file", "", "the cluster's ca.pem `file`, with --address")
 	flag.Func("set", "a setting of the local cluster, as `KEY=VALUE` (repeatable)", func(value string) error {
 		o.settings = append(o.settings, value)
 		return nil
 	})
 	flag.BoolVar(&o.injectsFaults, "faults", true, "inject faults into the local cluster")
-	flag.DurationVar(&o.longOutage, "long-outage", 0, "keep a whole ledger, or all coordinators, down for this `duration` in each outage")
-	flag.StringVar(&o.dataDirectory, "data-directory", "", "keep the local cluster's data and logs in this new `directory`")
+	flag.DurationVar(&o.longOutage, "long-outage", 0,
+		"keep a whole ledger, or all coordinators, down for this `duration` in each outage")
+	flag.StringVar(&o.dataDirectory, "data-directory", "",
+		"keep the local cluster's data and logs in this new `directory`")
 	flag.StringVar(&o.recordFile, "record", "blackbox.record", "the record's `file`")
 	flag.BoolVar(&o.verifiesOnly, "verify-only", false, "check an existing record, without a run")
-	flag.StringVar(&o.printFilter, "print", "", "print the entries of an existing record that contain this `text`, without a run")
+	flag.StringVar(&o.printFilter, "print", "",
+		"print the entries of an existing record that contain this `text`, without a run")
 	flag.Parse()
 	o.load.Connection.Token = os.Getenv("CERVANE_TOKEN")
 	if o.load.CyclesPerSecond < 1 || o.load.Duration <= 0 || o.load.ParticipantCount < minParticipantCount {
-		return o, fmt.Errorf("rate=%d duration=%s participants=%d: expected positive values and at least %d participants",
+		return o, fmt.Errorf(
+			"rate=%d duration=%s participants=%d: expected positive values and at least %d participants",
 			o.load.CyclesPerSecond, o.load.Duration, o.load.ParticipantCount, minParticipantCount)
 	}
 	return o, nil

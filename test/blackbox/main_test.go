@@ -33,9 +33,11 @@ func TestSmallClusterKeepsPromisesUnderFaults(t *testing.T) {
 	t.Log("\n" + text.String())
 	// How many cases the other promises get in so short a run depends on the machine's speed.
 	for promise, verdict := range report.Verdicts {
-		requiresCases := promise == verify.WriteDurability || promise == verify.OutcomeBound || promise == verify.Recovery
+		requiresCases := promise == verify.WriteDurability || promise == verify.OutcomeBound ||
+			promise == verify.Recovery
 		if verdict.ViolationCount > 0 || (requiresCases && verdict.CaseCount == 0) {
-			t.Errorf("promise=%s has violation_count=%d case_count=%d", promise, verdict.ViolationCount, verdict.CaseCount)
+			t.Errorf("promise=%s has violation_count=%d case_count=%d",
+				promise, verdict.ViolationCount, verdict.CaseCount)
 		}
 	}
 }

@@ -36,7 +36,8 @@ func recordRun(ctx context.Context, o options) error {
 	defer os.RemoveAll(temporaryDirectory)
 	if o.binary == "" {
 		o.binary = filepath.Join(temporaryDirectory, "cervane")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", o.binary, "github.com/cervane/cervane/cmd/cervane").CombinedOutput(); err != nil {
+		build := exec.CommandContext(ctx, "go", "build", "-o", o.binary, "github.com/cervane/cervane/cmd/cervane")
+		if output, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("build cervane (or pass --binary): %w\n%s", err, output)
 		}
 	}
@@ -77,7 +78,8 @@ func loadConnection(ctx context.Context, binary, clusterFile string) (client.Con
 			config.Addresses = append(config.Addresses, node.APIAddress)
 		}
 	}
-	token, err := exec.CommandContext(ctx, binary, "token", "issue", "--operator", "blackbox", "--cluster", clusterFile).Output()
+	command := exec.CommandContext(ctx, binary, "token", "issue", "--operator", "blackbox", "--cluster", clusterFile)
+	token, err := command.Output()
 	if err != nil {
 		return config, fmt.Errorf("cervane token issue --cluster %s: %w", clusterFile, err)
 	}
@@ -117,13 +119,17 @@ func recordPhases(ctx context.Context, o options, cluster *localcluster.Cluster)
 		stepCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
 		start, stepErr := recorder.GetTime(), step(stepCtx)
-		recorder.Append(record.Entry{Label: record.Recovery, Method: name, Start: start, Error: client.GetError(stepErr)})
+		recorder.Append(record.Entry{
+			Label: record.Recovery, Method: name, Start: start, Error: client.GetError(stepErr),
+		})
 		return stepErr == nil
 	}
 	if runStep("wait until quiescent", clients.WaitUntilQuiescent) {
 		if cluster != nil {
 			runStep("wait until every node is ready", cluster.WaitUntilReady)
-			runStep("kill and restart every process", func(context.Context) error { return cluster.RestartEverything() })
+			runStep("kill and restart every process", func(context.Context) error {
+				return cluster.RestartEverything()
+			})
 		}
 		runStep("read the final state", clients.ReadFinalState)
 	}

@@ -25,23 +25,37 @@ var settings = []string{"ledger_count=2", "finder_count=0", "snapshot_bytes=4096
 func sendTraffic(t *testing.T, operator *client.Client) {
 	ctx := t.Context()
 	for index, participant := range []string{"a", "b"} {
-		requireValue(operator.Deposit(ctx, &pb.FundsRequest{Ledger: uint32(index + 1), Participant: participant, Amount: 10_000, RequestId: "funds"}))(t)
+		requireValue(operator.Deposit(ctx, &pb.FundsRequest{
+			Ledger: uint32(index + 1), Participant: participant, Amount: 10_000, RequestId: "funds",
+		}))(t)
 	}
 	for round := range roundCount {
 		settleRound(t, operator, fmt.Sprint("round-", round))
 	}
-	requireValue(operator.AmendObligation(ctx, &pb.AmendObligationRequest{Ledger: 1, Debtor: "a", Id: "round-1", Amount: 500, RequestId: "amend"}))(t)
-	requireValue(operator.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Debtor: "a", Id: "round-2", RequestId: "cancel"}))(t)
-	requireValue(operator.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payer: "a", Payee: "b", Amount: 7, RequestId: "transfer"}))(t)
-	requireValue(operator.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{Participant: "b", EscrowCap: new(int64(900)), RequestId: "cap"}))(t)
+	requireValue(operator.AmendObligation(ctx, &pb.AmendObligationRequest{
+		Ledger: 1, Debtor: "a", Id: "round-1", Amount: 500, RequestId: "amend",
+	}))(t)
+	requireValue(operator.CancelObligation(ctx, &pb.CancelObligationRequest{
+		Ledger: 1, Debtor: "a", Id: "round-2", RequestId: "cancel",
+	}))(t)
+	requireValue(operator.Transfer(ctx, &pb.TransferRequest{
+		Ledger: 1, Payer: "a", Payee: "b", Amount: 7, RequestId: "transfer",
+	}))(t)
+	requireValue(operator.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
+		Participant: "b", EscrowCap: new(int64(900)), RequestId: "cap",
+	}))(t)
 	requireValue(operator.SubmitCycle(ctx, buildCycle("never-posted")))(t)
 }
 
 // settleRound posts two debts, and settles one in full and the other in part.
 func settleRound(t *testing.T, operator *client.Client, id string) *pb.Cycle {
 	ctx := t.Context()
-	requireValue(operator.PostObligation(ctx, &pb.PostObligationRequest{Ledger: 1, Id: id, Debtor: "a", Creditor: "b", Amount: 150}))(t)
-	requireValue(operator.PostObligation(ctx, &pb.PostObligationRequest{Ledger: 2, Id: id, Debtor: "b", Creditor: "a", Amount: 100}))(t)
+	requireValue(operator.PostObligation(ctx, &pb.PostObligationRequest{
+		Ledger: 1, Id: id, Debtor: "a", Creditor: "b", Amount: 150,
+	}))(t)
+	requireValue(operator.PostObligation(ctx, &pb.PostObligationRequest{
+		Ledger: 2, Id: id, Debtor: "b", Creditor: "a", Amount: 100,
+	}))(t)
 	return requireValue(operator.SubmitCycle(ctx, buildCycle(id)))(t)
 }
 

@@ -82,7 +82,8 @@ func findBrokenTargets(repository fs.FS, filePath, content string) (targets []st
 	if path.Ext(filePath) != ".md" {
 		return targets
 	}
-	for _, match := range markdownLinkPattern.FindAllStringSubmatch(codeBlockPattern.ReplaceAllString(content, ""), -1) {
+	prose := codeBlockPattern.ReplaceAllString(content, "")
+	for _, match := range markdownLinkPattern.FindAllStringSubmatch(prose, -1) {
 		relativePath, anchor, _ := strings.Cut(match[1], "#")
 		targetPath := filePath
 		if relativePath != "" {
@@ -102,7 +103,9 @@ func hasTarget(repository fs.FS, targetPath, anchor string) bool {
 		return err == nil
 	}
 	content, err := fs.ReadFile(repository, targetPath)
-	return err == nil && slices.ContainsFunc(headingPattern.FindAllStringSubmatch(string(content), -1), func(heading []string) bool {
-		return strings.ReplaceAll(anchorExclusionPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-") == anchor
-	})
+	return err == nil &&
+		slices.ContainsFunc(headingPattern.FindAllStringSubmatch(string(content), -1), func(heading []string) bool {
+			words := anchorExclusionPattern.ReplaceAllString(strings.ToLower(heading[1]), "")
+			return strings.ReplaceAll(words, " ", "-") == anchor
+		})
 }

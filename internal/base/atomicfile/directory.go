@@ -44,7 +44,9 @@ func CreateDirectory(directory, commitName string, fill func(staging string) err
 		}
 	}
 	// A rename cannot replace a mount point or cross into one, so the staging directory is inside.
-	return stageContent(directory, fill, func(staging string) error { return moveEntries(staging, directory, commitName) })
+	return stageContent(directory, fill, func(staging string) error {
+		return moveEntries(staging, directory, commitName)
+	})
 }
 
 func createAbsentDirectory(directory string, fill func(staging string) error) error {
@@ -83,7 +85,8 @@ func moveEntries(staging, directory, commitName string) error {
 		if entry.Name() == commitName {
 			continue
 		}
-		if err := renameDurably(filepath.Join(staging, entry.Name()), filepath.Join(directory, entry.Name())); err != nil {
+		if err := renameDurably(filepath.Join(staging, entry.Name()),
+			filepath.Join(directory, entry.Name())); err != nil {
 			return err
 		}
 	}

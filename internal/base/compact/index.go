@@ -83,7 +83,8 @@ func (h *HashIndex) Remove(hash uint64, index int32) {
 func (h *HashIndex) Find(hash uint64) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		mask := len(h.slots) - 1
-		for position := int(uint32(hash)) & mask; h.count > 0 && h.slots[position].number != 0; position = (position + 1) & mask {
+		start := int(uint32(hash)) & mask
+		for position := start; h.count > 0 && h.slots[position].number != 0; position = (position + 1) & mask {
 			if slot := h.slots[position]; slot.hash == uint32(hash) && !yield(slot.number-1) {
 				return
 			}

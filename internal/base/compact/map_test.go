@@ -13,7 +13,8 @@ func TestMapAgreesWithBuiltInMap(t *testing.T) {
 		actual := compact.Map[int]{LocalBitCount: localBitCount}
 		for step := 1; step < 200_000; step++ {
 			key := 1 + random.Uint64N(5000)
-			if value := actual.Find(key); (value == nil) != (expected[key] == 0) || value != nil && *value != expected[key] {
+			value := actual.Find(key)
+			if (value == nil) != (expected[key] == 0) || value != nil && *value != expected[key] {
 				t.Fatalf("Find(%d) = %v at step=%d, expected %d", key, value, step, expected[key])
 			}
 			if expected[key] != 0 && random.IntN(2) == 0 {

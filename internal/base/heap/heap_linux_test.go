@@ -19,6 +19,7 @@ func TestRequestHugePagesNeitherTouchesNorKeepsItsRange(t *testing.T) {
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	if peakBytes := usage.Maxrss << 10; peakBytes > limitBytes || statistics.NextGC > limitBytes {
-		t.Errorf("peak_resident_bytes=%d next_collection_bytes=%d, expected at most %d", peakBytes, statistics.NextGC, limitBytes)
+		t.Errorf("peak_resident_bytes=%d next_collection_bytes=%d, expected at most %d",
+			peakBytes, statistics.NextGC, limitBytes)
 	}
 }

@@ -115,7 +115,8 @@ func splitNumber(text string, decimalPlaces int, mark DecimalMark) (whole, fract
 	if isDigits(whole) && isDigits(fraction) && len(whole)+len(fraction) > 0 {
 		return whole, fraction, nil
 	}
-	if _, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil && strings.ContainsAny(text, "eE") {
+	if _, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64); err == nil &&
+		strings.ContainsAny(text, "eE") {
 		return "", "", ErrScientific
 	}
 	return "", "", ErrSyntax

@@ -78,7 +78,8 @@ func TestFormat(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		if actual := Format(testCase.minorUnits, testCase.decimalPlaces); actual != testCase.expected {
-			t.Errorf("Format(%d, %d) = %q, expected %q", testCase.minorUnits, testCase.decimalPlaces, actual, testCase.expected)
+			t.Errorf("Format(%d, %d) = %q, expected %q",
+				testCase.minorUnits, testCase.decimalPlaces, actual, testCase.expected)
 		}
 	}
 }

@@ -175,10 +175,13 @@ func (c *Controller) resolveTarget(ctx context.Context, target Target) ([]config
 }
 
 // selectNode prefers the highest term, because a deposed leader may not know it yet.
-func selectNode(candidates []config.NodeID, statuses map[config.NodeID]*pb.NodeStatus, selector Selector) (selected config.NodeID, found bool) {
+func selectNode(
+	candidates []config.NodeID, statuses map[config.NodeID]*pb.NodeStatus, selector Selector,
+) (selected config.NodeID, found bool) {
 	for _, id := range candidates {
 		status := statuses[id]
-		if status != nil && status.Leader == (selector == SelectLeader) && (!found || status.Term > statuses[selected].Term) {
+		if status != nil && status.Leader == (selector == SelectLeader) &&
+			(!found || status.Term > statuses[selected].Term) {
 			selected, found = id, true
 		}
 	}

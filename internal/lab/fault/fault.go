@@ -96,7 +96,8 @@ const defaultRollbackAge = time.Second
 
 // StopsProcess reports whether the process is down for the duration of the fault.
 func (a Action) StopsProcess() bool {
-	return slices.Contains([]Action{ActionKill, ActionStop, ActionWipe, ActionRollback, ActionTornLog, ActionCorrupt}, a)
+	actions := []Action{ActionKill, ActionStop, ActionWipe, ActionRollback, ActionTornLog, ActionCorrupt}
+	return slices.Contains(actions, a)
 }
 
 // Fault is one element of faults.json.
@@ -161,7 +162,9 @@ func (f Fault) getPreparationTime() time.Duration {
 func (f Fault) addToState(state *pb.FaultState, nodes []config.NodeID, target Target) {
 	switch f.Action {
 	case ActionPartition, ActionPartitionInbound, ActionPartitionOutbound:
-		block := &pb.LinkBlock{Inbound: f.Action != ActionPartitionOutbound, Outbound: f.Action != ActionPartitionInbound}
+		block := &pb.LinkBlock{
+			Inbound: f.Action != ActionPartitionOutbound, Outbound: f.Action != ActionPartitionInbound,
+		}
 		if target.Role != "" {
 			block.ReachableNodes = formatNodeIDs(nodes)
 		}

@@ -97,7 +97,10 @@ func TestTargetsResolveToNodes(t *testing.T) {
 		{action: ActionPause, target: "finder/all", expected: "[finder-1 finder-2]"},
 		{action: ActionPause, target: "gateway", expected: "[gateway-1]"},
 		{action: ActionWatcherLag, target: "ledger/2/leader", expected: "[ledger-2-1 ledger-2-2 ledger-2-3]"},
-		{action: ActionWatcherLag, target: "gateway", expected: "[ledger-1-1 ledger-1-2 ledger-1-3 ledger-2-1 ledger-2-2 ledger-2-3]"},
+		{
+			action: ActionWatcherLag, target: "gateway",
+			expected: "[ledger-1-1 ledger-1-2 ledger-1-3 ledger-2-1 ledger-2-2 ledger-2-3]",
+		},
 	}
 	controller, _ := createController(t)
 	for _, testCase := range testCases {
@@ -121,7 +124,8 @@ func TestParseScheduleNamesInvalidField(t *testing.T) {
 		`{"action": "watcher_lag", "target": "all"}`:             "value_ms=0",
 		`{"action": "loss", "target": "all", "percent": 101}`:    "percent=101",
 	} {
-		_, err := ParseSchedule([]byte(`[{"action": " Kill", "target": "ALL"}, `+element+`]`), config.NewStandardSettings())
+		_, err := ParseSchedule([]byte(`[{"action": " Kill", "target": "ALL"}, `+element+`]`),
+			config.NewStandardSettings())
 		if err == nil || !strings.HasPrefix(err.Error(), "fault 2: ") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("ParseSchedule(%s) = %v, expected an error of fault 2 that contains %s", element, err, expected)
 		}
@@ -156,13 +160,15 @@ func TestOverlappingFaultsEndIndependently(t *testing.T) {
 		}
 		return blocked
 	}
-	if actual, expected := listBlocked("ledger-1-2"), []string{"ledger-2-1 outbound=false", "ledger-2-1 outbound=true"}; !slices.Equal(actual, expected) {
+	expectedOfSecond := []string{"ledger-2-1 outbound=false", "ledger-2-1 outbound=true"}
+	if actual, expected := listBlocked("ledger-1-2"), expectedOfSecond; !slices.Equal(actual, expected) {
 		t.Errorf("blocked links in a partitioned group = %v, expected %v", actual, expected)
 	}
 	if err := controller.EndFault(t.Context(), partition.ID); err != nil {
 		t.Fatal(err)
 	}
-	if actual, expected := listBlocked("ledger-1-1"), []string{"ledger-1-3 outbound=true", "ledger-2-1 outbound=true"}; !slices.Equal(actual, expected) {
+	expectedOfFirst := []string{"ledger-1-3 outbound=true", "ledger-2-1 outbound=true"}
+	if actual, expected := listBlocked("ledger-1-1"), expectedOfFirst; !slices.Equal(actual, expected) {
 		t.Errorf("blocked links under the remaining partition = %v, expected %v", actual, expected)
 	}
 	if offset := fake.states["ledger-1-1"].GetClockOffset(); offset != -300*time.Millisecond {
@@ -174,7 +180,8 @@ func TestRunScheduleRecordsTimesAndRestoresOldDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, fake := createController(t)
 		path := filepath.Join(fake.directory, "ledger-1-1", "data", "file")
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("old"), 0o600)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700),
+			os.WriteFile(path, []byte("old"), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		time.AfterFunc(4500*time.Millisecond, func() { _ = os.WriteFile(path, []byte("new"), 0o600) })
@@ -187,7 +194,8 @@ func TestRunScheduleRecordsTimesAndRestoresOldDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 		startMS := startTime.UnixMilli()
-		if records[0].StartedAtMS != startMS+5000 || records[0].EndedAtMS != startMS+7000 || records[1].StartedAtMS != startMS+1000 || records[1].EndedAtMS != 0 {
+		if records[0].StartedAtMS != startMS+5000 || records[0].EndedAtMS != startMS+7000 ||
+			records[1].StartedAtMS != startMS+1000 || records[1].EndedAtMS != 0 {
 			t.Errorf("records = %#v, expected the scheduled times from %d", records, startMS)
 		}
 		synctest.Wait()

@@ -13,7 +13,9 @@ import (
 // GetServerOptions subjects a node's incoming calls to partitions.
 func (s *State) GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		grpc.ChainUnaryInterceptor(func(
+			ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+		) (any, error) {
 			link := s.getCallerLink(ctx)
 			if err := link.waitForDelivery(inbound); err != nil {
 				return nil, err
@@ -21,7 +23,9 @@ func (s *State) GetServerOptions() []grpc.ServerOption {
 			response, err := handle(ctx, request)
 			return response, link.deliverResult(outbound, err)
 		}),
-		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		grpc.ChainStreamInterceptor(func(
+			server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler,
+		) error {
 			link := s.getCallerLink(stream.Context())
 			if err := link.waitForDelivery(inbound); err != nil {
 				return err
@@ -44,7 +48,8 @@ func (s *State) GetDialOptions(peer config.NodeID) []grpc.DialOption {
 			}
 			return link.deliverResult(inbound, invoke(ctx, method, request, response, connection, options...))
 		}),
-		grpc.WithChainStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+		grpc.WithChainStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc,
+			connection *grpc.ClientConn,
 			method string, open grpc.Streamer, options ...grpc.CallOption,
 		) (grpc.ClientStream, error) {
 			link := peerLink.withContext(ctx)

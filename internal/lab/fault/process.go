@@ -21,7 +21,9 @@ const (
 )
 
 // disruptProcess applies a fault that acts from outside. release is never nil.
-func disruptProcess(ctx context.Context, processes Processes, id config.NodeID, fault Fault) (release func(), err error) {
+func disruptProcess(
+	ctx context.Context, processes Processes, id config.NodeID, fault Fault,
+) (release func(), err error) {
 	switch fault.Action {
 	case ActionPause:
 		return processes.PauseProcess(id), nil

@@ -73,7 +73,9 @@ func ParseSchedule(content []byte, settings config.Settings) ([]Fault, error) {
 // ended; the others stay active. Cancelling ctx skips the faults that have not
 // started and ends the timed ones early. observe, which may be nil, is called
 // serially when a fault starts, ends or fails.
-func RunSchedule(ctx context.Context, injector Injector, faults []Fault, startTime time.Time, observe func(Record)) ([]Record, error) {
+func RunSchedule(
+	ctx context.Context, injector Injector, faults []Fault, startTime time.Time, observe func(Record),
+) ([]Record, error) {
 	var (
 		group   sync.WaitGroup
 		mutex   sync.Mutex
@@ -91,7 +93,8 @@ func RunSchedule(ctx context.Context, injector Injector, faults []Fault, startTi
 		group.Go(func() {
 			record := &records[index]
 			record.Fault = fault
-			if !wait.SleepUnlessDone(ctx, time.Until(startTime)+convertMilliseconds(fault.AtMS)-fault.getPreparationTime()) {
+			if !wait.SleepUnlessDone(ctx,
+				time.Until(startTime)+convertMilliseconds(fault.AtMS)-fault.getPreparationTime()) {
 				return
 			}
 			if err := runFault(ctx, injector, record, publish); err != nil {

@@ -35,7 +35,9 @@ type supervisorServer struct {
 	controller *Controller
 }
 
-func (s *supervisorServer) StartFault(ctx context.Context, request *pb.StartFaultRequest) (*pb.StartFaultResponse, error) {
+func (s *supervisorServer) StartFault(
+	ctx context.Context, request *pb.StartFaultRequest,
+) (*pb.StartFaultResponse, error) {
 	if err := auth.RequireRole(ctx, config.RoleAdmin, config.RoleGateway); err != nil {
 		return nil, err
 	}

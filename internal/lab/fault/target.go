@@ -40,7 +40,8 @@ func ParseTarget(text string, settings config.Settings) (Target, error) {
 		minimumCount = 2
 	}
 	if len(target.listCandidates(settings)) < minimumCount {
-		return Target{}, fmt.Errorf("target=%q matches no node with ledger_count=%d, shard_count=%d, replica_count=%d and finder_count=%d",
+		return Target{}, fmt.Errorf(
+			"target=%q matches no node with ledger_count=%d, shard_count=%d, replica_count=%d and finder_count=%d",
 			text, settings.LedgerCount, settings.ShardCount, settings.ReplicaCount, settings.FinderCount)
 	}
 	return target, nil
@@ -88,7 +89,8 @@ func parseTargetSyntax(text string) (target Target, isValid bool) {
 func (t Target) listCandidates(settings config.Settings) []config.NodeID {
 	var candidates []config.NodeID
 	for _, id := range settings.ListNodeIDs() {
-		if (t.Role == "" || t.Role == id.Role) && (t.Group == 0 || t.Group == id.Group) && (t.Member == 0 || t.Member == id.Member) {
+		if (t.Role == "" || t.Role == id.Role) && (t.Group == 0 || t.Group == id.Group) &&
+			(t.Member == 0 || t.Member == id.Member) {
 			candidates = append(candidates, id)
 		}
 	}

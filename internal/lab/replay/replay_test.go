@@ -154,7 +154,8 @@ func TestReplayAppliesEveryKindOfRow(t *testing.T) {
 		"obligations.csv": obligationHeader +
 			"1,A,B,1,10,0\n2,B,C,2,10,0\n3,C,A,3,10,2000\n3,C,A,3,10,2000\n" + // A ring, amended to 4 before it closes.
 			"4,D,E,1,5,0\n5,E,D,2,5,2000\n", // A ring that is cancelled before it closes.
-		"changes.csv": changeHeader + "0,amend,1,A,,1,4\n0,cancel,4,D,,1,\n1,transfer,,A,New,1,1.50\n2,cancel,unknown,A,,1,\n",
+		"changes.csv": changeHeader + "0,amend,1,A,,1,4\n0,cancel,4,D,,1,\n" +
+			"1,transfer,,A,New,1,1.50\n2,cancel,unknown,A,,1,\n",
 	}), t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output)
 	expected := map[string]int64{
@@ -175,7 +176,8 @@ func TestReplayRefusesAnInvalidFileBeforeStarting(t *testing.T) {
 	output := filepath.Join(t.TempDir(), "output")
 	var errorOutput bytes.Buffer
 	status := commands.Run([]string{"replay", input, "--output", output}, nil, &errorOutput, &errorOutput)
-	if expected := `obligations.csv: row 2, column ledger, value "15"`; status == 0 || !strings.Contains(errorOutput.String(), expected) {
+	expected := `obligations.csv: row 2, column ledger, value "15"`
+	if status == 0 || !strings.Contains(errorOutput.String(), expected) {
 		t.Errorf("status=%d and output %q, expected a failure with %q", status, &errorOutput, expected)
 	}
 	if _, err := os.Stat(output); err == nil {
@@ -193,7 +195,8 @@ func TestWorkloadGenerateKeepsAnExistingDay(t *testing.T) {
 }
 
 func TestReplaySurvivesSIGKILLOfEveryProcessUnderLoad(t *testing.T) {
-	input, output := generateDay(t, `[{"at_ms": 2000, "duration_ms": 500, "action": "kill", "target": "all"}]`), t.TempDir()
+	input := generateDay(t, `[{"at_ms": 2000, "duration_ms": 500, "action": "kill", "target": "all"}]`)
+	output := t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, nil, "replay", input, "--output", output)
 	requireConsistentFiles(t, input, output, report)
 	if expected := len(readRows(t, input, "obligations.csv")); report.ObligationsPosted != int64(expected) ||
@@ -211,9 +214,10 @@ func TestReplayEndsWhenTheCoordinatorsNeverReturn(t *testing.T) {
 
 func TestReplayWaitsOnlyForParticipantsThatReturn(t *testing.T) {
 	input, output := writeFiles(t, t.TempDir(), map[string]string{
-		"obligations.csv": obligationHeader + "1,Back,B,1,7,100\n2,B,Back,2,7,100\n3,Gone,D,1,5,100\n4,D,Gone,2,5,100\n",
-		"accounts.csv":    "participant,ledger,balance\nBack,1,7\nB,2,7\nGone,1,5\nD,2,5\nEmpty,3,0\n",
-		"changes.csv":     changeHeader + "0,vanish,,Back\n0,vanish,,Gone\n3000,return,,Back\n",
+		"obligations.csv": obligationHeader + "1,Back,B,1,7,100\n2,B,Back,2,7,100\n" +
+			"3,Gone,D,1,5,100\n4,D,Gone,2,5,100\n",
+		"accounts.csv": "participant,ledger,balance\nBack,1,7\nB,2,7\nGone,1,5\nD,2,5\nEmpty,3,0\n",
+		"changes.csv":  changeHeader + "0,vanish,,Back\n0,vanish,,Gone\n3000,return,,Back\n",
 	}), t.TempDir()
 	report := runOnSmallCluster[replay.Report](t, shortTimeouts, "replay", input, "--output", output)
 	requireConsistentFiles(t, input, output, report)

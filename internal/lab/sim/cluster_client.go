@@ -51,8 +51,12 @@ func (c *Cluster) Deposit(amount int64, hops ...Hop) {
 // WithdrawMandate makes the payer of hop lock its own legs.
 func (c *Cluster) WithdrawMandate(hop Hop) {
 	c.t.Helper()
-	configure := &pb.ConfigureAccountCommand{RequestId: c.createRequestID(), Participant: hop.Payer, SelfLocking: new(true)}
-	c.executeAccepted(hop.Ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
+	configure := &pb.ConfigureAccountCommand{
+		RequestId: c.createRequestID(), Participant: hop.Payer, SelfLocking: new(true),
+	}
+	c.executeAccepted(hop.Ledger, &pb.LedgerCommand{
+		Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure},
+	})
 }
 
 // PostCycle posts one obligation for each hop, with submissionID as its ID, and
@@ -110,10 +114,12 @@ func (c *Cluster) RequireOutcome(submissionID string, timeout time.Duration, exp
 	c.RunUntil("an outcome of "+submissionID, timeout, func() bool { return IsFinal(c.Shard.GetCycle(submissionID)) })
 	cycle := c.Shard.GetCycle(submissionID)
 	if cycle.Status != expected {
-		c.t.Fatalf("submission_id=%q has status=%s with reason=%s, expected %s", submissionID, cycle.Status, cycle.Reason, expected)
+		c.t.Fatalf("submission_id=%q has status=%s with reason=%s, expected %s",
+			submissionID, cycle.Status, cycle.Reason, expected)
 	}
 	if derived := c.DeriveCycle(submissionID); IsFinal(derived) && derived.Status != expected {
-		c.t.Fatalf("the ledgers give submission_id=%q status=%s, and the shard %s", submissionID, derived.Status, expected)
+		c.t.Fatalf("the ledgers give submission_id=%q status=%s, and the shard %s",
+			submissionID, derived.Status, expected)
 	}
 	return cycle
 }

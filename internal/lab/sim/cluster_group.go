@@ -54,7 +54,8 @@ func (c *groupControl) applyFaults() {
 	}
 }
 
-// runUnpaused calls action and runs the events that it causes at this instant. What a pause has deferred stays deferred.
+// runUnpaused calls action and runs the events that it causes at this instant.
+// What a pause has deferred stays deferred.
 func (c *groupControl) runUnpaused(action func()) {
 	m := c.member
 	c.cluster.applyFaults()

@@ -8,7 +8,9 @@ import (
 // drawMemberOrder returns the members of a random group, in a random order.
 func (w *world) drawMemberOrder() []*member {
 	members := slices.Clone(drawElement(w, w.groups).members)
-	w.random.Shuffle(len(members), func(left, right int) { members[left], members[right] = members[right], members[left] })
+	w.random.Shuffle(len(members), func(left, right int) {
+		members[left], members[right] = members[right], members[left]
+	})
 	return members
 }
 

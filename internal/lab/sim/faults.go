@@ -125,7 +125,9 @@ func (w *world) loseAcknowledgedCopy() (end func()) {
 	if leader == nil || len(followers) < 2 {
 		return func() {}
 	}
-	healFollower := w.addLinkFault(&linkFault{sources: []*process{leader.process}, destinations: listProcesses(followers[1:]), lossPercent: 100})
+	healFollower := w.addLinkFault(&linkFault{
+		sources: []*process{leader.process}, destinations: listProcesses(followers[1:]), lossPercent: 100,
+	})
 	w.scheduleEvent(w.drawDuration(0, electionTimeout), func() {
 		w.injectFault(func() func() { return w.killMembers(followers[:1], true) }, 50*time.Millisecond)
 		w.scheduleEvent(w.drawDuration(0, 300*time.Millisecond), func() {
@@ -243,20 +245,23 @@ func (w *world) triggerRevealFault(terms *pb.SwapTerms) {
 	w.isRevealFaultArmed = false
 	target := w.ledgers[drawElement(w, terms.GetLedgers())-1]
 	lastLedger := w.ledgers[terms.GetLedgers()[len(terms.GetLedgers())-1]-1]
-	untilTimeout := time.Duration(terms.GetFirstTimeoutMs()-lastLedger.reference.timeMS)*time.Millisecond - lastLedger.config.CommitDelay
+	untilTimeout := time.Duration(terms.GetFirstTimeoutMs()-lastLedger.reference.timeMS)*time.Millisecond -
+		lastLedger.config.CommitDelay
 	w.scheduleEvent(0, func() {
 		// The reveal then arrives just before or just after the first timeout.
 		if w.drawPercent(60) {
 			w.injectFault(func() func() {
 				w.recordFault("late reveal", lastLedger.name)
 				return w.addLinkFault(&linkFault{
-					sources: listProcesses(w.listCoordinators()), destinations: w.listOthers(listProcesses(w.listCoordinators())),
-					minDelay: untilTimeout - 300*time.Millisecond, maxDelay: untilTimeout + 300*time.Millisecond,
+					sources:      listProcesses(w.listCoordinators()),
+					destinations: w.listOthers(listProcesses(w.listCoordinators())),
+					minDelay:     untilTimeout - 300*time.Millisecond, maxDelay: untilTimeout + 300*time.Millisecond,
 				})
 			}, 8*time.Second)
 		}
 		if w.drawPercent(50) {
-			w.injectFault(func() func() { return w.degradeLinks(target.members, linkFault{lossPercent: 100}) }, faultDuration)
+			w.injectFault(func() func() { return w.degradeLinks(target.members, linkFault{lossPercent: 100}) },
+				faultDuration)
 		}
 	})
 	w.scheduleEvent(w.drawDuration(time.Millisecond, 300*time.Millisecond), func() {
@@ -285,7 +290,9 @@ func (w *world) stopCoordinatorsPastRetention() {
 func (w *world) startLongOutage() {
 	ledger, duration := w.workload.drawLedger(), w.drawDuration(40*time.Second, 70*time.Second)
 	w.recordFault("long outage", w.ledgers[ledger-1].name)
-	outage := audit.Outage{Ledger: ledger, StartMS: w.getWallTime().Milliseconds(), EndMS: (w.getWallTime() + duration).Milliseconds()}
+	outage := audit.Outage{
+		Ledger: ledger, StartMS: w.getWallTime().Milliseconds(), EndMS: (w.getWallTime() + duration).Milliseconds(),
+	}
 	switch members := w.ledgers[ledger-1].members; w.random.IntN(3) {
 	case 0:
 		w.scheduleEvent(duration, w.killMembers(members, false))

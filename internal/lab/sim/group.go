@@ -191,7 +191,8 @@ func (g *group) queryLinearizable(client caller, payload []byte, done func(respo
 			}
 			server.runAfter(0, func() {
 				if index := server.applier.GetPosition().Index; index < visibleIndex {
-					g.world.failRun("S11", "%s reads at index=%d after a member applied index=%d", server.name, index, visibleIndex)
+					g.world.failRun("S11", "%s reads at index=%d after a member applied index=%d",
+						server.name, index, visibleIndex)
 				}
 				reply(server.runQuery(client.role, payload))
 			})

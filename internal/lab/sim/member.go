@@ -72,7 +72,8 @@ func (m *member) getStorageOptions() storage.Options {
 
 func (m *member) readClocks() core.Instant {
 	return core.Instant{
-		Monotonic: m.world.now + m.monotonicOffset, Wall: m.world.getWallTime() + m.group.clockOffset + m.wallClockError,
+		Monotonic: m.world.now + m.monotonicOffset,
+		Wall:      m.world.getWallTime() + m.group.clockOffset + m.wallClockError,
 	}
 }
 

@@ -54,5 +54,7 @@ func (w *world) addLinkFault(fault *linkFault) (remove func()) {
 
 // listOthers returns every process that is not in excluded.
 func (w *world) listOthers(excluded []*process) []*process {
-	return slices.DeleteFunc(slices.Clone(w.processes), func(other *process) bool { return slices.Contains(excluded, other) })
+	return slices.DeleteFunc(slices.Clone(w.processes), func(other *process) bool {
+		return slices.Contains(excluded, other)
+	})
 }

@@ -185,7 +185,9 @@ func TestSweepOutages(t *testing.T) {
 		}
 	})
 	for key, cases := range tolerated {
-		worst := slices.MinFunc(cases, func(left, right outageCase) int { return cmp.Compare(left.length, right.length) })
+		worst := slices.MinFunc(cases, func(left, right outageCase) int {
+			return cmp.Compare(left.length, right.length)
+		})
 		t.Logf("%s: the worst of %d cases tolerates %s from start=%s", key, len(cases), worst.length, worst.start)
 		if worst.length < documentedOutage {
 			t.Errorf("%s: expected at least %s", key, documentedOutage)

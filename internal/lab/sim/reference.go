@@ -78,7 +78,8 @@ func (r *reference) observeEntry(m *member, entry *machine.Entry) {
 		r.history.BeginEntry(entry.Index, entry.TimeMS, m.store.History.GetReader().GetHorizonMS())
 		r.applyEntry(*entry)
 	} else if digestEntry(entry) != r.entryDigests[entry.Index] {
-		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost", m.name, entry.Index)
+		w.failRun("S8", "%s applies another entry at index=%d than a member did before: a commit is lost",
+			m.name, entry.Index)
 	}
 	if r.isStateCheckDue(entry.Index) && r.digestState(m.role.getStateMachine()) != r.stateDigests[entry.Index] {
 		w.failRun("determinism", "%s has another state than the reference at index=%d", m.name, entry.Index)
@@ -89,7 +90,8 @@ func (r *reference) applyEntry(entry machine.Entry) {
 	w := r.group.world
 	latest := w.getWallTime() + r.group.config.ClockSkew + r.group.clockOffset + clockTolerance
 	if entry.TimeMS < r.timeMS || entry.TimeMS > latest.Milliseconds() {
-		w.failRun("clock", "%s has time_ms=%d at index=%d, expected %d to %d", r.group.name, entry.TimeMS, entry.Index, r.timeMS, latest.Milliseconds())
+		w.failRun("clock", "%s has time_ms=%d at index=%d, expected %d to %d",
+			r.group.name, entry.TimeMS, entry.Index, r.timeMS, latest.Milliseconds())
 	}
 	r.executeEntry(&entry)
 	r.entryDigests[entry.Index] = digestEntry(&entry)
@@ -132,7 +134,8 @@ func (r *reference) getTimeMSAt(index uint64) int64 {
 func (r *reference) observeAcknowledgement(m *member, arrivedAt time.Duration) {
 	w := r.group.world
 	if elapsed := w.now - arrivedAt; elapsed < r.group.config.CommitDelay {
-		w.failRun("commit delay", "%s acknowledges after %s, expected at least %s", m.name, elapsed, r.group.config.CommitDelay)
+		w.failRun("commit delay", "%s acknowledges after %s, expected at least %s",
+			m.name, elapsed, r.group.config.CommitDelay)
 	}
 }
 
@@ -142,7 +145,8 @@ func (r *reference) checkMember(m *member) {
 	if !m.isCaughtUp && !m.core.IsFenced() {
 		m.isCaughtUp = true
 		if index := m.applier.GetPosition().Index; index < m.startIndex {
-			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started", m.name, index, m.startIndex)
+			w.failRun("S8", "%s serves at index=%d, although index=%d was applied before it started",
+				m.name, index, m.startIndex)
 		}
 		if len(m.core.GetStatus(m.readClocks()).GetExcludedMemberIds()) > 0 {
 			w.statistics["fences lifted without an excluded member"]++
@@ -157,7 +161,8 @@ func (r *reference) checkMember(m *member) {
 	if !m.isLeading() {
 		return
 	}
-	if status := m.core.GetStatus(m.readClocks()); status.GetLeaderId() == m.id && r.leaderByTerm[status.GetTerm()] != m.incarnationState {
+	status := m.core.GetStatus(m.readClocks())
+	if status.GetLeaderId() == m.id && r.leaderByTerm[status.GetTerm()] != m.incarnationState {
 		if r.leaderByTerm[status.GetTerm()] != nil {
 			w.failRun("S8", "%s is a second leader of term=%d", m.name, status.GetTerm())
 		}
@@ -192,7 +197,8 @@ func (r *reference) compareStreams(m *member) {
 }
 
 func (r *reference) runQuery(payload []byte) []byte {
-	response, err := r.stateMachine.Query(machine.Request{Caller: machine.RoleGateway, Payload: payload})(r.history.GetReader())
+	continuation := r.stateMachine.Query(machine.Request{Caller: machine.RoleGateway, Payload: payload})
+	response, err := continuation(r.history.GetReader())
 	r.group.world.requireNoError(err)
 	return response
 }

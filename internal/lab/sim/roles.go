@@ -38,7 +38,8 @@ func (w *world) newLedger(id uint32) *ledger.Ledger {
 func startLedgerRole(m *member, id uint32) *ledgerRole {
 	w := m.world
 	r := &ledgerRole{
-		member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)), isPolling: map[uint32]bool{},
+		member: m, id: id, state: w.newLedger(id), watcher: watcher.New(id, len(w.ledgers)),
+		isPolling: map[uint32]bool{},
 	}
 	m.runEvery(watcher.GetPollInterval(w.settings.Stagger), func() bool {
 		r.pollSources()
@@ -243,7 +244,8 @@ func (r *finderRole) planCycles() {
 		w.submitCycle(r.caller, submission, func(result *pb.SubmissionResult) {
 			switch {
 			case result.GetError() != nil && !result.GetError().GetRetryable():
-				w.failRun("finder", "shard rejects submission_id=%s: %v", submission.GetSubmissionId(), result.GetError())
+				w.failRun("finder", "shard rejects submission_id=%s: %v",
+					submission.GetSubmissionId(), result.GetError())
 			case result == nil:
 				r.finder.ApplyRefusals([]finder.Refusal{{Number: cycle.Number}})
 			default:

@@ -97,7 +97,8 @@ func (r *rules) observeRecord(record *pb.CycleRecord) {
 	current := r.byHashlock[string(terms.GetHashlock())]
 	if current == nil {
 		if int(terms.GetAttempt()) != len(r.bySubmission[id]) {
-			r.world.failRun("S7", "submission_id=%s begins attempt=%d after %d attempts", id, terms.GetAttempt(), len(r.bySubmission[id]))
+			r.world.failRun("S7", "submission_id=%s begins attempt=%d after %d attempts",
+				id, terms.GetAttempt(), len(r.bySubmission[id]))
 		}
 		for _, superseded := range r.bySubmission[id] {
 			r.recordDecision(superseded, false)
@@ -122,7 +123,8 @@ func (r *rules) observeRecord(record *pb.CycleRecord) {
 func (r *rules) recordDecision(a *attempt, isReveal bool) {
 	a.isRevealed, a.isAborted = a.isRevealed || isReveal, a.isAborted || !isReveal
 	if a.isRevealed && a.isAborted {
-		r.world.failRun("S2", "submission_id=%s has both REVEAL and ABORT for one attempt", a.record.GetTerms().GetSubmissionId())
+		r.world.failRun("S2", "submission_id=%s has both REVEAL and ABORT for one attempt",
+			a.record.GetTerms().GetSubmissionId())
 	}
 }
 
@@ -146,9 +148,11 @@ func (r *rules) checkCoordinatorCall(ledger uint32, commands []wire.Command) {
 		terms := a.record.GetTerms()
 		isLastLedger := ledger == terms.GetLedgers()[len(terms.GetLedgers())-1]
 		if a.revealLedger == 0 &&
-			(command.NotAfterMS != terms.GetFirstTimeoutMs() || command.FollowUp || !isLastLedger && !terms.GetRefundGuard()) {
+			(command.NotAfterMS != terms.GetFirstTimeoutMs() || command.FollowUp ||
+				!isLastLedger && !terms.GetRefundGuard()) {
 			r.world.failRun("S3",
-				"submission_id=%s has no committed claim, and its secret goes to ledger=%d with not_after_ms=%d, follow_up=%t",
+				"submission_id=%s has no committed claim, "+
+					"and its secret goes to ledger=%d with not_after_ms=%d, follow_up=%t",
 				terms.GetSubmissionId(), ledger, command.NotAfterMS, command.FollowUp)
 		}
 	}
@@ -164,8 +168,10 @@ func (r *rules) checkCurrentCommand(command *wire.Command) {
 		}
 	case command.Kind == wire.CommandClaim:
 		record := r.getLastRecord(terms.SubmissionID)
-		if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_REVEALED || !bytes.Equal(record.GetSecret(), command.Secret[:]) {
-			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s", terms.SubmissionID, record.GetPhase())
+		if record.GetPhase() != pb.CyclePhase_CYCLE_PHASE_REVEALED ||
+			!bytes.Equal(record.GetSecret(), command.Secret[:]) {
+			r.world.failRun("S2", "the secret of submission_id=%s is sent in phase=%s",
+				terms.SubmissionID, record.GetPhase())
 		}
 	case command.Kind == wire.CommandCancel:
 		record := r.getLastRecord(terms.SubmissionID)
@@ -185,13 +191,16 @@ func (r *rules) checkSecrecy(source string, output []byte) {
 	}
 	for _, a := range r.confidential {
 		if bytes.Contains(output, a.record.GetSecret()) {
-			r.world.failRun("S4", "%s the secret of submission_id=%s, of which no leg is claimed", source, a.record.GetTerms().GetSubmissionId())
+			r.world.failRun("S4", "%s the secret of submission_id=%s, of which no leg is claimed",
+				source, a.record.GetTerms().GetSubmissionId())
 		}
 	}
 }
 
 // observeLedgerEntry takes each committed entry of a ledger.
-func (r *rules) observeLedgerEntry(ledger uint32, entry *machine.Entry, responses [][]byte, batch *pb.LedgerEventBatch) {
+func (r *rules) observeLedgerEntry(
+	ledger uint32, entry *machine.Entry, responses [][]byte, batch *pb.LedgerEventBatch,
+) {
 	w := r.world
 	for _, event := range batch.GetEvents() {
 		if transfer := event.GetTransfer(); transfer != nil {
@@ -250,7 +259,8 @@ func (r *rules) checkHeldLegs(reserve *wire.Command, includesOwnPayer bool) {
 	for _, a := range r.bySubmission[id] {
 		for index, state := range a.legStates {
 			isHeld := state == pb.LegState_LEG_STATE_RESERVED || state == pb.LegState_LEG_STATE_LOCKED
-			if holder := a.record.GetLegs()[index].GetPayer(); isHeld && (holder > payer || includesOwnPayer && holder == payer) {
+			holder := a.record.GetLegs()[index].GetPayer()
+			if isHeld && (holder > payer || includesOwnPayer && holder == payer) {
 				r.world.failRun("S1", "submission_id=%s waits for payer=%s while it holds payer=%s", id, payer, holder)
 			}
 		}
@@ -261,7 +271,8 @@ func (r *rules) checkHeldLegs(reserve *wire.Command, includesOwnPayer bool) {
 // before watermarkMS.
 func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
 	if sourceTimeMS := r.world.ledgers[source-1].reference.timeMS; watermarkMS > sourceTimeMS {
-		r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d, whose clock is at %d", ledger, watermarkMS, source, sourceTimeMS)
+		r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d, whose clock is at %d",
+			ledger, watermarkMS, source, sourceTimeMS)
 	}
 	if r.isTooLargeToScan() {
 		return
@@ -272,7 +283,8 @@ func (r *rules) checkWatermark(ledger, source uint32, watermarkMS int64) {
 		}
 		for index, leg := range a.record.GetLegs() {
 			if leg.GetLedger() == ledger && a.legStates[index] == pb.LegState_LEG_STATE_LOCKED {
-				r.world.failRun("S5", "ledger=%d has watermark_ms=%d of ledger=%d and has not applied the reveal of submission_id=%s",
+				r.world.failRun("S5",
+					"ledger=%d has watermark_ms=%d of ledger=%d and has not applied the reveal of submission_id=%s",
 					ledger, watermarkMS, source, a.record.GetTerms().GetSubmissionId())
 			}
 		}

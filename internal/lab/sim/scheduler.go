@@ -40,7 +40,9 @@ type scheduler struct {
 
 func (s *scheduler) scheduleEvent(delay time.Duration, run func()) {
 	if s.eventCount++; s.eventCount > maxEventCount {
-		panic(&Violation{Rule: "liveness", Time: s.now, Message: fmt.Sprintf("the run has over %d events", maxEventCount)})
+		panic(&Violation{
+			Rule: "liveness", Time: s.now, Message: fmt.Sprintf("the run has over %d events", maxEventCount),
+		})
 	}
 	heap.Push(&s.events, &event{at: s.now + max(delay, 0), sequence: s.eventCount, run: run})
 }

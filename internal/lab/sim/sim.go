@@ -56,7 +56,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 func runScript(seed uint64, trace io.Writer, script func(w *world)) (result Result, err error) {
 	w := newWorld(seed)
 	if trace != nil {
-		w.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		w.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(
+			_ []string, attribute slog.Attr,
+		) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(slog.TimeKey, w.now)
 			}
@@ -142,7 +144,8 @@ func (w *world) findOpenWork() string {
 	for _, g := range w.listLiveGroups() {
 		switch state := g.reference.stateMachine.(type) {
 		case *ledger.Ledger:
-			if status := state.GetStatus(); status.GetQueuedLegCount()+status.GetReservedLegCount()+status.GetLockedLegCount() > 0 {
+			status := state.GetStatus()
+			if status.GetQueuedLegCount()+status.GetReservedLegCount()+status.GetLockedLegCount() > 0 {
 				return fmt.Sprintf("%s has open legs: %v", g.name, status)
 			}
 		case *coordinator.Machine:
@@ -176,7 +179,9 @@ func (w *world) finishAudit() *audit.Report {
 // buildReport gives the ledgers' final state to the auditor, and returns its report.
 func (w *world) buildReport() *audit.Report {
 	for _, g := range w.ledgers {
-		state := g.reference.queryLedger(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}})
+		state := g.reference.queryLedger(&pb.LedgerQuery{
+			Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}},
+		})
 		w.auditor.ObserveFinalState(state.GetStatus(), state.GetAccounts())
 	}
 	return w.auditor.Finish(w.getWallTime().Milliseconds())

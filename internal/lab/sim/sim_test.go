@@ -15,7 +15,8 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "the number of seeds of TestSeeds; 1 also prints the run's trace")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount,
+		"the number of seeds of TestSeeds; 1 also prints the run's trace")
 )
 
 const defaultSeedCount = 60
@@ -45,7 +46,9 @@ func TestSeeds(t *testing.T) {
 		runs.Go(func() error {
 			result, err := Run(seed, trace)
 			if err != nil {
-				t.Errorf("seed %d: %v\nrepeat with: go test ./internal/lab/sim -run TestSeeds -first-seed %d -seed-count 1", seed, err, seed)
+				t.Errorf("seed %d: %v\n"+
+					"repeat with: go test ./internal/lab/sim -run TestSeeds -first-seed %d -seed-count 1", seed, err,
+					seed)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

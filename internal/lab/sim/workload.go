@@ -38,8 +38,11 @@ func startWorkload(w *world) *workload {
 		for ledger := uint32(1); int(ledger) <= len(w.ledgers); ledger++ {
 			l.transferFunds(ledger, swap.Issuer, participant, maxDebt+w.random.Int64N(2*maxDebt))
 			if isSelfLocking {
-				configure := &pb.ConfigureAccountCommand{RequestId: l.newID(), Participant: participant, SelfLocking: new(true)}
-				l.writeCommand(ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}}, func(*pb.Error) {})
+				configure := &pb.ConfigureAccountCommand{
+					RequestId: l.newID(), Participant: participant, SelfLocking: new(true),
+				}
+				command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}}
+				l.writeCommand(ledger, command, func(*pb.Error) {})
 			}
 		}
 	}
@@ -66,20 +69,23 @@ func (l *workload) newID() string {
 func (l *workload) writeCommand(ledger uint32, command *pb.LedgerCommand, done func(rejection *pb.Error)) {
 	w := l.world
 	l.pendingCount++
-	w.ledgers[ledger-1].submitCommand(l.caller, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}}), false, func(response []byte) {
-		l.pendingCount--
-		if response == nil {
-			l.writeCommand(ledger, command, done)
-		} else {
-			done(decodeMessage[pb.LedgerResponse](w, response).GetResults()[0].GetError())
-		}
-	})
+	w.ledgers[ledger-1].submitCommand(l.caller, pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{command}}),
+		false, func(response []byte) {
+			l.pendingCount--
+			if response == nil {
+				l.writeCommand(ledger, command, done)
+			} else {
+				done(decodeMessage[pb.LedgerResponse](w, response).GetResults()[0].GetError())
+			}
+		})
 }
 
 func (l *workload) transferFunds(ledger uint32, payer, payee string, amount int64) {
 	id := l.newID()
 	newCommand := func(amount int64) *pb.LedgerCommand {
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: &pb.TransferCommand{RequestId: id, Payer: payer, Payee: payee, Amount: amount}}}
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{
+			Transfer: &pb.TransferCommand{RequestId: id, Payer: payer, Payee: payee, Amount: amount},
+		}}
 	}
 	l.writeCommand(ledger, newCommand(amount), func(rejection *pb.Error) {
 		if rejection == nil {
@@ -97,7 +103,8 @@ func (l *workload) reuseID(ledger uint32, changed *pb.LedgerCommand) {
 	l.runAfter(l.world.drawDuration(0, 5*time.Second), func() {
 		l.writeCommand(ledger, changed, func(rejection *pb.Error) {
 			if rejection.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT {
-				l.world.failRun("S7", "ledger=%d answers the reused ID of %v with %v, expected ID_CONFLICT", ledger, changed, rejection)
+				l.world.failRun("S7", "ledger=%d answers the reused ID of %v with %v, expected ID_CONFLICT",
+					ledger, changed, rejection)
 			}
 		})
 	})
@@ -124,7 +131,9 @@ func (l *workload) moveFunds() {
 func (l *workload) postRing() {
 	w := l.world
 	payers := l.drawParticipants(swap.MinHops + w.random.IntN(w.maxHopCount-swap.MinHops+1))
-	submission := &pb.CycleSubmission{SubmissionId: l.newID(), Amount: 1 + w.random.Int64N(maxDebt), NoWait: w.drawPercent(20)}
+	submission := &pb.CycleSubmission{
+		SubmissionId: l.newID(), Amount: 1 + w.random.Int64N(maxDebt), NoWait: w.drawPercent(20),
+	}
 	unansweredCount := len(payers)
 	for index, payer := range payers {
 		leg := &pb.Leg{
@@ -143,7 +152,9 @@ func (l *workload) postRing() {
 func (l *workload) postDebt(leg *pb.Leg, amount int64, done func()) {
 	w, id := l.world, leg.GetAllocations()[0].GetObligationId()
 	newCommand := func(amount int64) *pb.LedgerCommand {
-		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: &pb.PostCommand{Debtor: leg.GetPayer(), Id: id, Creditor: leg.GetPayee(), Amount: amount}}}
+		return &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{
+			Post: &pb.PostCommand{Debtor: leg.GetPayer(), Id: id, Creditor: leg.GetPayee(), Amount: amount},
+		}}
 	}
 	l.writeCommand(leg.GetLedger(), newCommand(amount), func(rejection *pb.Error) {
 		if rejection != nil {
@@ -162,11 +173,12 @@ func (l *workload) changeDebt(ledger uint32, debtor, id string) {
 	w := l.world
 	if w.drawPercent(50) {
 		cancel := &pb.CancelObligationCommand{RequestId: l.newID(), Debtor: debtor, Id: id}
-		l.writeCommand(ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: cancel}}, func(rejection *pb.Error) {
-			if rejection == nil {
-				w.auditor.ObserveCancellation(ledger, debtor, id)
-			}
-		})
+		l.writeCommand(ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: cancel}},
+			func(rejection *pb.Error) {
+				if rejection == nil {
+					w.auditor.ObserveCancellation(ledger, debtor, id)
+				}
+			})
 		return
 	}
 	amend := &pb.AmendCommand{RequestId: l.newID(), Debtor: debtor, Id: id, Amount: 1 + w.random.Int64N(2*maxDebt)}
@@ -185,14 +197,19 @@ func (l *workload) runAgents(event *pb.LegEvent) {
 		l.runAfter(w.drawDuration(0, maxDelay), func() { l.writeCommand(ledger, command, func(*pb.Error) {}) })
 	}
 	if payer := event.GetLeg().GetPayer(); status.GetAwaitsPayer() && payer != l.silentParticipant {
-		lock := &pb.LockCommand{Hashlock: terms.GetHashlock(), LegIndex: status.GetLegIndex(), Payer: payer, SubmissionId: terms.GetSubmissionId()}
-		sendLater(w.settings.LockTimeout*5/4, event.GetLeg().GetLedger(), &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}})
+		lock := &pb.LockCommand{
+			Hashlock: terms.GetHashlock(), LegIndex: status.GetLegIndex(), Payer: payer,
+			SubmissionId: terms.GetSubmissionId(),
+		}
+		sendLater(w.settings.LockTimeout*5/4, event.GetLeg().GetLedger(),
+			&pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: lock}})
 	}
 	if w.drawPercent(5) {
 		claim := &pb.ClaimCommand{Secret: event.GetSecret(), SubmissionId: terms.GetSubmissionId()}
 		if len(claim.Secret) == 0 {
 			claim.Secret = terms.GetHashlock()
 		}
-		sendLater(2*w.settings.FirstTimeout, drawElement(w, terms.GetLedgers()), &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: claim}})
+		sendLater(2*w.settings.FirstTimeout, drawElement(w, terms.GetLedgers()),
+			&pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: claim}})
 	}
 }

@@ -182,7 +182,9 @@ func (w *world) startCluster() {
 
 func (w *world) addLedger(id uint32) {
 	settings := w.settings.GetLedger(id)
-	config := core.Config{CommitDelay: settings.CommitDelay, ClockSkew: settings.ClockSkew, ClockDriftPPM: int64(settings.ClockDriftPPM)}
+	config := core.Config{
+		CommitDelay: settings.CommitDelay, ClockSkew: settings.ClockSkew, ClockDriftPPM: int64(settings.ClockDriftPPM),
+	}
 	g := w.newGroup(fmt.Sprint("ledger-", id), config, func(m *member) role { return startLedgerRole(m, id) })
 	g.reference = newReference(g, w.newLedger(id))
 	g.reference.observe = func(entry *machine.Entry, responses [][]byte, records [machine.StreamCount][]byte) {
@@ -200,8 +202,10 @@ func (w *world) addLedger(id uint32) {
 		w.auditor.ObserveBatch(batch)
 		for _, event := range batch.GetEvents() {
 			if leg := event.GetLeg(); leg != nil {
-				w.logger.Info("leg", "ledger", id, "submission_id", leg.GetTerms().GetSubmissionId(), "attempt", leg.GetTerms().GetAttempt(),
-					"leg_index", leg.GetStatus().GetLegIndex(), "state", leg.GetStatus().GetState(), "cause", leg.GetCause(), "time_ms", event.GetTimeMs())
+				w.logger.Info("leg", "ledger", id, "submission_id", leg.GetTerms().GetSubmissionId(),
+					"attempt", leg.GetTerms().GetAttempt(),
+					"leg_index", leg.GetStatus().GetLegIndex(), "state", leg.GetStatus().GetState(),
+					"cause", leg.GetCause(), "time_ms", event.GetTimeMs())
 				w.onLegEvent(id, leg)
 			}
 		}
@@ -211,7 +215,9 @@ func (w *world) addLedger(id uint32) {
 
 func (w *world) addShard(id int) {
 	newMachine := func() *coordinator.Machine { return coordinator.NewMachine(id) }
-	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role { return newCoordinatorRole(m, newMachine()) })
+	g := w.newGroup(fmt.Sprint("coordinator-", id), core.Config{}, func(m *member) role {
+		return newCoordinatorRole(m, newMachine())
+	})
 	state := newMachine()
 	state.BeginChanges(nil)
 	g.reference = newReference(g, state)
@@ -223,8 +229,10 @@ func (w *world) addShard(id int) {
 		for _, changed := range changes.Records {
 			record := changed.BuildMessage()
 			terms := record.GetTerms()
-			w.logger.Info("record", "submission_id", terms.GetSubmissionId(), "attempt", terms.GetAttempt(), "phase", record.GetPhase(),
-				"reason", record.GetReason(), "ledgers", terms.GetLedgers(), "first_timeout_ms", terms.GetFirstTimeoutMs())
+			w.logger.Info("record", "submission_id", terms.GetSubmissionId(), "attempt", terms.GetAttempt(),
+				"phase", record.GetPhase(),
+				"reason", record.GetReason(), "ledgers", terms.GetLedgers(),
+				"first_timeout_ms", terms.GetFirstTimeoutMs())
 			w.rules.observeRecord(record)
 		}
 		for _, cycle := range w.decodeCycles(records[machine.StreamEvents]) {

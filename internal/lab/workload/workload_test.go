@@ -88,7 +88,9 @@ func TestEventsAreOrderedAndRepeatable(t *testing.T) {
 
 func TestBacklogHasNoCycle(t *testing.T) {
 	for _, mixBacklog := range []bool{false, true} {
-		generator := createGenerator(t, func(p *Parameters) { p.ParticipantCount, p.BacklogCount, p.MixBacklog = 100, 5000, mixBacklog })
+		generator := createGenerator(t, func(p *Parameters) {
+			p.ParticipantCount, p.BacklogCount, p.MixBacklog = 100, 5000, mixBacklog
+		})
 		creditors, debtCounts := map[string][]string{}, map[string]int{}
 		for post := range generator.GenerateBacklog() {
 			creditors[post.Participant] = append(creditors[post.Participant], post.Counterparty)

@@ -75,7 +75,10 @@ func createBenchmarkRounds() []benchmarkRound {
 				events = append(events, event)
 				return nil
 			})
-			merged.Events, merged.Cursor, merged.PreviousCursor, ledger.batches = nil, uint64(index+1), uint64(index), nil
+			merged.Events = nil
+			merged.Cursor = uint64(index + 1)
+			merged.PreviousCursor = uint64(index)
+			ledger.batches = nil
 			round.headers, round.events = append(round.headers, merged), append(round.events, slices.Clip(events))
 		}
 		h.clientRecords = nil

@@ -92,7 +92,9 @@ var debtCorruptions = []corruption{
 		h.addCancellation(1, "c-0")
 		h.moveAllLegs(cycle, locked, claimed)
 	}},
-	{"debt paid after its cancellation while another part is pending", checkDebt, func(h *testHistory, cycle *testCycle) {
+	{"debt paid after its cancellation while another part is pending", checkDebt, func(
+		h *testHistory, cycle *testCycle,
+	) {
 		h.moveLegs(cycle, reserved, 0)
 		h.addCancellation(1, "c-0")
 		h.addAmendment(1, "c-0", 2*testAmount)

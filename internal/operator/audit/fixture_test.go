@@ -191,7 +191,9 @@ func (l *testLedger) moveLeg(cycle *testCycle, index int, next pb.LegState) *pb.
 		Terms: cycle.terms, Leg: leg, PreviousState: previous,
 		Status: &pb.LegStatus{LegIndex: uint32(index), State: next},
 	}
-	payer, payee, debt := l.getAccount(leg.Payer), l.getAccount(leg.Payee), l.obligations[leg.Allocations[0].ObligationId]
+	payer := l.getAccount(leg.Payer)
+	payee := l.getAccount(leg.Payee)
+	debt := l.obligations[leg.Allocations[0].ObligationId]
 	cash := cycle.terms.Amount
 	if leg.SetOff {
 		cash = 0

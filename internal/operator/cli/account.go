@@ -45,13 +45,15 @@ func newAccountCommand() *cobra.Command {
 			}
 			return accountTable.printOne(s, account)
 		}),
-		newAccountKeyCommand(connection, "watch", "Print an account's changes until interrupted", func(s *session, key *pb.GetAccountRequest) error {
-			return printWatch(s, accountTable, func() (*connect.ServerStreamForClient[pb.Account], error) {
-				return s.api.WatchAccount(s.ctx, key)
-			})
-		}),
+		newAccountKeyCommand(connection, "watch", "Print an account's changes until interrupted",
+			func(s *session, key *pb.GetAccountRequest) error {
+				return printWatch(s, accountTable, func() (*connect.ServerStreamForClient[pb.Account], error) {
+					return s.api.WatchAccount(s.ctx, key)
+				})
+			}),
 		newAccountListCommand(connection),
-		newFundsCommand(connection, "deposit", "Credit an account from the issuer (operators only)", (*client.Client).Deposit),
+		newFundsCommand(connection, "deposit", "Credit an account from the issuer (operators only)",
+			(*client.Client).Deposit),
 		newFundsCommand(connection, "withdraw", "Return free funds to the issuer", (*client.Client).Withdraw),
 		newAccountTransferCommand(connection),
 	)
@@ -59,7 +61,9 @@ func newAccountCommand() *cobra.Command {
 }
 
 // newAccountKeyCommand returns a command that acts on one account.
-func newAccountKeyCommand(connection *connectionFlags, name, summary string, run func(*session, *pb.GetAccountRequest) error) *cobra.Command {
+func newAccountKeyCommand(
+	connection *connectionFlags, name, summary string, run func(*session, *pb.GetAccountRequest) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: name + " [PARTICIPANT] --ledger N", Short: summary, Args: cobra.MaximumNArgs(1)}
 	key := &pb.GetAccountRequest{}
 	addLedgerFlag(command, &key.Ledger)
@@ -72,7 +76,9 @@ func newAccountKeyCommand(connection *connectionFlags, name, summary string, run
 }
 
 func newAccountListCommand(connection *connectionFlags) *cobra.Command {
-	command := &cobra.Command{Use: "list [PARTICIPANT]", Short: "List accounts, ledger by ledger", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{
+		Use: "list [PARTICIPANT]", Short: "List accounts, ledger by ledger", Args: cobra.MaximumNArgs(1),
+	}
 	var ledger, limit uint32
 	addLedgerFlag(command, &ledger)
 	addLimitFlag(command, &limit)
@@ -94,7 +100,9 @@ func newFundsCommand(connection *connectionFlags, name, summary string, move mov
 		if err != nil {
 			return err
 		}
-		result, err := move(s.api, s.ctx, &pb.FundsRequest{Ledger: key.Ledger, Participant: key.Participant, Amount: amount, RequestId: requestID.getValue()})
+		result, err := move(s.api, s.ctx, &pb.FundsRequest{
+			Ledger: key.Ledger, Participant: key.Participant, Amount: amount, RequestId: requestID.getValue(),
+		})
 		if err != nil {
 			return requestID.explainError(err)
 		}
@@ -111,7 +119,8 @@ func newAccountTransferCommand(connection *connectionFlags) *cobra.Command {
 	command := newFundsCommand(connection, "transfer", "Pay another participant on the same ledger, outside any cycle",
 		func(api *client.Client, ctx context.Context, request *pb.FundsRequest) (*pb.WriteResult, error) {
 			return api.Transfer(ctx, &pb.TransferRequest{
-				Ledger: request.Ledger, Payer: request.Participant, Payee: payee, Amount: request.Amount, RequestId: request.RequestId,
+				Ledger: request.Ledger, Payer: request.Participant, Payee: payee, Amount: request.Amount,
+				RequestId: request.RequestId,
 			})
 		})
 	command.Use += " --payee ID"

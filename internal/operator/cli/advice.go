@@ -11,7 +11,8 @@ import (
 
 func newAdviceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "advice [PARTICIPANT]", Short: "Show which deposits would clear a member's debts", Args: cobra.MaximumNArgs(1),
+		Use: "advice [PARTICIPANT]", Short: "Show which deposits would clear a member's debts",
+		Args: cobra.MaximumNArgs(1),
 	}
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
 		request := &pb.GetFundingAdviceRequest{Participant: s.getArgument(0)}

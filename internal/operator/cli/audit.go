@@ -27,11 +27,15 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 	var options live.Options
 	var outageTexts []string
 	var sinceText string
-	command.Flags().StringVar(&sinceText, "since", "", "audit from this `date` or RFC 3339 time (default: all retained history)")
-	command.Flags().BoolVar(&options.Reread, "reread", false, "read the ledgers' histories twice and compare the readings")
-	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout, "how long to wait for a ledger that does not answer")
+	command.Flags().StringVar(&sinceText, "since", "",
+		"audit from this `date` or RFC 3339 time (default: all retained history)")
+	command.Flags().BoolVar(&options.Reread, "reread", false,
+		"read the ledgers' histories twice and compare the readings")
+	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout,
+		"how long to wait for a ledger that does not answer")
 	command.Flags().StringArrayVar(&outageTexts, "outage", nil,
-		"a known outage of a whole ledger that may explain OVERDUE escrows, as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
+		"a known outage of a whole ledger that may explain OVERDUE escrows, "+
+			"as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
 	command.RunE = connection.withSession(func(s *session) error {
 		sinceMS, err := parseSinceFlag(s, sinceText)
 		if err != nil {
@@ -39,8 +43,9 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 		}
 		heap.RequestHugePages()
 		auditor := audit.New(audit.Config{
-			LedgerCount: len(s.network.Ledgers), FirstTimeoutMS: s.network.FirstTimeoutMs, StaggerMS: s.network.MinStaggerMs,
-			Detached: true, SinceMS: sinceMS,
+			LedgerCount: len(s.network.Ledgers), FirstTimeoutMS: s.network.FirstTimeoutMs,
+			StaggerMS: s.network.MinStaggerMs,
+			Detached:  true, SinceMS: sinceMS,
 		})
 		for _, text := range outageTexts {
 			outage, err := parseOutage(s, text)
@@ -59,9 +64,11 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 		err = printResult(command, report, func(writer io.Writer) {
 			counts := report.Counts
 			fmt.Fprintf(writer, "Audited %d events since %s:\n%d obligations posted, %d discharged, %d write-offs; ",
-				counts.Events, formatTime(report.SinceMS), counts.PostedObligations, counts.DischargedObligations, counts.WriteOffs)
+				counts.Events, formatTime(report.SinceMS), counts.PostedObligations,
+				counts.DischargedObligations, counts.WriteOffs)
 			fmt.Fprintf(writer, "%d cycles settled, %d refused, %d refunded, %d in flight.\n\n",
-				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"], report.InFlightCycleCount)
+				report.Outcomes["SETTLED"], report.Outcomes["REFUSED"], report.Outcomes["REFUNDED"],
+				report.InFlightCycleCount)
 			_ = audit.WriteReport(writer, report) // printResult reports the writer's error.
 			if dayReport != nil && dayError == nil {
 				writeDayReport(writer, *dayReport)
@@ -83,11 +90,13 @@ func parseSinceFlag(s *session, text string) (int64, error) {
 	earliestMS := live.GetEarliestSinceMS(s.network, nowMS)
 	if earliestMS > nowMS {
 		// Every cycle would be left out, and the audit would pass without checking any.
-		return 0, fmt.Errorf("history_retention=%s is too short to hold a whole cycle", time.Duration(s.network.RetentionMs)*time.Millisecond)
+		return 0, fmt.Errorf("history_retention=%s is too short to hold a whole cycle",
+			time.Duration(s.network.RetentionMs)*time.Millisecond)
 	}
 	sinceMS, err := parseTimeFlag("since", text)
 	if sinceMS != 0 && (sinceMS < earliestMS || sinceMS > nowMS) {
-		return 0, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now", text, formatTime(earliestMS))
+		return 0, fmt.Errorf("--since %q: expected a time from %s, where the retained history starts, until now",
+			text, formatTime(earliestMS))
 	}
 	return max(sinceMS, earliestMS), err
 }
@@ -105,7 +114,8 @@ func parseOutage(s *session, text string) (outage audit.Outage, err error) {
 	if outage.StartMS, err = parseTimeFlag("outage", fields[1]); err != nil {
 		return outage, err
 	}
-	if outage.EndMS, err = parseTimeFlag("outage", fields[2]); err == nil && outage.EndMS != 0 && outage.EndMS <= outage.StartMS {
+	outage.EndMS, err = parseTimeFlag("outage", fields[2])
+	if err == nil && outage.EndMS != 0 && outage.EndMS <= outage.StartMS {
 		err = fmt.Errorf("--outage %q: END is not after START", text)
 	}
 	return outage, err

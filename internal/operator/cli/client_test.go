@@ -50,7 +50,8 @@ func runWaitForOutput(script *testscript.TestScript, _ bool, arguments []string)
 
 // Without a finder, a ring of debts stays open until a script submits it.
 func TestClientCommandsWithoutFinder(t *testing.T) {
-	runClientScripts(t, "testdata/client", "finder_count=0", "ledger_count=4", "ledger.4.currency=JPY", "ledger.4.decimals=0")
+	runClientScripts(t, "testdata/client", "finder_count=0", "ledger_count=4", "ledger.4.currency=JPY",
+		"ledger.4.decimals=0")
 }
 
 func TestClientCommandsWithFinder(t *testing.T) {

@@ -48,8 +48,9 @@ command is interrupted, "cluster restart" completes the addition.`,
 				fmt.Fprintf(progress, "Waiting for %s on %s\n", node.ID, node.GetHost())
 			}
 			if !access.IsLocal() {
-				fmt.Fprintln(progress, `Copy each hosts/HOST to /etc/cervane on its machine again. On the machines above, `+
-					`install systemd/*, then run "systemctl daemon-reload && systemctl start cervane.target".`)
+				fmt.Fprintln(progress,
+					`Copy each hosts/HOST to /etc/cervane on its machine again. On the machines above, `+
+						`install systemd/*, then run "systemctl daemon-reload && systemctl start cervane.target".`)
 			}
 		}
 		added, err := access.AddNodes(command.Context(), addition)

@@ -23,7 +23,8 @@ holds every cycle whole. The backup is as confidential as the nodes' disks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flag := addClusterFlag(command)
-	command.Flags().DurationVar(&maxPause, "max-pause", 30*time.Second, "give up, and resume the ledgers, after this `duration`")
+	command.Flags().DurationVar(&maxPause, "max-pause", 30*time.Second,
+		"give up, and resume the ledgers, after this `duration`")
 	command.RunE = flag.withAccess(func(command *cobra.Command, arguments []string, access *cluster.Access) error {
 		manifest, err := access.CreateBackup(command.Context(), arguments[0], maxPause)
 		if err != nil {

@@ -32,7 +32,8 @@ itself private: it holds the keys that sign certificates and tokens.`,
 			return err
 		}
 		return printPlacement(command, created,
-			fmt.Sprintf("Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.", arguments[0]))
+			fmt.Sprintf("Copy each %s/hosts/HOST to /etc/cervane on its machine, and enable cervane.target there.",
+				arguments[0]))
 	}
 	return command
 }
@@ -41,10 +42,14 @@ func addDeploymentFlags(command *cobra.Command) *cluster.Deployment {
 	deployment := &cluster.Deployment{}
 	flags := command.Flags()
 	flags.StringSliceVar(&deployment.Hosts, "hosts", nil, "the machines' `names` or IP addresses, comma-separated")
-	flags.Uint16Var(&deployment.BasePort, "base-port", 7400, "first `port` on each machine; a node takes two and a gateway three")
-	flags.StringVar(&deployment.DataDirectory, "data-directory", "/var/lib/cervane", "`directory` for the nodes' data on each machine")
-	flags.StringVar(&deployment.BindHost, "bind-host", "", "listen on this `address`, such as 0.0.0.0, instead of each host's own")
-	flags.StringSliceVar(&deployment.APINames, "api-names", nil, "further `names` for the gateways' certificates, such as a load balancer's")
+	flags.Uint16Var(&deployment.BasePort, "base-port", 7400,
+		"first `port` on each machine; a node takes two and a gateway three")
+	flags.StringVar(&deployment.DataDirectory, "data-directory", "/var/lib/cervane",
+		"`directory` for the nodes' data on each machine")
+	flags.StringVar(&deployment.BindHost, "bind-host", "",
+		"listen on this `address`, such as 0.0.0.0, instead of each host's own")
+	flags.StringSliceVar(&deployment.APINames, "api-names", nil,
+		"further `names` for the gateways' certificates, such as a load balancer's")
 	return deployment
 }
 

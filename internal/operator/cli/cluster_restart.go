@@ -32,12 +32,15 @@ Each node is asked to exit only while its whole group is ready. systemd, or
 		var restarted []config.NodeID
 		err := access.RestartNodes(command.Context(), nodeTimeout, func(id config.NodeID) {
 			restarted = append(restarted, id)
-			fmt.Fprintf(command.ErrOrStderr(), "[%d/%d] %s is ready again\n", len(restarted), len(access.Config.Nodes), id)
+			fmt.Fprintf(command.ErrOrStderr(), "[%d/%d] %s is ready again\n",
+				len(restarted), len(access.Config.Nodes), id)
 		})
 		if err != nil {
 			return err
 		}
-		return printResult(command, restarted, func(writer io.Writer) { fmt.Fprintf(writer, "Restarted %d nodes.\n", len(restarted)) })
+		return printResult(command, restarted, func(writer io.Writer) {
+			fmt.Fprintf(writer, "Restarted %d nodes.\n", len(restarted))
+		})
 	})
 	return command
 }

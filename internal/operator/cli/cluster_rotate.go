@@ -45,10 +45,13 @@ loaded the previous one. An authority that has expired is replaced at once.`,
 			return err
 		}
 		defer access.Close()
-		if err := access.RotateCredentials(command.Context(), cluster.AuthorityStep(step), replaceTokenKey); err != nil {
+		if err := access.RotateCredentials(command.Context(), cluster.AuthorityStep(step),
+			replaceTokenKey); err != nil {
 			return err
 		}
-		result := rotationResult{len(access.Config.Nodes), access.GetCAFile(), access.GetCertificateExpiry(), isReplaced}
+		result := rotationResult{
+			len(access.Config.Nodes), access.GetCAFile(), access.GetCertificateExpiry(), isReplaced,
+		}
 		return printResult(command, result, result.writeText)
 	}
 	return command

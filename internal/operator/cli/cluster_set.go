@@ -16,12 +16,15 @@ func newClusterSetCommand() *cobra.Command {
 		Example: "  cervane cluster set lock_timeout=5s && cervane cluster restart",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	command.RunE = addClusterFlag(command).withAccess(func(command *cobra.Command, overrides []string, access *cluster.Access) error {
+	command.RunE = addClusterFlag(command).withAccess(func(
+		command *cobra.Command, overrides []string, access *cluster.Access,
+	) error {
 		if err := access.ChangeSettings(overrides); err != nil {
 			return err
 		}
 		return printResult(command, overrides, func(writer io.Writer) {
-			fmt.Fprintln(writer, `Saved. On separate machines, copy each hosts/HOST again. Then run "cervane cluster restart".`)
+			fmt.Fprintln(writer,
+				`Saved. On separate machines, copy each hosts/HOST again. Then run "cervane cluster restart".`)
 		})
 	})
 	return command

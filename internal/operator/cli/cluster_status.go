@@ -123,6 +123,7 @@ func writeNodeRows(writer io.Writer, rows []nodeRow) {
 			state += ", leader"
 		}
 		fmt.Fprintf(writer, "%s\t%s\t%d\t%d\t%d\t%.1f s\t%d MiB\t%s\n",
-			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds, row.ResidentBytes>>20, state)
+			row.Name, row.Address, row.Term, row.AppliedIndex, row.ProcessID, row.CPUSeconds,
+			row.ResidentBytes>>20, state)
 	}
 }

@@ -15,7 +15,10 @@ import (
 )
 
 var cycleTable = messageTable[*pb.Cycle]{
-	columns: []tableColumn{{"SUBMISSION", 32}, {"STATUS", 8}, {"REASON", 16}, {"AMOUNT", 16}, {"HOPS", 0}, {"SUBMITTED", 24}, {"DURATION", 0}},
+	columns: []tableColumn{
+		{"SUBMISSION", 32}, {"STATUS", 8}, {"REASON", 16}, {"AMOUNT", 16}, {"HOPS", 0},
+		{"SUBMITTED", 24}, {"DURATION", 0},
+	},
 	getCells: func(s *session, c *pb.Cycle) []any {
 		duration := "-"
 		if c.SubmittedAtMs != 0 && c.FinishedAtMs != 0 {
@@ -41,7 +44,8 @@ func formatCycleAmount(s *session, cycle *pb.Cycle) string {
 func newCycleCommand() *cobra.Command {
 	group := newGroupCommand("cycle", "Submit and look up cycles")
 	connection := addConnectionFlags(group)
-	group.AddCommand(newCycleSubmitCommand(connection), newCycleGetCommand(connection), newCycleListCommand(connection), newCycleWatchCommand(connection))
+	group.AddCommand(newCycleSubmitCommand(connection), newCycleGetCommand(connection), newCycleListCommand(connection),
+		newCycleWatchCommand(connection))
 	return group
 }
 
@@ -49,7 +53,8 @@ func newCycleCommand() *cobra.Command {
 func findCycle(s *session, id string) (*pb.Cycle, error) {
 	cycle, err := s.api.GetCycle(s.ctx, &pb.GetCycleRequest{SubmissionId: id})
 	if _, formError := swap.ParseCycleID(id); formError == nil && err != nil {
-		if byCycleID, err := s.api.GetCycle(s.ctx, &pb.GetCycleRequest{CycleId: id}); client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+		byCycleID, err := s.api.GetCycle(s.ctx, &pb.GetCycleRequest{CycleId: id})
+		if client.GetError(err).GetCode() != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 			return byCycleID, err
 		}
 	}
@@ -122,20 +127,25 @@ func writeLegs(writer io.Writer, cycle *pb.Cycle) {
 		if leg.SetOff {
 			funding = "set-off"
 		}
-		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, strings.Join(obligationIDs, ","), funding, formatTime(timeoutMS), cmp.Or(states[index], "-"))
+		writeCells(writer, index, leg.Ledger, leg.Payer, leg.Payee, strings.Join(obligationIDs, ","),
+			funding, formatTime(timeoutMS), cmp.Or(states[index], "-"))
 	}
 }
 
 func newCycleListCommand(connection *connectionFlags) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List cycles in flight, then finished ones, shard by shard", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "list", Short: "List cycles in flight, then finished ones, shard by shard", Args: cobra.NoArgs,
+	}
 	request := &pb.ListCyclesRequest{}
 	var statusName, selectionName string
 	var limit uint32
 	addLimitFlag(command, &limit)
 	command.Flags().StringVar(&request.Participant, "participant", "", "only cycles of this participant `ID`")
-	command.Flags().StringVar(&statusName, "status", "", "only cycles with this `status`: pending, in_doubt, settled, refused, refunded or partial")
+	command.Flags().StringVar(&statusName, "status", "",
+		"only cycles with this `status`: pending, in_doubt, settled, refused, refunded or partial")
 	command.Flags().StringVar(&selectionName, "select", "",
-		"only this `selection`: in_flight, finished (oldest first), recent (newest first) or unconfirmed (may be in escrow)")
+		"only this `selection`: in_flight, finished (oldest first), "+
+			"recent (newest first) or unconfirmed (may be in escrow)")
 	command.RunE = connection.withSession(func(s *session) error {
 		status, err := parseEnumFlag("status", statusName, "CYCLE_STATUS_", pb.CycleStatus_value)
 		if err != nil {
@@ -145,7 +155,9 @@ func newCycleListCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		request.Status, request.Selection, request.Limit = pb.CycleStatus(status), pb.CycleSelection(selection), getPageLimit(limit)
+		request.Status = pb.CycleStatus(status)
+		request.Selection = pb.CycleSelection(selection)
+		request.Limit = getPageLimit(limit)
 		return cycleTable.printList(s, s.api.IterateCycles(s.ctx, request), limit)
 	})
 	return command

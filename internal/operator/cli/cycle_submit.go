@@ -27,7 +27,8 @@ The exit status is 0 only if the cycle is SETTLED.`,
 	submission := &pb.CycleSubmission{}
 	submissionID := addRequestIDFlag(command, "id")
 	addAmountFlag(command, &amountText, "what each leg pays")
-	command.Flags().StringArrayVar(&legTexts, "leg", nil, "one leg, as the CSV record `LEDGER,PAYER,OBLIGATION_ID` (2 to 8 times)")
+	command.Flags().StringArrayVar(&legTexts, "leg", nil,
+		"one leg, as the CSV record `LEDGER,PAYER,OBLIGATION_ID` (2 to 8 times)")
 	command.Flags().BoolVar(&submission.NoWait, "no-wait", false, "refuse on contention instead of queueing for funds")
 	markFlagsRequired(command, "leg")
 	command.RunE = connection.withSession(func(s *session) (err error) {
@@ -92,7 +93,9 @@ func parseLegs(texts []string) ([]*pb.Leg, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--leg %q: ledger %q is not a number", text, fields[0])
 		}
-		legs[index] = &pb.Leg{Ledger: uint32(ledger), Payer: fields[1], Allocations: []*pb.Allocation{{ObligationId: fields[2]}}}
+		legs[index] = &pb.Leg{
+			Ledger: uint32(ledger), Payer: fields[1], Allocations: []*pb.Allocation{{ObligationId: fields[2]}},
+		}
 	}
 	for index, leg := range legs {
 		leg.Payee = legs[(index+1)%len(legs)].Payer

@@ -42,7 +42,8 @@ func explainStateError(err error) error {
 }
 
 func readPresentAccount(s *session, earlier *pb.Account) (*pb.Account, error) {
-	account, err := s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: earlier.Ledger, Participant: earlier.Participant})
+	account, err := s.api.GetAccount(s.ctx,
+		&pb.GetAccountRequest{Ledger: earlier.Ledger, Participant: earlier.Participant})
 	if err != nil {
 		return nil, explainStateError(err)
 	}
@@ -72,7 +73,9 @@ func printChangeResult(s *session, result *pb.WriteResult) error {
 		obligation, err = s.api.GetObligation(s.ctx,
 			&pb.GetObligationRequest{Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id})
 		if err == nil {
-			return printDuplicate(s, obligation, func(writer io.Writer) { obligationTable.writeRows(s, writer, obligation) })
+			return printDuplicate(s, obligation, func(writer io.Writer) {
+				obligationTable.writeRows(s, writer, obligation)
+			})
 		}
 		if client.GetError(err).Code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
 			return explainStateError(err)

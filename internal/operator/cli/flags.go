@@ -49,13 +49,16 @@ func (f *clusterFlag) getPath() string {
 // openCluster returns the operator's access. The caller closes it.
 func (f *clusterFlag) openCluster() (*cluster.Access, error) {
 	if _, err := os.Stat(f.getPath()); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no cluster at %s: start one with \"cervane cluster up\", or name one with --cluster", f.getPath())
+		return nil, fmt.Errorf("no cluster at %s: start one with \"cervane cluster up\", or name one with --cluster",
+			f.getPath())
 	}
 	return cluster.Open(f.getPath())
 }
 
 // withAccess turns run into a cobra RunE function.
-func (f *clusterFlag) withAccess(run func(*cobra.Command, []string, *cluster.Access) error) func(*cobra.Command, []string) error {
+func (f *clusterFlag) withAccess(
+	run func(*cobra.Command, []string, *cluster.Access) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		access, err := f.openCluster()
 		if err != nil {
@@ -78,9 +81,11 @@ type connectionFlags struct {
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	connection := &connectionFlags{clusterFlag: addClusterFlag(command)}
 	flags := command.PersistentFlags()
-	flags.StringVar(&connection.addresses, "address", "", "gateway `HOST:PORT`s, comma-separated, instead of --cluster ($CERVANE_ADDRESS)")
+	flags.StringVar(&connection.addresses, "address", "",
+		"gateway `HOST:PORT`s, comma-separated, instead of --cluster ($CERVANE_ADDRESS)")
 	flags.StringVar(&connection.caFile, "ca-file", "", "PEM `file` that verifies the gateway ($CERVANE_CA_FILE)")
-	flags.StringVar(&connection.token, "token", "", "bearer `token`; prefer $CERVANE_TOKEN, which other users cannot see")
+	flags.StringVar(&connection.token, "token", "",
+		"bearer `token`; prefer $CERVANE_TOKEN, which other users cannot see")
 	return connection
 }
 
@@ -117,7 +122,8 @@ func (f *connectionFlags) resolveClientConfig() (client.Config, error) {
 		}
 		for address := range strings.SplitSeq(addresses, ",") {
 			// "cluster up" prints a gateway's address as a URL.
-			resolved.Addresses = append(resolved.Addresses, strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(address), "https://"), "/"))
+			resolved.Addresses = append(resolved.Addresses,
+				strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(address), "https://"), "/"))
 		}
 		return resolved, nil
 	}

@@ -15,7 +15,9 @@ import (
 )
 
 var ledgerTable = messageTable[*pb.LedgerInfo]{
-	columns: []tableColumn{{"LEDGER", 0}, {"CURRENCY", 0}, {"OPEN OBLIGATIONS", 0}, {"ESCROWED", 0}, {"OVERDUE LEGS", 0}, {"STATE", 0}},
+	columns: []tableColumn{
+		{"LEDGER", 0}, {"CURRENCY", 0}, {"OPEN OBLIGATIONS", 0}, {"ESCROWED", 0}, {"OVERDUE LEGS", 0}, {"STATE", 0},
+	},
 	getCells: func(s *session, info *pb.LedgerInfo) []any {
 		ledger, status := info.Description.Ledger, info.Status
 		if status == nil {
@@ -27,7 +29,10 @@ var ledgerTable = messageTable[*pb.LedgerInfo]{
 		} else if status.Paused {
 			state = "paused"
 		}
-		return []any{ledger, s.getCurrency(ledger), status.OpenObligationCount, s.formatAmount(ledger, status.EscrowTotal), status.OverdueLegCount, state}
+		return []any{
+			ledger, s.getCurrency(ledger), status.OpenObligationCount, s.formatAmount(ledger, status.EscrowTotal),
+			status.OverdueLegCount, state,
+		}
 	},
 }
 
@@ -51,7 +56,9 @@ func newLedgerCommand() *cobra.Command {
 }
 
 func newLedgerListCommand(connection *connectionFlags) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Show each ledger's currency, open work and pause", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "list", Short: "Show each ledger's currency, open work and pause", Args: cobra.NoArgs,
+	}
 	command.RunE = connection.withSession(func(s *session) error {
 		status, err := s.api.GetClusterStatus(s.ctx, &pb.GetClusterStatusRequest{})
 		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
@@ -83,7 +90,9 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 		var calls sync.WaitGroup
 		for index, ledger := range ledgers {
 			calls.Go(func() {
-				request := &pb.PauseLedgerRequest{RequestId: id, Ledger: ledger, Paused: paused, ResumePayments: resumePayments}
+				request := &pb.PauseLedgerRequest{
+					RequestId: id, Ledger: ledger, Paused: paused, ResumePayments: resumePayments,
+				}
 				responses[index], problems[index] = s.api.PauseLedger(s.ctx, request)
 			})
 		}
@@ -134,7 +143,8 @@ func parseLedgerArguments(s *session) (ledgers []uint32, err error) {
 	for _, argument := range s.arguments {
 		ledger, err := strconv.ParseUint(argument, 10, 32)
 		if err != nil {
-			return nil, fmt.Errorf("ledger %q: expected numbers from 1 to %d, or only \"all\"", argument, len(s.network.Ledgers))
+			return nil, fmt.Errorf("ledger %q: expected numbers from 1 to %d, or only \"all\"",
+				argument, len(s.network.Ledgers))
 		}
 		if _, err := s.getLedger(uint32(ledger)); err != nil {
 			return nil, err

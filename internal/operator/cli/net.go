@@ -36,11 +36,14 @@ func newNetCommand() *cobra.Command {
 			if err != nil {
 				return explainFileError(err)
 			}
-			return printResult(command, report, func(writer io.Writer) { writeNetSummary(writer, report, options.OutputDirectory) })
+			return printResult(command, report, func(writer io.Writer) {
+				writeNetSummary(writer, report, options.OutputDirectory)
+			})
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "`directory` for legs.csv and report.json")
-	command.Flags().StringVar(&options.AccountsFile, "accounts", "", "CSV `file` of balances (default: each debtor holds its gross debts)")
+	command.Flags().StringVar(&options.AccountsFile, "accounts", "",
+		"CSV `file` of balances (default: each debtor holds its gross debts)")
 	flags = addObligationFileFlags(command)
 	addOverrideFlag(command, &overrides)
 	// Marking fails only for an unknown flag.
@@ -49,15 +52,18 @@ func newNetCommand() *cobra.Command {
 }
 
 func writeNetSummary(writer io.Writer, report *netplan.Report, outputDirectory string) {
-	fmt.Fprintf(writer, "Obligations\t%d, of which %d fully discharged\n", report.ObligationCount, report.DischargedObligationCount)
-	fmt.Fprintf(writer, "Cycles\t%d, with %d legs, planned in %.3f s\n", report.CycleCount, report.LegCount, report.PlanningSeconds)
+	fmt.Fprintf(writer, "Obligations\t%d, of which %d fully discharged\n",
+		report.ObligationCount, report.DischargedObligationCount)
+	fmt.Fprintf(writer, "Cycles\t%d, with %d legs, planned in %.3f s\n",
+		report.CycleCount, report.LegCount, report.PlanningSeconds)
 	for _, figures := range append([]netplan.CurrencyReport{report.CurrencyReport}, report.OtherCurrencies...) {
 		fmt.Fprintf(writer, "Value posted\t%s %s\n", figures.ValuePosted, figures.Currency)
 		fmt.Fprintf(writer, "Upper bound\t%s %s\n", figures.UpperBound, figures.Currency)
 		if figures.FundedUpperBound != figures.UpperBound {
 			fmt.Fprintf(writer, "Bound with these balances\t%s %s\n", figures.FundedUpperBound, figures.Currency)
 		}
-		fmt.Fprintf(writer, "Value cleared\t%s %s (%.2f%% of the bound)\n", figures.ValueCleared, figures.Currency, 100*figures.ClearedShare)
+		fmt.Fprintf(writer, "Value cleared\t%s %s (%.2f%% of the bound)\n",
+			figures.ValueCleared, figures.Currency, 100*figures.ClearedShare)
 		if figures.HopLimitedUpperBound != figures.FundedUpperBound {
 			fmt.Fprintf(writer, "Bound with the hop limit\t%s %s (%.2f%% of it cleared)\n",
 				figures.HopLimitedUpperBound, figures.Currency, 100*figures.HopLimitedShare)

@@ -33,7 +33,8 @@ var obligationTable = messageTable[*pb.Obligation]{
 		}
 		return []any{
 			o.Ledger, o.Id, o.Debtor, o.Creditor, s.getCurrency(o.Ledger),
-			s.formatAmount(o.Ledger, o.Amount), s.formatAmount(o.Ledger, o.Pending), s.formatAmount(o.Ledger, o.Settled), state,
+			s.formatAmount(o.Ledger, o.Amount), s.formatAmount(o.Ledger, o.Pending),
+			s.formatAmount(o.Ledger, o.Settled), state,
 		}
 	},
 }
@@ -58,8 +59,10 @@ func newObligationCommand() *cobra.Command {
 	group := newGroupCommand("obligation", "Post, change and look up debts")
 	connection := addConnectionFlags(group)
 	group.AddCommand(
-		newObligationPostCommand(connection), newObligationAmendCommand(connection), newObligationCancelCommand(connection),
-		newObligationGetCommand(connection), newObligationListCommand(connection), newObligationWatchCommand(connection),
+		newObligationPostCommand(connection), newObligationAmendCommand(connection),
+		newObligationCancelCommand(connection),
+		newObligationGetCommand(connection), newObligationListCommand(connection),
+		newObligationWatchCommand(connection),
 		newObligationPayCommand(connection), newObligationPaymentsCommand(connection),
 		newObligationHoldCommand(connection, "hold ID", "Keep a disputed debt out of new cycles", false),
 		newObligationHoldCommand(connection, "release ID", "End the party's own hold of a debt", true),
@@ -70,7 +73,9 @@ func newObligationCommand() *cobra.Command {
 
 // newObligationIDCommand returns a command whose argument is an obligation's ID.
 // An ID is unique only for one debtor on one ledger, so flags can narrow it.
-func newObligationIDCommand(connection *connectionFlags, use, summary string, run func(*session, *pb.GetObligationRequest) error) *cobra.Command {
+func newObligationIDCommand(
+	connection *connectionFlags, use, summary string, run func(*session, *pb.GetObligationRequest) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
 	key := &pb.GetObligationRequest{}
 	command.Flags().Uint32Var(&key.Ledger, "ledger", 0, "the ledger's `number`, if the ID is ambiguous")
@@ -93,7 +98,8 @@ func completeObligationKey(s *session, key *pb.GetObligationRequest) error {
 		return nil
 	}
 	var found *pb.Obligation
-	for match, err := range s.api.IterateObligations(s.ctx, &pb.ListObligationsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id}) {
+	for match, err := range s.api.IterateObligations(s.ctx,
+		&pb.ListObligationsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id}) {
 		if key.Ledger == 0 && client.GetError(err).GetRetryable() {
 			return fmt.Errorf("%w; with --ledger, only that ledger is asked", err)
 		} else if err != nil {
@@ -148,7 +154,8 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 				verb = "Already posted"
 			}
 			fmt.Fprintf(writer, "%s %s: %s %s to %s on ledger %d.\n", verb, request.Id,
-				s.formatAmount(request.Ledger, request.Amount), s.getCurrency(request.Ledger), request.Creditor, request.Ledger)
+				s.formatAmount(request.Ledger, request.Amount), s.getCurrency(request.Ledger),
+				request.Creditor, request.Ledger)
 		})
 	})
 	return command
@@ -156,7 +163,8 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 
 func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
 	var requestID *requestIDFlag
-	command := newObligationIDCommand(connection, "cancel ID", "Cancel the part of a debt that is neither pending nor settled",
+	command := newObligationIDCommand(connection, "cancel ID",
+		"Cancel the part of a debt that is neither pending nor settled",
 		func(s *session, key *pb.GetObligationRequest) error {
 			result, err := s.api.CancelObligation(s.ctx, &pb.CancelObligationRequest{
 				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, RequestId: requestID.getValue(),
@@ -171,13 +179,14 @@ func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func newObligationGetCommand(connection *connectionFlags) *cobra.Command {
-	return newObligationIDCommand(connection, "get ID", "Show one debt", func(s *session, key *pb.GetObligationRequest) error {
-		obligation, err := s.api.GetObligation(s.ctx, key)
-		if err != nil {
-			return err
-		}
-		return printResult(s.command, obligation, func(writer io.Writer) { writeObligation(s, writer, obligation) })
-	})
+	return newObligationIDCommand(connection, "get ID", "Show one debt",
+		func(s *session, key *pb.GetObligationRequest) error {
+			obligation, err := s.api.GetObligation(s.ctx, key)
+			if err != nil {
+				return err
+			}
+			return printResult(s.command, obligation, func(writer io.Writer) { writeObligation(s, writer, obligation) })
+		})
 }
 
 func writeObligation(s *session, writer io.Writer, obligation *pb.Obligation) {
@@ -227,16 +236,17 @@ func newObligationListCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func newObligationExplainCommand(connection *connectionFlags) *cobra.Command {
-	return newObligationIDCommand(connection, "explain ID", "Say why a debt is still open", func(s *session, key *pb.GetObligationRequest) error {
-		response, err := s.api.ExplainObligation(s.ctx, key)
-		if err != nil {
-			return err
-		}
-		return printResult(s.command, response, func(writer io.Writer) {
-			writeObligation(s, writer, response.Obligation)
-			writeExplanation(s, writer, response.Explanation)
+	return newObligationIDCommand(connection, "explain ID", "Say why a debt is still open",
+		func(s *session, key *pb.GetObligationRequest) error {
+			response, err := s.api.ExplainObligation(s.ctx, key)
+			if err != nil {
+				return err
+			}
+			return printResult(s.command, response, func(writer io.Writer) {
+				writeObligation(s, writer, response.Obligation)
+				writeExplanation(s, writer, response.Explanation)
+			})
 		})
-	})
 }
 
 func writeExplanation(s *session, writer io.Writer, explanation *pb.ObligationExplanation) {
@@ -244,12 +254,14 @@ func writeExplanation(s *session, writer io.Writer, explanation *pb.ObligationEx
 		fmt.Fprintln(writer, "\nThe obligation is closed.")
 		return
 	}
-	fmt.Fprintf(writer, "\n%s\n", strings.TrimSuffix(formatEnum(explanation.Cause, "OPEN_CAUSE_")+": "+explanation.Message, ": "))
+	fmt.Fprintf(writer, "\n%s\n",
+		strings.TrimSuffix(formatEnum(explanation.Cause, "OPEN_CAUSE_")+": "+explanation.Message, ": "))
 	if len(explanation.Cycle) == 0 {
 		return
 	}
 	writeCells(writer, "\nLEDGER", "PAYER", "PAYEE", "OWED", "AVAILABLE FUNDS")
 	for _, hop := range explanation.Cycle {
-		writeCells(writer, hop.Ledger, hop.Payer, hop.Payee, s.formatAmount(hop.Ledger, hop.Remainder), s.formatAmount(hop.Ledger, hop.AvailableFunds))
+		writeCells(writer, hop.Ledger, hop.Payer, hop.Payee, s.formatAmount(hop.Ledger, hop.Remainder),
+			s.formatAmount(hop.Ledger, hop.AvailableFunds))
 	}
 }

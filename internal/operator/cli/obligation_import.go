@@ -77,7 +77,9 @@ Posting is idempotent, so an import that was interrupted can simply be repeated.
 	command.Flags().BoolVar(&dryRun, "dry-run", false,
 		"print the totals and the rows that would be rejected, but post nothing")
 	command.RunE = connection.withSession(func(s *session) error {
-		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{Totals: map[string]string{}, Errors: []importError{}}}
+		job := &importJob{session: s, path: s.arguments[0], summary: importSummary{
+			Totals: map[string]string{}, Errors: []importError{},
+		}}
 		obligations, err := job.loadFile(flags, debtor)
 		if err != nil {
 			return err
@@ -155,7 +157,9 @@ func (j *importJob) hasAccount(participant string) bool {
 func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	ctx, cancel := context.WithCancelCause(j.ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(importStallTimeout, func() { cancel(fmt.Errorf("no row was answered for %s", importStallTimeout)) })
+	stall := time.AfterFunc(importStallTimeout, func() {
+		cancel(fmt.Errorf("no row was answered for %s", importStallTimeout))
+	})
 	defer stall.Stop()
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
@@ -172,7 +176,8 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 			_ = bar.Add(1) // A failure to draw does not concern the import.
 		})
 		if err != nil {
-			missingCount := j.summary.RowCount - j.summary.PostedCount - j.summary.AlreadyPostedCount - j.summary.ErrorCount
+			missingCount := j.summary.RowCount - j.summary.PostedCount - j.summary.AlreadyPostedCount -
+				j.summary.ErrorCount
 			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import",
 				cmp.Or(context.Cause(ctx), err), missingCount)
 		}
@@ -185,7 +190,9 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 
 // postRound sends rows and returns those whose error is retryable. It also returns
 // a row at its first rejection, which may be that of an earlier import, for one new attempt.
-func (j *importJob) postRound(ctx context.Context, rows []*dayfile.Obligation, onAnswer func()) (unanswered []*dayfile.Obligation, err error) {
+func (j *importJob) postRound(
+	ctx context.Context, rows []*dayfile.Obligation, onAnswer func(),
+) (unanswered []*dayfile.Obligation, err error) {
 	// The handlers add to j.attempts while the rows are sent.
 	attempts := maps.Clone(j.attempts)
 	writer := j.api.NewWriter(client.PipelineOptions{MaxInFlight: importMaxInFlight})

@@ -16,7 +16,10 @@ func newObligationPayCommand(connection *connectionFlags) *cobra.Command {
 	request := &pb.PayObligationRequest{}
 	command := newObligationIDCommand(connection, "pay ID {--amount DECIMAL | --in-full}", "Pay a debt from free funds",
 		func(s *session, key *pb.GetObligationRequest) (err error) {
-			request.Ledger, request.Debtor, request.Id, request.RequestId = key.Ledger, key.Debtor, key.Id, requestID.getValue()
+			request.Ledger = key.Ledger
+			request.Debtor = key.Debtor
+			request.Id = key.Id
+			request.RequestId = requestID.getValue()
 			if !request.InFull {
 				if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
 					return err
@@ -78,7 +81,9 @@ func newObligationPaymentsCommand(connection *connectionFlags) *cobra.Command {
 					}
 				},
 			}
-			request := &pb.ListPaymentsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Limit: getPageLimit(limit)}
+			request := &pb.ListPaymentsRequest{
+				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Limit: getPageLimit(limit),
+			}
 			// The retained payments are printed before the error that reports the expired ones.
 			var expired *client.ExpiredPaymentsError
 			retained := func(yield func(*pb.ObligationPayment, error) bool) {

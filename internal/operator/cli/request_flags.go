@@ -40,7 +40,8 @@ type requestIDFlag struct {
 
 func addRequestIDFlag(command *cobra.Command, name string) *requestIDFlag {
 	flag := &requestIDFlag{name: name}
-	command.Flags().StringVar(&flag.value, name, "", "an `ID` that makes it safe to repeat this command (default random)")
+	command.Flags().StringVar(&flag.value, name, "",
+		"an `ID` that makes it safe to repeat this command (default random)")
 	return flag
 }
 
@@ -54,7 +55,8 @@ func (f *requestIDFlag) getValue() string {
 // explainError adds the ID to an error after which the write may have applied,
 // because repeating the command with a new random ID could apply it twice.
 func (f *requestIDFlag) explainError(err error) error {
-	if apiError := client.GetError(err); apiError.Retryable && apiError.Code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
+	apiError := client.GetError(err)
+	if apiError.Retryable && apiError.Code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
 		return fmt.Errorf("%w; it may have taken effect, so repeat the command with --%s %s", err, f.name, f.value)
 	}
 	return err

@@ -101,7 +101,8 @@ func describeArgumentError(command *cobra.Command, arguments []string) error {
 	for _, subcommand := range command.Commands() {
 		names = append(names, subcommand.Name())
 	}
-	return fmt.Errorf("unknown command %q for %q, expected one of %s", arguments[0], command.CommandPath(), strings.Join(names, ", "))
+	return fmt.Errorf("unknown command %q for %q, expected one of %s",
+		arguments[0], command.CommandPath(), strings.Join(names, ", "))
 }
 
 // newGroupCommand returns a command that only holds subcommands.

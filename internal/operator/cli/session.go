@@ -87,7 +87,8 @@ func (s *session) parseAmount(ledger uint32, text string) (int64, error) {
 	}
 	amount, err := money.Parse(text, int(description.DecimalPlaces))
 	if err != nil {
-		return 0, fmt.Errorf("--amount %q (%s, %d decimal places): %w", text, description.Currency, description.DecimalPlaces, err)
+		return 0, fmt.Errorf("--amount %q (%s, %d decimal places): %w",
+			text, description.Currency, description.DecimalPlaces, err)
 	}
 	return amount, nil
 }

@@ -30,7 +30,8 @@ A statement is final, so a period that has not ended is refused.`,
 	var asCSV bool
 	addLedgerFlag(command, &request.Ledger)
 	markFlagsRequired(command, "ledger")
-	command.Flags().StringVar(&from, "from", "", "the start, as a `date` or an RFC 3339 time (default: the start of history)")
+	command.Flags().StringVar(&from, "from", "",
+		"the start, as a `date` or an RFC 3339 time (default: the start of history)")
 	command.Flags().StringVar(&until, "until", "", "the end, as a `date` or an RFC 3339 time (default now)")
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	command.RunE = connection.withSession(func(s *session) (err error) {
@@ -45,7 +46,8 @@ A statement is final, so a period that has not ended is refused.`,
 			return err
 		}
 		// The API answers a mistyped name with an empty statement.
-		if _, err := s.api.GetAccount(s.ctx, &pb.GetAccountRequest{Ledger: request.Ledger, Participant: request.Participant}); err != nil {
+		if _, err := s.api.GetAccount(s.ctx,
+			&pb.GetAccountRequest{Ledger: request.Ledger, Participant: request.Participant}); err != nil {
 			return err
 		}
 		statement, err := readStatement(s, request)
@@ -55,7 +57,9 @@ A statement is final, so a period that has not ended is refused.`,
 		if asCSV {
 			return writeStatementCSV(s, statement)
 		}
-		return printResult(command, statement, func(writer io.Writer) { writeStatementTable(s, writer, statement, request.UntilMs) })
+		return printResult(command, statement, func(writer io.Writer) {
+			writeStatementTable(s, writer, statement, request.UntilMs)
+		})
 	})
 	return command
 }
@@ -70,7 +74,8 @@ func parseTimeFlag(flagName, text string) (int64, error) {
 			return parsed.UnixMilli(), nil
 		}
 	}
-	return 0, fmt.Errorf("--%s %q: expected a date such as 2027-01-31 or a time such as 2027-01-31T16:00:00Z, after 1970", flagName, text)
+	return 0, fmt.Errorf("--%s %q: expected a date such as 2027-01-31 "+
+		"or a time such as 2027-01-31T16:00:00Z, after 1970", flagName, text)
 }
 
 // readStatement joins every page, so that a statement is printed only if it is
@@ -85,7 +90,8 @@ func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, 
 		if page := response.Statement; statement == nil {
 			statement = page
 		} else {
-			statement.Entries, statement.ClosingBalance = append(statement.Entries, page.Entries...), page.ClosingBalance
+			statement.Entries = append(statement.Entries, page.Entries...)
+			statement.ClosingBalance = page.ClosingBalance
 		}
 		request.PageToken, request.UntilMs = response.NextPageToken, response.UntilMs
 	}
@@ -94,7 +100,8 @@ func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, 
 		balance += entry.BalanceChange
 	}
 	if balance != statement.ClosingBalance {
-		return nil, fmt.Errorf("the statement does not add up: its entries lead to balance=%d, but closing_balance=%d", balance, statement.ClosingBalance)
+		return nil, fmt.Errorf("the statement does not add up: its entries lead to balance=%d, but closing_balance=%d",
+			balance, statement.ClosingBalance)
 	}
 	return statement, nil
 }
@@ -104,13 +111,15 @@ func readStatement(s *session, request *pb.GetStatementRequest) (*pb.Statement, 
 func writeStatementCSV(s *session, statement *pb.Statement) error {
 	ledger := s.describeLedger(statement.Ledger)
 	decimalPlaces := int(ledger.DecimalPlaces)
-	writer := dayfile.NewWriter(s.command.OutOrStdout(), "participant", "ledger", "currency", "time", "kind", "counterparty",
+	writer := dayfile.NewWriter(s.command.OutOrStdout(), "participant", "ledger", "currency", "time",
+		"kind", "counterparty",
 		"amount", "balance_change", "balance", "obligation_id", "cycle_id", "request_id",
 		"reference", "counterparty_id", "operator")
 	writeRow := func(timeText, kind string, entry *pb.StatementEntry) {
 		writer.AddText(statement.Participant).AddInteger(int64(statement.Ledger)).AddText(ledger.Currency).
 			AddText(timeText).AddText(kind).AddText(entry.Counterparty).
-			AddAmount(entry.Amount, decimalPlaces).AddAmount(entry.BalanceChange, decimalPlaces).AddAmount(entry.Balance, decimalPlaces).
+			AddAmount(entry.Amount, decimalPlaces).AddAmount(entry.BalanceChange, decimalPlaces).
+			AddAmount(entry.Balance, decimalPlaces).
 			AddText(entry.ObligationId).AddText(entry.CycleId).AddText(entry.RequestId).
 			AddText(entry.Reference).AddText(entry.CounterpartyId).AddText(entry.Operator).EndRow()
 	}
@@ -130,9 +139,11 @@ func writeStatementTable(s *session, writer io.Writer, statement *pb.Statement, 
 		"REFERENCE", "COUNTERPARTY ID", "OPERATOR")
 	for _, entry := range statement.Entries {
 		writeCells(writer, formatTime(entry.TimeMs), formatEnum(entry.Kind, "ENTRY_KIND_"), entry.Counterparty,
-			s.formatAmount(ledger, entry.Amount), s.formatAmount(ledger, entry.BalanceChange), s.formatAmount(ledger, entry.Balance),
+			s.formatAmount(ledger, entry.Amount), s.formatAmount(ledger, entry.BalanceChange),
+			s.formatAmount(ledger, entry.Balance),
 			cmp.Or(entry.ObligationId, "-"), cmp.Or(entry.CycleId, entry.RequestId),
 			cmp.Or(entry.Reference, "-"), cmp.Or(entry.CounterpartyId, "-"), cmp.Or(entry.Operator, "-"))
 	}
-	fmt.Fprintf(writer, "\nClosing balance: %s\nFinal until: %s\n", s.formatAmount(ledger, statement.ClosingBalance), formatTime(untilMS))
+	fmt.Fprintf(writer, "\nClosing balance: %s\nFinal until: %s\n",
+		s.formatAmount(ledger, statement.ClosingBalance), formatTime(untilMS))
 }

@@ -193,13 +193,16 @@ var tokenTable = messageTable[*pb.ListedToken]{
 		if token.Revoked {
 			state = "revoked"
 		}
-		return []any{identity.TokenId, formatRole(identity.Role), identity.Subject, formatTime(identity.ExpiresAtMs), state}
+		return []any{
+			identity.TokenId, formatRole(identity.Role), identity.Subject, formatTime(identity.ExpiresAtMs), state,
+		}
 	},
 }
 
 func newTokenListCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "list [SUBJECT]", Short: "List the unexpired tokens that the cluster has seen", Args: cobra.MaximumNArgs(1),
+		Use: "list [SUBJECT]", Short: "List the unexpired tokens that the cluster has seen",
+		Args: cobra.MaximumNArgs(1),
 	}
 	var limit uint32
 	addLimitFlag(command, &limit)

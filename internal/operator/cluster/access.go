@@ -152,7 +152,8 @@ func (a *Access) GetNodeStatuses(ctx context.Context, ids []config.NodeID) map[c
 	)
 	for _, id := range ids {
 		group.Go(func() {
-			status, err := pb.NewAdminServiceClient(a.network.GetConnection(id)).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+			status, err := pb.NewAdminServiceClient(a.network.GetConnection(id)).GetNodeStatus(ctx,
+				&pb.GetNodeStatusRequest{})
 			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -185,7 +186,8 @@ func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error
 			return nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {
-			return fmt.Errorf("%d nodes are not ready, among them %s (%s): %w", len(ids), ids[0], reasons[ids[0]], context.Cause(ctx))
+			return fmt.Errorf("%d nodes are not ready, among them %s (%s): %w",
+				len(ids), ids[0], reasons[ids[0]], context.Cause(ctx))
 		}
 	}
 }

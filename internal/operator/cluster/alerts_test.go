@@ -19,14 +19,16 @@ func TestAlertsUseExportedMetricsAndHaveRunbooks(t *testing.T) {
 	}
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
 		name := match[1]
-		if !strings.Contains(string(runbook), "\n## "+name+"\n") || !strings.Contains(string(rules), "runbook.md#"+strings.ToLower(name)+"\n") {
+		if !strings.Contains(string(runbook), "\n## "+name+"\n") ||
+			!strings.Contains(string(rules), "runbook.md#"+strings.ToLower(name)+"\n") {
 			t.Errorf("alert %s has no runbook section, or does not link to it", name)
 		}
 	}
 
 	started := clustertest.Start(t, "replica_count=1")
 	// An outcome creates the series that counts outcomes.
-	if _, err := started.NewOperatorClient().SubmitCycle(t.Context(), &pb.CycleSubmission{SubmissionId: "unfunded", Amount: 1, Legs: buildRing(0)}); err != nil {
+	if _, err := started.NewOperatorClient().SubmitCycle(t.Context(),
+		&pb.CycleSubmission{SubmissionId: "unfunded", Amount: 1, Legs: buildRing(0)}); err != nil {
 		t.Fatal(err)
 	}
 	clustertest.WaitUntil(t, func() error {

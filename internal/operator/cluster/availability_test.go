@@ -37,7 +37,8 @@ func waitForExclusion(t *testing.T, started *clustertest.Cluster, excludedID con
 		for _, member := range group.GetStatus(t.Context()) {
 			expected := []uint64{uint64(excludedID.Member)}
 			if member.MemberId != expected[0] && !slices.Equal(member.ExcludedMemberIds, expected) {
-				return fmt.Errorf("member %d excludes %v, expected %v", member.MemberId, member.ExcludedMemberIds, expected)
+				return fmt.Errorf("member %d excludes %v, expected %v",
+					member.MemberId, member.ExcludedMemberIds, expected)
 			}
 		}
 		return nil
@@ -65,7 +66,9 @@ func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
 		}
 		release()
 		running.waitForProgress()
-		clustertest.WaitUntil(t, func() error { return started.WaitUntilReady(t.Context(), slices.Concat(first, second)...) })
+		clustertest.WaitUntil(t, func() error {
+			return started.WaitUntilReady(t.Context(), slices.Concat(first, second)...)
+		})
 	}
 	restartNodes(second, false)
 	restartNodes(first, true)

@@ -103,7 +103,9 @@ func (a *Access) writeAddition(addition Addition, ports *portReservations) ([]co
 
 func listAddedIDs(earlier, later config.Settings) []config.NodeID {
 	earlierIDs := earlier.ListNodeIDs()
-	return slices.DeleteFunc(later.ListNodeIDs(), func(id config.NodeID) bool { return slices.Contains(earlierIDs, id) })
+	return slices.DeleteFunc(later.ListNodeIDs(), func(id config.NodeID) bool {
+		return slices.Contains(earlierIDs, id)
+	})
 }
 
 func (a *Access) writeLocalAddition(
@@ -142,7 +144,9 @@ func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, h
 		if err := assignAddresses(grown, node, hosts[index], findBasePort(a.Config)); err != nil {
 			return err
 		}
-		file := config.NodeFile{DataDirectory: filepath.Join(dataDirectory, node.ID.String()), BindHost: existing.BindHost}
+		file := config.NodeFile{
+			DataDirectory: filepath.Join(dataDirectory, node.ID.String()), BindHost: existing.BindHost,
+		}
 		if err := a.writeAddedNode(*node, file); err != nil {
 			return err
 		}
@@ -162,7 +166,9 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 func chooseHosts(cluster *config.Cluster, requested []string, nodeCount int) ([]string, error) {
 	if len(requested) == 0 {
 		hosts, nodesByHost := GroupByHost(cluster)
-		slices.SortStableFunc(hosts, func(left, right string) int { return len(nodesByHost[left]) - len(nodesByHost[right]) })
+		slices.SortStableFunc(hosts, func(left, right string) int {
+			return len(nodesByHost[left]) - len(nodesByHost[right])
+		})
 		return hosts[:nodeCount], nil
 	}
 	if len(requested) != nodeCount {

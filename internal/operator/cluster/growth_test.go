@@ -22,8 +22,9 @@ import (
 
 func newAddition(role config.Role, ledgerValues ...string) cluster.Addition {
 	return cluster.Addition{
-		Role: role, LedgerValues: ledgerValues, StartTimeout: clustertest.WaitTimeout, NodeTimeout: clustertest.WaitTimeout,
-		OnWritten: func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
+		Role: role, LedgerValues: ledgerValues, StartTimeout: clustertest.WaitTimeout,
+		NodeTimeout: clustertest.WaitTimeout,
+		OnWritten:   func([]config.Node) {}, OnRestarted: func(config.NodeID) {},
 	}
 }
 
@@ -40,7 +41,8 @@ func postMutualDebts(t *testing.T, api *client.Client, id string, ledgers [2]uin
 	requireNoError(t, err)
 	for index, names := range [][2]string{{"alice", "bob"}, {"bob", "alice"}} {
 		ledger, payer, payee := ledgers[index], names[0], names[1]
-		_, err := api.Deposit(t.Context(), &pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: 5, RequestId: id})
+		_, err := api.Deposit(t.Context(),
+			&pb.FundsRequest{Ledger: ledger, Participant: payer, Amount: 5, RequestId: id})
 		requireNoError(t, err)
 		_, err = api.PostObligation(t.Context(),
 			&pb.PostObligationRequest{Ledger: ledger, Debtor: payer, Creditor: payee, Id: id, Amount: 5})
@@ -55,7 +57,8 @@ func postMutualDebts(t *testing.T, api *client.Client, id string, ledgers [2]uin
 func requireSettlement(t *testing.T, api *client.Client, id string, ledgers [2]uint32) {
 	t.Helper()
 	submission := &pb.CycleSubmission{SubmissionId: id, Amount: 5, Legs: postMutualDebts(t, api, id, ledgers)}
-	if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+	cycle, err := api.SubmitCycle(t.Context(), submission)
+	if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		t.Fatalf("SubmitCycle on ledgers %v = %v, %v; expected SETTLED", ledgers, cycle, err)
 	}
 }
@@ -94,7 +97,8 @@ func waitForCyclesOnEachShard(t *testing.T, api *client.Client, shardCount int) 
 		status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
 		isIdle := func(shard *pb.ShardInfo) bool { return shard.GetStatus().GetSubmittedCount() == 0 }
 		if err != nil || len(status.Shards) != shardCount || slices.ContainsFunc(status.Shards, isIdle) {
-			return fmt.Errorf("shards = %v, %w; expected %d that have admitted a cycle", status.GetShards(), err, shardCount)
+			return fmt.Errorf("shards = %v, %w; expected %d that have admitted a cycle",
+				status.GetShards(), err, shardCount)
 		}
 		return nil
 	})
@@ -153,7 +157,8 @@ func TestAddedFinderNetsOnAnAddedLedger(t *testing.T) {
 	}
 	postMutualDebts(t, api, "found", [2]uint32{1, 2})
 	clustertest.WaitUntil(t, func() error {
-		obligation, err := api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: 2, Debtor: "bob", Id: "found"})
+		obligation, err := api.GetObligation(t.Context(),
+			&pb.GetObligationRequest{Ledger: 2, Debtor: "bob", Id: "found"})
 		if obligation.GetSettled() != 5 {
 			return fmt.Errorf("obligation = %v, %w; expected settled=5", obligation, err)
 		}
@@ -215,7 +220,9 @@ func TestGrowthOnSeparateHosts(t *testing.T) {
 	_, err = access.AddNodes(t.Context(), shard)
 	requireErrorContaining(t, err, "is listed twice")
 	shard.Hosts[2] = network + "5"
-	for _, addition := range []cluster.Addition{shard, newAddition(config.RoleLedger), newAddition(config.RoleGateway)} {
+	for _, addition := range []cluster.Addition{
+		shard, newAddition(config.RoleLedger), newAddition(config.RoleGateway),
+	} {
 		addition.OnWritten = superviseNodes
 		addNodes(t, access, addition)
 	}

@@ -72,12 +72,14 @@ func (d Deployment) validateHosts(settings config.Settings) (hosts []string, err
 	case err != nil:
 		return nil, err
 	case len(hosts) < settings.ReplicaCount:
-		return nil, fmt.Errorf("%d hosts are listed; replica_count=%d needs at least as many, so that one machine holds one replica of a group",
+		return nil, fmt.Errorf("%d hosts are listed; replica_count=%d needs at least as many, "+
+			"so that one machine holds one replica of a group",
 			len(hosts), settings.ReplicaCount)
 	case d.BasePort == 0:
 		return nil, errors.New("base port 0: expected 1 to 65535")
 	case !filepath.IsAbs(d.DataDirectory) || strings.ContainsAny(d.DataDirectory, " \t\n%\"'\\"):
-		return nil, fmt.Errorf("data directory %q: expected an absolute path without spaces, quotes, backslashes or %%", d.DataDirectory)
+		return nil, fmt.Errorf("data directory %q: expected an absolute path without spaces, quotes, backslashes or %%",
+			d.DataDirectory)
 	}
 	return hosts, nil
 }

@@ -25,7 +25,8 @@ func createDeployment(hosts ...string) cluster.Deployment {
 
 func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
 	directory := t.TempDir()
-	created, err := cluster.Initialize(directory, createDeployment("a.example", "B.example", "192.0.2.1", "2001:db8::1"), nil)
+	created, err := cluster.Initialize(directory,
+		createDeployment("a.example", "B.example", "192.0.2.1", "2001:db8::1"), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,15 +39,18 @@ func TestInitializeSeparatesReplicasAndSecrets(t *testing.T) {
 		}
 		hasGroup := map[string]bool{}
 		for _, node := range nodesByHost[host] {
-			if hasGroup[node.ID.GetGroupName()] || !strings.Contains(string(target), "Wants=cervane@"+node.ID.String()+".service\n") {
-				t.Errorf("host %s has a second member of the group of %s, or does not start it:\n%s", host, node.ID, target)
+			if hasGroup[node.ID.GetGroupName()] ||
+				!strings.Contains(string(target), "Wants=cervane@"+node.ID.String()+".service\n") {
+				t.Errorf("host %s has a second member of the group of %s, or does not start it:\n%s",
+					host, node.ID, target)
 			}
 			hasGroup[node.ID.GetGroupName()] = true
 		}
 		identities, _ := filepath.Glob(filepath.Join(hostDirectory, "nodes", "*", "credentials", "identity.pem"))
 		authorityKeys, _ := filepath.Glob(filepath.Join(hostDirectory, "nodes", "*", "credentials", "ca.key"))
 		if len(identities) != len(nodesByHost[host]) || len(authorityKeys) > 0 {
-			t.Errorf("host %s has the keys %v and %v, expected only those of its %d nodes", host, identities, authorityKeys, len(nodesByHost[host]))
+			t.Errorf("host %s has the keys %v and %v, expected only those of its %d nodes",
+				host, identities, authorityKeys, len(nodesByHost[host]))
 		}
 	}
 	_, err = cluster.Initialize(directory, createDeployment("a", "b", "c"), nil)
@@ -154,7 +158,8 @@ func replaceLostHost(t *testing.T, restartSurvivors bool) {
 	network := drawLoopbackNetwork(t)
 	directory, deployment := t.TempDir(), createDeployment(network+"1", network+"2", network+"3")
 	deployment.DataDirectory = t.TempDir()
-	created, err := cluster.Initialize(directory, deployment, []string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
+	created, err := cluster.Initialize(directory, deployment,
+		[]string{"finder_count=0", "ledger_count=3", "max_commit_delay=20ms"})
 	if err != nil {
 		t.Fatal(err)
 	}

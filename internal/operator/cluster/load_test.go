@@ -51,8 +51,12 @@ func startLoad(t *testing.T, api *client.Client) *load {
 	for worker := range loadWorkerCount {
 		for _, leg := range buildRing(worker) {
 			writes = append(writes,
-				&pb.Write{Kind: &pb.Write_Deposit{Deposit: &pb.FundsRequest{Ledger: leg.Ledger, Participant: leg.Payer, Amount: loadDebt, RequestId: leg.Payer}}},
-				&pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Creditor: leg.Payee, Id: "debt", Amount: loadDebt}}})
+				&pb.Write{Kind: &pb.Write_Deposit{Deposit: &pb.FundsRequest{
+					Ledger: leg.Ledger, Participant: leg.Payer, Amount: loadDebt, RequestId: leg.Payer,
+				}}},
+				&pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{
+					Ledger: leg.Ledger, Debtor: leg.Payer, Creditor: leg.Payee, Id: "debt", Amount: loadDebt,
+				}}})
 		}
 	}
 	response, err := api.WriteBatch(t.Context(), &pb.WriteBatchRequest{Writes: writes})
@@ -87,14 +91,16 @@ func (l *load) runWorker(ctx context.Context, worker int) {
 		id := fmt.Sprintf("cycle-%d-%d", worker, sequence)
 		cycle, err := l.api.SubmitCycle(ctx, &pb.CycleSubmission{SubmissionId: id, Amount: 1, Legs: buildRing(worker)})
 		// An answer that is not final is repeated until it is.
-		if status := cycle.GetStatus(); status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || (err != nil && client.GetError(err).Retryable) {
+		status := cycle.GetStatus()
+		if status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || (err != nil && client.GetError(err).Retryable) {
 			sequence--
 		}
 		l.mutex.Lock()
 		if cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			l.settledCounts[worker]++
 		} else {
-			l.failures = append(l.failures, fmt.Sprintf("%s: %s %s, error %v", id, cycle.GetStatus(), cycle.GetReason(), err))
+			l.failures = append(l.failures,
+				fmt.Sprintf("%s: %s %s, error %v", id, cycle.GetStatus(), cycle.GetReason(), err))
 		}
 		l.mutex.Unlock()
 	}
@@ -113,7 +119,8 @@ func (l *load) waitForProgress() {
 	clustertest.WaitUntil(l.t, func() error {
 		for worker, count := range l.getSettledCounts() {
 			if count < initial[worker]+2 {
-				return fmt.Errorf("worker %d has settled %d cycles, expected at least %d", worker, count, initial[worker]+2)
+				return fmt.Errorf("worker %d has settled %d cycles, expected at least %d",
+					worker, count, initial[worker]+2)
 			}
 		}
 		return nil
@@ -134,12 +141,14 @@ func readSettledCounts(t *testing.T, api *client.Client) (counts [loadWorkerCoun
 	t.Helper()
 	for worker := range counts {
 		for index, leg := range buildRing(worker) {
-			obligation, err := api.GetObligation(t.Context(), &pb.GetObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: "debt"})
+			obligation, err := api.GetObligation(t.Context(),
+				&pb.GetObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: "debt"})
 			if err != nil {
 				t.Fatal(err)
 			}
 			if index > 0 && obligation.Settled != counts[worker] {
-				t.Errorf("ring %d has settled=%d on ledger %d, but settled=%d on the previous ledger", worker, obligation.Settled, leg.Ledger, counts[worker])
+				t.Errorf("ring %d has settled=%d on ledger %d, but settled=%d on the previous ledger",
+					worker, obligation.Settled, leg.Ledger, counts[worker])
 			}
 			counts[worker] = obligation.Settled
 		}

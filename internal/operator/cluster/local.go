@@ -155,7 +155,9 @@ func (l *Local) getProcess(id config.NodeID) *process {
 }
 
 func (l *Local) buildArguments(id config.NodeID) []string {
-	arguments := []string{l.options.Executable, "node", "--config", l.layout.getNodePath(id, nodeFileName), "--supervised"}
+	arguments := []string{
+		l.options.Executable, "node", "--config", l.layout.getNodePath(id, nodeFileName), "--supervised",
+	}
 	if l.options.EnableFaults {
 		arguments = append(arguments, "--enable-faults")
 	}
@@ -183,7 +185,8 @@ func (l *Local) recordCrash(crash Crash) {
 		l.failStart(crash)
 	}
 	if l.options.Logger != nil {
-		l.options.Logger.Warn("node exited and will restart", "node", crash.Node, "cause", crash.Cause, "log", l.GetLogPath(crash.Node))
+		l.options.Logger.Warn("node exited and will restart", "node", crash.Node, "cause", crash.Cause,
+			"log", l.GetLogPath(crash.Node))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

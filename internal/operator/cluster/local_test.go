@@ -85,7 +85,8 @@ func TestCrashedNodeRestartsAndStaysAccounted(t *testing.T) {
 	meter := started.StartUsageMeter(t.Context())
 	defer meter.Stop()
 	before := meter.GetUsage(t.Context())
-	if err := syscall.Kill(int(getNodeStatus(t, started.Access, firstLedgerID).GetProcessId()), syscall.SIGKILL); err != nil {
+	err := syscall.Kill(int(getNodeStatus(t, started.Access, firstLedgerID).GetProcessId()), syscall.SIGKILL)
+	if err != nil {
 		t.Fatal(err)
 	}
 	clustertest.WaitUntil(t, func() error {
@@ -97,7 +98,8 @@ func TestCrashedNodeRestartsAndStaysAccounted(t *testing.T) {
 	started.RequireReady()
 	restartCPUSeconds := getNodeStatus(t, started.Access, firstLedgerID).GetCpuSeconds()
 	after := meter.GetUsage(t.Context())
-	if expected := before.ByRole[config.RoleLedger].CPUSeconds + restartCPUSeconds; after.ByRole[config.RoleLedger].CPUSeconds < expected {
+	expected := before.ByRole[config.RoleLedger].CPUSeconds + restartCPUSeconds
+	if after.ByRole[config.RoleLedger].CPUSeconds < expected {
 		t.Errorf("usage = %+v, expected at least %g CPU seconds of the ledger", after, expected)
 	}
 }
@@ -138,9 +140,12 @@ func TestDefaultsExposeNeitherFaultsNorProfiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer local.Stop()
-	_, err = fault.NewInjector(local.Access).StartFault(t.Context(), fault.Fault{Action: fault.ActionPartition, Target: "ledger/1"})
+	_, err = fault.NewInjector(local.Access).StartFault(t.Context(),
+		fault.Fault{Action: fault.ActionPartition, Target: "ledger/1"})
 	requireErrorContaining(t, err, "Unimplemented")
-	if _, err = fault.NewInjector(local.Access).StartFault(t.Context(), fault.Fault{Action: fault.ActionKill, Target: "ledger/1"}); !errors.Is(err, fault.ErrNoProcessControl) {
+	_, err = fault.NewInjector(local.Access).StartFault(t.Context(),
+		fault.Fault{Action: fault.ActionKill, Target: "ledger/1"})
+	if !errors.Is(err, fault.ErrNoProcessControl) {
 		t.Errorf("StartFault(kill) = %v, expected %v", err, fault.ErrNoProcessControl)
 	}
 	for path, expected := range map[string]int{"/healthz": 200, "/readyz": 200, "/metrics": 200, "/debug/pprof/": 404} {
@@ -169,7 +174,8 @@ func TestNodeRefusesDataOfAnotherCluster(t *testing.T) {
 	target := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	source.Kill()
 	target.Kill()
-	sourceData, targetData := filepath.Dir(source.GetDataDirectory(firstLedgerID)), filepath.Dir(target.GetDataDirectory(firstLedgerID))
+	sourceData := filepath.Dir(source.GetDataDirectory(firstLedgerID))
+	targetData := filepath.Dir(target.GetDataDirectory(firstLedgerID))
 	if err := errors.Join(os.RemoveAll(targetData), os.Rename(sourceData, targetData)); err != nil {
 		t.Fatal(err)
 	}
@@ -254,12 +260,14 @@ func TestPartitionOutlastsRestart(t *testing.T) {
 	_, heal := started.InjectFault(fault.Fault{Action: fault.ActionPartition, Target: firstLedgerID.String()})
 	started.StopProcess(firstLedgerID, false)()
 	clustertest.WaitUntil(t, func() error {
-		if reason := getNodeStatus(t, started.Access, firstLedgerID).GetNotReadyReason(); reason != "fenced until members [2 3] answer" {
+		reason := getNodeStatus(t, started.Access, firstLedgerID).GetNotReadyReason()
+		if reason != "fenced until members [2 3] answer" {
 			return fmt.Errorf("not_ready_reason=%q, expected the node to await its peers", reason)
 		}
 		return nil
 	})
-	if statusCode, body := getMonitoringPage(t, started.Config.Nodes[0], "/readyz"); statusCode != http.StatusServiceUnavailable {
+	statusCode, body := getMonitoringPage(t, started.Config.Nodes[0], "/readyz")
+	if statusCode != http.StatusServiceUnavailable {
 		t.Errorf("/readyz of a fenced node = %d %q, expected 503", statusCode, body)
 	}
 	heal()

@@ -48,8 +48,11 @@ func TestAuthorityRotationFailsNoCycle(t *testing.T) {
 	}
 	defer withOldAuthority.Close()
 
-	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false), "no new authority has been added")
-	for _, step := range []cluster.AuthorityStep{cluster.AuthorityKeep, cluster.AuthorityAdd, cluster.AuthoritySwitch, cluster.AuthorityRemove} {
+	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false),
+		"no new authority has been added")
+	for _, step := range []cluster.AuthorityStep{
+		cluster.AuthorityKeep, cluster.AuthorityAdd, cluster.AuthoritySwitch, cluster.AuthorityRemove,
+	} {
 		if err := started.RotateCredentials(t.Context(), step, false); err != nil {
 			t.Fatalf("step %q: %v", step, err)
 		}
@@ -58,7 +61,8 @@ func TestAuthorityRotationFailsNoCycle(t *testing.T) {
 	}
 	running.requireNoFailure()
 	running.requireLedgersAgree(started.NewOperatorClient())
-	if statuses := withOldAuthority.GetNodeStatuses(t.Context(), started.Config.Settings.ListNodeIDs()); len(statuses) > 0 {
+	statuses := withOldAuthority.GetNodeStatuses(t.Context(), started.Config.Settings.ListNodeIDs())
+	if len(statuses) > 0 {
 		t.Errorf("%d nodes answer a certificate of the removed authority, expected 0", len(statuses))
 	}
 }
@@ -69,7 +73,8 @@ func TestAuthoritySwitchWaitsForEveryNode(t *testing.T) {
 	if err := started.RotateCredentials(t.Context(), cluster.AuthorityAdd, false); err != nil {
 		t.Fatal(err)
 	}
-	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false), "node ledger-1-1 does not answer")
+	requireErrorContaining(t, started.RotateCredentials(t.Context(), cluster.AuthoritySwitch, false),
+		"node ledger-1-1 does not answer")
 }
 
 func createBackup(t *testing.T, started *clustertest.Cluster) (backup *cluster.Backup, directory string) {
@@ -94,7 +99,9 @@ func TestRestoreAccountsForEverySettledLeg(t *testing.T) {
 
 	original.InjectFault(fault.Fault{Action: fault.ActionWipe, Target: "ledger/3"})
 	undoneCounts := map[string]int64{}
-	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) { undoneCounts[event.Leg.Leg.Payer]++ })
+	loss, err := original.MeasureLoss(t.Context(), backup, func(event cluster.LostEvent) {
+		undoneCounts[event.Leg.Leg.Payer]++
+	})
 	if err != nil || len(loss.UnreadLedgers) != 1 || loss.UnreadLedgers[3] == "" || loss.ClaimedLegCount == 0 {
 		t.Fatalf("MeasureLoss = %+v, %v; expected claimed legs, and only ledger 3 unread", loss, err)
 	}
@@ -108,8 +115,10 @@ func TestRestoreAccountsForEverySettledLeg(t *testing.T) {
 	api := clustertest.StartInDirectory(t, directory, "finder_count=0").NewOperatorClient()
 	for worker, restoredCount := range readSettledCounts(t, api) {
 		for _, leg := range buildRing(worker)[:2] {
-			if reportedCount := running.getSettledCounts()[worker]; restoredCount == 0 || restoredCount+undoneCounts[leg.Payer] != reportedCount {
-				t.Errorf("%s has %d restored and %d undone legs, but was told of %d", leg.Payer, restoredCount, undoneCounts[leg.Payer], reportedCount)
+			reportedCount := running.getSettledCounts()[worker]
+			if restoredCount == 0 || restoredCount+undoneCounts[leg.Payer] != reportedCount {
+				t.Errorf("%s has %d restored and %d undone legs, but was told of %d",
+					leg.Payer, restoredCount, undoneCounts[leg.Payer], reportedCount)
 			}
 		}
 	}
@@ -127,7 +136,8 @@ func requirePausedUntilResumed(t *testing.T, api *client.Client) {
 		t.Errorf("cycle on the restored cluster = %v, %v; expected LEDGER_PAUSED", cycle, err)
 	}
 	for ledger := range uint32(3) {
-		if _, err := api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}); err != nil {
+		if _, err := api.PauseLedger(t.Context(),
+			&pb.PauseLedgerRequest{RequestId: "resume", Ledger: ledger + 1}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -56,7 +56,9 @@ func (r *portReservations) reservePort(port int, mayShare bool) (string, error) 
 // bindSocket sets SO_REUSEADDR only after binding, unless mayShare, so that it
 // fails on a port that another cluster has reserved.
 func bindSocket(descriptor, port int, mayShare bool) (boundPort int, err error) {
-	allowSharing := func() error { return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) }
+	allowSharing := func() error {
+		return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	}
 	if mayShare {
 		if err := allowSharing(); err != nil {
 			return 0, err

@@ -88,7 +88,8 @@ func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Clus
 		return nil, false, errors.New("the directory describes a cluster on separate machines")
 	}
 	if _, err := OpenBackup(layout.getDirectory()); err == nil {
-		return nil, false, errors.New(`the directory is a backup; create a cluster from it with "cervane cluster restore"`)
+		return nil, false, errors.New("the directory is a backup; " +
+			`create a cluster from it with "cervane cluster restore"`)
 	}
 	cluster, err = changeSettings(*cluster, overrides)
 	return cluster, false, err
@@ -123,7 +124,9 @@ func lockDirectory(directory string) (*os.File, error) {
 func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 	var fixedAddress *string
 	if l.options.APIPort != 0 {
-		index := slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.ID.Role == config.RoleGateway })
+		index := slices.IndexFunc(cluster.Nodes, func(node config.Node) bool {
+			return node.ID.Role == config.RoleGateway
+		})
 		fixedAddress = &cluster.Nodes[index].APIAddress
 		// This comes first, so that no other node is given the port.
 		if *fixedAddress, err = l.ports.reservePort(int(l.options.APIPort), true); err != nil {

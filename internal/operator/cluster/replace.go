@@ -81,7 +81,8 @@ func (a *Access) writeSuccessors(cluster *config.Cluster) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(a.layout.writeNodeFile(successor, *file), a.layout.issueNodeCredentials(authority, successor)); err != nil {
+		if err := errors.Join(a.layout.writeNodeFile(successor, *file),
+			a.layout.issueNodeCredentials(authority, successor)); err != nil {
 			return err
 		}
 		dataDirectory = filepath.Dir(file.DataDirectory)

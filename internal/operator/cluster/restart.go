@@ -12,8 +12,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// RestartNodes calls StoreSettings or completes an interrupted AddNodes, restarts every node, one at a time, and stops at
-// the first that is not ready again within nodeTimeout.
+// RestartNodes calls StoreSettings or completes an interrupted AddNodes, restarts every node, one at a time, and stops
+// at the first that is not ready again within nodeTimeout.
 //
 // It asks each node to exit, and relies
 // on systemd or the local supervisor to start it. observe follows each restart.

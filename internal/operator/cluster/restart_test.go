@@ -33,7 +33,8 @@ func TestRollingRestartSparesGroupWithHungDisk(t *testing.T) {
 				t.Fatalf("%s has process_id=%d, expected %d", id, status.ProcessId, before[id].GetProcessId())
 			}
 			if strings.HasPrefix(status.NotReadyReason, "stalled") != (id == hung) {
-				return fmt.Errorf("%s has not_ready_reason=%q, expected only %s to be stalled", id, status.NotReadyReason, hung)
+				return fmt.Errorf("%s has not_ready_reason=%q, expected only %s to be stalled",
+					id, status.NotReadyReason, hung)
 			}
 		}
 		return nil

@@ -67,7 +67,9 @@ func requireErrorCode(t *testing.T, err error, expected pb.ErrorCode) {
 
 // readTransferIDs returns the request IDs of alice's transfers in (afterCursor, lastCursor],
 // from the ledger's stream or from her own.
-func readTransferIDs(ctx context.Context, api *client.Client, isOwnStream bool, afterCursor, lastCursor uint64) (ids []string, err error) {
+func readTransferIDs(
+	ctx context.Context, api *client.Client, isOwnStream bool, afterCursor, lastCursor uint64,
+) (ids []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, clustertest.WaitTimeout)
 	defer cancel()
 	handle := func(batch *pb.LedgerEventBatch) error {
@@ -98,8 +100,10 @@ func readTransferIDs(ctx context.Context, api *client.Client, isOwnStream bool, 
 func requireTransferIDs(t *testing.T, api *client.Client, afterCursor, lastCursor uint64, expected ...string) {
 	t.Helper()
 	for _, isOwnStream := range []bool{false, true} {
-		if ids, err := readTransferIDs(t.Context(), api, isOwnStream, afterCursor, lastCursor); err != nil || !slices.Equal(ids, expected) {
-			t.Errorf("transfers after cursor=%d (own stream: %t) = %q, %v; expected %q", afterCursor, isOwnStream, ids, err, expected)
+		ids, err := readTransferIDs(t.Context(), api, isOwnStream, afterCursor, lastCursor)
+		if err != nil || !slices.Equal(ids, expected) {
+			t.Errorf("transfers after cursor=%d (own stream: %t) = %q, %v; expected %q",
+				afterCursor, isOwnStream, ids, err, expected)
 		}
 	}
 }
@@ -160,10 +164,11 @@ func TestRestoreRefusesUndoneCursors(t *testing.T) {
 
 func readShardTip(t *testing.T, api *client.Client) (cursor uint64) {
 	t.Helper()
-	err := api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, FromTip: true}, func(batch *pb.StreamCyclesResponse) error {
-		cursor = batch.Cursor
-		return errEndOfRead
-	})
+	err := api.FollowCycles(t.Context(), &pb.StreamCyclesRequest{Shard: 1, FromTip: true},
+		func(batch *pb.StreamCyclesResponse) error {
+			cursor = batch.Cursor
+			return errEndOfRead
+		})
 	if !errors.Is(err, errEndOfRead) {
 		t.Fatal(err)
 	}
@@ -197,17 +202,20 @@ func TestRestoredLedgerMovesNoMoneyUntilResumed(t *testing.T) {
 	})
 	_, withdrawErr := api.Withdraw(t.Context(), withdrawal)
 	_, depositErr := api.Deposit(t.Context(), newFundsRequest("alice", "new", 1))
-	_, transferErr := api.Transfer(t.Context(), &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "new"})
+	_, transferErr := api.Transfer(t.Context(),
+		&pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "bob", Amount: 1, RequestId: "new"})
 	for _, err := range []error{withdrawErr, depositErr, transferErr} {
 		requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED)
 	}
 
-	_, err = api.PauseLedger(t.Context(), &pb.PauseLedgerRequest{RequestId: "payments", Ledger: 1, Paused: true, ResumePayments: true})
+	_, err = api.PauseLedger(t.Context(),
+		&pb.PauseLedgerRequest{RequestId: "payments", Ledger: 1, Paused: true, ResumePayments: true})
 	requireNoError(t, err)
 	if result, err := api.Withdraw(t.Context(), withdrawal); result.GetAccount().GetBalance() != 600 {
 		t.Errorf("Withdraw after resume_payments = %v, %v; expected balance=600", result, err)
 	}
-	if status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{}); err != nil || !status.Ledgers[0].Status.GetPaused() {
+	if status, err := api.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{}); err != nil ||
+		!status.Ledgers[0].Status.GetPaused() {
 		t.Errorf("status after resume_payments = %v, %v; expected a paused ledger", status, err)
 	}
 }
@@ -236,7 +244,8 @@ func TestBackupOlderThanRetentionKeepsItsHistory(t *testing.T) {
 	})
 	requireNoError(t, err)
 	if !slices.Equal(lostIDs, []string{"lost"}) || !strings.Contains(loss.UnreadLedgers[1], "history_retention") {
-		t.Errorf("loss = %+v with IDs %q, expected the retained deposit and a report of the expired events", loss, lostIDs)
+		t.Errorf("loss = %+v with IDs %q, expected the retained deposit and a report of the expired events",
+			loss, lostIDs)
 	}
 	original.Kill()
 

@@ -123,7 +123,8 @@ func (a *Access) advanceAuthority(ctx context.Context, authority *auth.Authority
 	case AuthorityRemove:
 		advance = authority.RemovePredecessors
 	default:
-		return fmt.Errorf("authority step %q: expected %s, %s or %s", step, AuthorityAdd, AuthoritySwitch, AuthorityRemove)
+		return fmt.Errorf("authority step %q: expected %s, %s or %s",
+			step, AuthorityAdd, AuthoritySwitch, AuthorityRemove)
 	}
 	// A node that missed the previous step would be cut off by this one.
 	if err := a.CheckCredentialsLoaded(ctx); err != nil {

@@ -44,7 +44,8 @@ func setCertificateExpiry(t *testing.T, directory, pattern string, expiry time.T
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		requireNoError(t, err)
 		certificate.NotAfter = expiry
-		block.Bytes, err = x509.CreateCertificate(rand.Reader, certificate, authority.Leaf, certificate.PublicKey, authority.PrivateKey)
+		block.Bytes, err = x509.CreateCertificate(rand.Reader, certificate, authority.Leaf, certificate.PublicKey,
+			authority.PrivateKey)
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(path, append(pem.EncodeToMemory(block), privateKey...), 0o600))
 	}
@@ -119,7 +120,9 @@ func TestExpiryMetricsCoverAuthority(t *testing.T) {
 	directory, expiry := t.TempDir(), time.Now().Add(48*time.Hour)
 	started := clustertest.StartInDirectory(t, directory, minimalProfile...)
 	setAuthorityExpiry(t, directory, expiry)
-	for _, name := range []string{"cervane_certificate_expiry_timestamp_seconds", "cervane_authority_expiry_timestamp_seconds"} {
+	for _, name := range []string{
+		"cervane_certificate_expiry_timestamp_seconds", "cervane_authority_expiry_timestamp_seconds",
+	} {
 		clustertest.WaitUntil(t, func() error {
 			if value, err := readMetric(started.Config.Nodes[0], name); value != float64(expiry.Unix()) {
 				return errors.Join(fmt.Errorf("%s = %.0f, expected %d", name, value, expiry.Unix()), err)
@@ -174,7 +177,8 @@ func TestTokenKeyRotationNeedsNoRestart(t *testing.T) {
 		t.Errorf("the stream with a token of the previous key ended with %v, expected UNAUTHENTICATED", stream.Err())
 	}
 	api := started.NewOperatorClient()
-	issued, err := api.IssueToken(t.Context(), &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "second"})
+	issued, err := api.IssueToken(t.Context(),
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "second"})
 	requireNoError(t, err)
 	_, err = api.WithToken(issued.Token).GetIdentity(t.Context(), &pb.GetIdentityRequest{})
 	requireNoError(t, err)

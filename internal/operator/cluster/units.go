@@ -80,7 +80,9 @@ func writeScrapeTargets(directory string, cluster *config.Cluster) error {
 	for _, node := range cluster.Nodes {
 		groups = append(groups, targetGroup{
 			Targets: []string{node.MetricsAddress},
-			Labels:  map[string]string{"node": node.ID.String(), "role": string(node.ID.Role), "group": node.ID.GetGroupName()},
+			Labels: map[string]string{
+				"node": node.ID.String(), "role": string(node.ID.Role), "group": node.ID.GetGroupName(),
+			},
 		})
 	}
 	content, err := json.MarshalIndent(groups, "", "  ")

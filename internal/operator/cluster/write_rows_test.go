@@ -180,8 +180,10 @@ var writeRows = []writeRow{
 		expected: "1000 0 | debt 0/500",
 	},
 	{
-		name:  "close day",
-		kinds: []string{"CloseDay", "LedgerCommand.day", "DayCommand.advance", "DayCommand.store_blocks", "DayCommand.seal"},
+		name: "close day",
+		kinds: []string{
+			"CloseDay", "LedgerCommand.day", "DayCommand.advance", "DayCommand.store_blocks", "DayCommand.seal",
+		},
 		write: func(s *writeSubject) error {
 			return dropResult(s.api.CloseDay(s.ctx, &pb.CloseDayRequest{Date: closedDate}))
 		},

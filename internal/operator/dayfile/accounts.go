@@ -38,7 +38,8 @@ func (r *Reader) LoadAccounts(path string) ([]Account, error) {
 		account.Balance = r.getMoney(account.Ledger, 0, swap.Supply)
 		key := accountKey{account.Participant, account.Ledger}
 		if firstRow, found := rowNumbers[key]; found {
-			r.rejectColumn("participant", fmt.Errorf("row %d already lists this account on ledger %d", firstRow, account.Ledger))
+			r.rejectColumn("participant", fmt.Errorf("row %d already lists this account on ledger %d",
+				firstRow, account.Ledger))
 		}
 		rowNumbers[key] = r.number
 		if account.Balance > swap.Supply-totals[account.Ledger-1] {
@@ -59,7 +60,8 @@ func FundGrossDebts(obligations []Obligation) ([]Account, error) {
 	totals := map[uint32]int64{}
 	for _, obligation := range obligations {
 		if obligation.Amount > swap.Supply-totals[obligation.Ledger] {
-			return nil, fmt.Errorf("row %d, column amount: the debts on ledger %d exceed its supply of %d minor units; list the balances in %s",
+			return nil, fmt.Errorf("row %d, column amount: the debts on ledger %d "+
+				"exceed its supply of %d minor units; list the balances in %s",
 				obligation.Row, obligation.Ledger, swap.Supply, AccountsFile)
 		}
 		totals[obligation.Ledger] += obligation.Amount

@@ -85,7 +85,8 @@ func TestLoadObligationsNamesTheInvalidCell(t *testing.T) {
 		"1,A,B,1,6,0":                    `row 3, column id, value "1": debtor "A" uses this ID on ledger 1 in row 2`,
 		`2,"A,B,1,5,0`:                   "row 3: extraneous or missing",
 	} {
-		_, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t, obligationHeader+"1,A,B,1,5,0\n"+rowText+"\n"))
+		_, err := newStandardReader(ReadOptions{}).LoadObligations(writeFile(t,
+			obligationHeader+"1,A,B,1,5,0\n"+rowText+"\n"))
 		requireErrorContaining(t, err, expected)
 		requireErrorContaining(t, err, "input.csv")
 	}
@@ -105,9 +106,12 @@ func TestLoadObligationsRefusesInvalidHeaders(t *testing.T) {
 
 func TestLoadObligationsContinuesAfterAnInvalidRow(t *testing.T) {
 	var invalidRows []int
-	reader := newStandardReader(ReadOptions{OnRowError: func(err *RowError) { invalidRows = append(invalidRows, err.Row) }})
+	reader := newStandardReader(ReadOptions{OnRowError: func(err *RowError) {
+		invalidRows = append(invalidRows, err.Row)
+	}})
 	book, err := reader.LoadObligations(writeFile(t, obligationHeader+"1,A,B,1,x\n2,A,B,1,5\n2,A,B,1,6\n"))
-	if err != nil || len(book.Obligations) != 1 || book.Obligations[0].Row != 3 || !slices.Equal(invalidRows, []int{2, 4}) {
+	if err != nil || len(book.Obligations) != 1 || book.Obligations[0].Row != 3 ||
+		!slices.Equal(invalidRows, []int{2, 4}) {
 		t.Errorf("book = %+v, %v with invalid rows %v; expected row 3, and invalid rows [2 4]", book, err, invalidRows)
 	}
 }
@@ -137,13 +141,16 @@ func TestFundGrossDebtsSumsByDebtorAndLedger(t *testing.T) {
 	if expected := []Account{{"A", 1, 6}, {"A", 2, 7}}; err != nil || !slices.Equal(accounts, expected) {
 		t.Errorf("FundGrossDebts = %v, %v; expected %v", accounts, err, expected)
 	}
-	_, err = FundGrossDebts([]Obligation{{Debtor: "A", Ledger: 1, Amount: swap.Supply}, {Debtor: "B", Ledger: 1, Amount: 1, Row: 3}})
+	_, err = FundGrossDebts([]Obligation{
+		{Debtor: "A", Ledger: 1, Amount: swap.Supply}, {Debtor: "B", Ledger: 1, Amount: 1, Row: 3},
+	})
 	requireErrorContaining(t, err, "row 3, column amount")
 }
 
 func TestLoadChanges(t *testing.T) {
 	const header = "at_ms,action,id,participant,counterparty,ledger,amount\n"
-	changes, err := newStandardReader(ReadOptions{}).LoadChanges(writeFile(t, header+"9,Vanish,,A\n5,amend,x,A,,3,2.5\n5,cancel,x,A,,3,\n7,transfer,,A,B,1,1\n"))
+	changes, err := newStandardReader(ReadOptions{}).LoadChanges(writeFile(t,
+		header+"9,Vanish,,A\n5,amend,x,A,,3,2.5\n5,cancel,x,A,,3,\n7,transfer,,A,B,1,1\n"))
 	expected := []Event{
 		{AtMS: 5, Action: ActionAmend, ID: "x", Participant: "A", Ledger: 3, Amount: 250},
 		{AtMS: 5, Action: ActionCancel, ID: "x", Participant: "A", Ledger: 3},
@@ -184,7 +191,8 @@ func FuzzScanRows(f *testing.F) {
 			}
 		}
 		for change, err := range scanRows(reader, path, changeSchema, parseChange) {
-			if err == nil && (swap.ValidateParticipant("participant", change.Participant) != nil || change.Amount < 0 || change.Ledger > 14) {
+			if err == nil && (swap.ValidateParticipant("participant", change.Participant) != nil || change.Amount < 0 ||
+				change.Ledger > 14) {
 				t.Errorf("accepted the invalid change %+v", change)
 			}
 		}
@@ -195,7 +203,8 @@ func BenchmarkLoadObligations(b *testing.B) {
 	const rowCount = 1_000_000
 	content := []byte(obligationHeader)
 	for row := range rowCount {
-		content = fmt.Appendf(content, "o%d,p%d,q%d,%d,%d.25,%d\n", row, row*7919%40_000, row*104_729%40_000, 1+row%14, 1+row%9000, row/8)
+		content = fmt.Appendf(content, "o%d,p%d,q%d,%d,%d.25,%d\n",
+			row, row*7919%40_000, row*104_729%40_000, 1+row%14, 1+row%9000, row/8)
 	}
 	path := writeFile(b, string(content))
 	for b.Loop() {

@@ -149,7 +149,8 @@ func (r *Reader) indexObligations(path string, obligations []Obligation) (*Book,
 			book.RepeatedRowCount++
 			continue
 		}
-		cause := fmt.Errorf("debtor %q uses this ID on ledger %d in row %d with another creditor or amount, or other details",
+		cause := fmt.Errorf(
+			"debtor %q uses this ID on ledger %d in row %d with another creditor or amount, or other details",
 			first.Debtor, first.Ledger, first.Row)
 		conflict := &RowError{File: path, Row: obligation.Row, Column: "id", Value: obligation.ID, Cause: cause}
 		if err := r.reportRowError(conflict); err != nil {

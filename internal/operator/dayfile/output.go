@@ -19,8 +19,10 @@ type CycleRow struct {
 func (f Format) CreateCycleFile(directory string) (*File[CycleRow], error) {
 	columns := []string{"cycle_id", "outcome", "reason", "amount", "hop_count", "submitted_at_ms", "finished_at_ms"}
 	return createFile(filepath.Join(directory, CyclesFile), columns, func(w *Writer, cycle CycleRow) {
-		w.AddText(cycle.CycleID).AddText(cycle.Outcome).AddText(cycle.Reason).AddAmount(cycle.Amount, f.GetDecimalPlaces(cycle.Ledger))
-		w.AddInteger(int64(cycle.HopCount)).AddOptionalInteger(cycle.SubmittedAtMS).AddOptionalInteger(cycle.FinishedAtMS)
+		w.AddText(cycle.CycleID).AddText(cycle.Outcome).AddText(cycle.Reason).
+			AddAmount(cycle.Amount, f.GetDecimalPlaces(cycle.Ledger))
+		w.AddInteger(int64(cycle.HopCount)).AddOptionalInteger(cycle.SubmittedAtMS).
+			AddOptionalInteger(cycle.FinishedAtMS)
 	})
 }
 
@@ -46,7 +48,8 @@ func (f Format) CreateLegFile(directory string) (*File[LegRow], error) {
 		"state", "timeout_ms", "final_timeout_ms", "released_at_ms",
 	}
 	return createFile(filepath.Join(directory, LegsFile), columns, func(w *Writer, leg LegRow) {
-		w.AddText(leg.CycleID).AddInteger(int64(leg.LegIndex)).AddInteger(int64(leg.Ledger)).AddText(leg.Payer).AddText(leg.Payee)
+		w.AddText(leg.CycleID).AddInteger(int64(leg.LegIndex)).AddInteger(int64(leg.Ledger)).AddText(leg.Payer).
+			AddText(leg.Payee)
 		w.AddText(leg.ObligationID).AddAmount(leg.Amount, f.GetDecimalPlaces(leg.Ledger)).AddText(leg.State)
 		w.AddOptionalInteger(leg.TimeoutMS).AddOptionalInteger(leg.FinalTimeoutMS).AddOptionalInteger(leg.ReleasedAtMS)
 	})
@@ -73,7 +76,8 @@ func (f Format) CreateAccountFile(directory string) (*File[Account], error) {
 }
 
 func (f Format) encodeAccount(w *Writer, account Account) {
-	w.AddText(account.Participant).AddInteger(int64(account.Ledger)).AddAmount(account.Balance, f.GetDecimalPlaces(account.Ledger))
+	w.AddText(account.Participant).AddInteger(int64(account.Ledger)).
+		AddAmount(account.Balance, f.GetDecimalPlaces(account.Ledger))
 }
 
 // CreateObligationFile creates obligations.csv in directory, for events with ActionPost.
@@ -89,7 +93,8 @@ func (f Format) CreateObligationFile(directory string) (*File[Event], error) {
 func (f Format) CreateChangeFile(directory string) (*File[Event], error) {
 	columns := []string{"at_ms", "action", "id", "participant", "counterparty", "ledger", "amount"}
 	return createFile(filepath.Join(directory, ChangesFile), columns, func(w *Writer, change Event) {
-		w.AddInteger(change.AtMS).AddText(string(change.Action)).AddText(change.ID).AddText(change.Participant).AddText(change.Counterparty)
+		w.AddInteger(change.AtMS).AddText(string(change.Action)).AddText(change.ID).AddText(change.Participant).
+			AddText(change.Counterparty)
 		w.AddOptionalInteger(int64(change.Ledger))
 		if change.Amount == 0 {
 			w.AddText("")

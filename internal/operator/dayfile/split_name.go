@@ -27,9 +27,11 @@ func (r *row) checkSplitName() {
 			continue
 		}
 		name, next := r.cells[cellIndex], r.cells[cellIndex+1]
-		if r.hasSpacedComma(name, next) || legalForm.MatchString(next) && bytes.Contains(r.text, []byte(name+","+next)) {
+		if r.hasSpacedComma(name, next) ||
+			legalForm.MatchString(next) && bytes.Contains(r.text, []byte(name+","+next)) {
 			r.rejectColumn(t.schema.columns[slices.Index(t.cellIndexes, cellIndex)], fmt.Errorf(
-				`the name may continue in the next cell; write "%s, %s" in quotes, or "%[1]s" if it does not`, name, next))
+				`the name may continue in the next cell; write "%s, %s" in quotes, or "%[1]s" if it does not`,
+				name, next))
 		}
 	}
 }

@@ -114,10 +114,8 @@ func (r *run) writeLegs(ctx context.Context) error {
 		return err
 	}
 	// An interrupted run must not leave its legs beside the report of an earlier run.
-	if err := os.Remove(
-		filepath.Join(r.options.OutputDirectory, dayfile.ReportFile),
-	); err != nil &&
-		!errors.Is(err, os.ErrNotExist) {
+	reportPath := filepath.Join(r.options.OutputDirectory, dayfile.ReportFile)
+	if err := os.Remove(reportPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	legs, err := r.format.CreateLegFile(r.options.OutputDirectory)

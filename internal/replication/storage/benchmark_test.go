@@ -84,7 +84,9 @@ func (s *tableStore) writeEntry(index uint64, write func(put func(key, value []b
 }
 
 func (s *tableStore) makeDurable() {
-	requireNoError(s.b, s.BeginSnapshot(&raftpb.SnapshotMetadata{Index: new(s.index)}).Commit(func(io.Writer) error { return nil }))
+	requireNoError(s.b, s.BeginSnapshot(&raftpb.SnapshotMetadata{Index: new(s.index)}).Commit(func(io.Writer) error {
+		return nil
+	}))
 }
 
 func openTableStore(b *testing.B) keyStore {
@@ -136,7 +138,8 @@ func (errorOnlyLogger) Infof(string, ...any) {}
 func openPebbleStore(b *testing.B, hasLog bool) pebbleStore {
 	options := &pebble.Options{
 		Logger: errorOnlyLogger{pebble.DefaultLogger}, DisableWAL: !hasLog, FormatMajorVersion: pebble.FormatNewest,
-		MemTableSize: 16 << 20, CacheSize: 96 << 20, LBaseMaxBytes: 256 << 20, L0CompactionThreshold: 8, L0StopWritesThreshold: 32,
+		MemTableSize: 16 << 20, CacheSize: 96 << 20, LBaseMaxBytes: 256 << 20, L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 32,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database, err := pebble.Open(b.TempDir(), options)
@@ -183,7 +186,9 @@ func measureKeys(b *testing.B, store keyStore) {
 
 func BenchmarkRecords(b *testing.B) {
 	corpus := createCorpus()
-	writeRecords := func(b *testing.B, store keyStore, add func(index uint64, record []byte, put func(key, value []byte))) {
+	writeRecords := func(
+		b *testing.B, store keyStore, add func(index uint64, record []byte, put func(key, value []byte)),
+	) {
 		reportCPU(b, "cpu-ns/KB", b.N*recordBytes/1000, func() {
 			for index := range uint64(b.N) {
 				record := corpus[index*recordBytes%(1<<20):][:recordBytes:recordBytes]

@@ -95,7 +95,8 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 		percent := []int{0, 50, 100}[random.IntN(3)]
 		crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 		if err := checkRecovery(crashed, confirmed); err != nil {
-			t.Fatalf("crash before operation %d (%+v) with unsynced_percent=%d: %v", operationCount, operation, percent, err)
+			t.Fatalf("crash before operation %d (%+v) with unsynced_percent=%d: %v",
+				operationCount, operation, percent, err)
 		}
 		operationCount++
 		return nil

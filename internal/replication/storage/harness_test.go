@@ -78,7 +78,8 @@ func applyEntry(index uint64, target machine.History) {
 	for range random.IntN(6) {
 		previous, _ := target.GetID(getIDKey(random.IntN(idCount)))
 		target.PutID(getIDKey(random.IntN(idCount)), machine.IDRecord{
-			Digest: previous.Digest + random.Uint64(), Cursor: index, Detail: random.Uint32(), Verdict: uint16(previous.Cursor),
+			Digest: previous.Digest + random.Uint64(), Cursor: index, Detail: random.Uint32(),
+			Verdict: uint16(previous.Cursor),
 		})
 	}
 	for stream := range machine.StreamCount {
@@ -164,7 +165,9 @@ func (r *testReplica) applyNext() error {
 func (r *testReplica) runEntries(entryCount int) error {
 	var entries []*raftpb.Entry
 	for offset := range uint64(entryCount) {
-		entries = append(entries, &raftpb.Entry{Index: new(r.appliedIndex + 1 + offset), Term: new(uint64(1)), Data: make([]byte, 100)})
+		entries = append(entries, &raftpb.Entry{
+			Index: new(r.appliedIndex + 1 + offset), Term: new(uint64(1)), Data: make([]byte, 100),
+		})
 	}
 	err := r.Log.Save(&raftpb.HardState{Term: new(uint64(1)), Commit: new(r.appliedIndex)}, entries)
 	for ; err == nil && entryCount > 0; entryCount-- {
@@ -231,11 +234,12 @@ func dumpHistory(reader machine.HistoryReader, lastIndex uint64) (lines []string
 	}
 	for stream := range machine.StreamCount {
 		for _, age := range []uint64{lastIndex, retentionSeconds + 2, retentionSeconds + 1, 3} {
-			readError := reader.ReadRecords(stream, lastIndex-min(age, lastIndex), func(cursor uint64, record []byte) bool {
-				lines = append(lines, fmt.Sprintf("record %d/%d: %d bytes, hash=%x", stream, cursor, len(record),
-					xxhash.Sum64(record)))
-				return true
-			})
+			readError := reader.ReadRecords(stream, lastIndex-min(age, lastIndex),
+				func(cursor uint64, record []byte) bool {
+					lines = append(lines, fmt.Sprintf("record %d/%d: %d bytes, hash=%x", stream, cursor, len(record),
+						xxhash.Sum64(record)))
+					return true
+				})
 			if errors.Is(readError, machine.ErrCursorExpired) {
 				lines, readError = append(lines, fmt.Sprintf("expired %d/%d", stream, age)), nil
 			}

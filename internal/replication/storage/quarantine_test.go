@@ -34,7 +34,8 @@ func TestUnreadableFileIsCorruptOnlyForMediaErrors(t *testing.T) {
 				})
 				err := readEverything(errorfs.Wrap(intact.CrashClone(vfs.CrashCloneCfg{}), injector))
 				if !errors.Is(err, cause) || errors.Is(err, storage.ErrCorrupt) != isCorruptionExpected {
-					t.Errorf("%s of %s with %q: error = %v, expected is_corrupt=%t", name, path, cause, err, isCorruptionExpected)
+					t.Errorf("%s of %s with %q: error = %v, expected is_corrupt=%t",
+						name, path, cause, err, isCorruptionExpected)
 				}
 			}
 		}

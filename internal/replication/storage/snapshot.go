@@ -174,7 +174,8 @@ func (p *PendingSnapshot) writeFiles(candidate *snapshot, writeState func(writer
 		return err
 	}
 	candidate.manifest = &pb.StoredManifest{
-		Group: p.store.group, RaftMetadata: encodedMetadata, State: stateFile.Describe(), History: checkpoint.Describe(),
+		Group: p.store.group, RaftMetadata: encodedMetadata, State: stateFile.Describe(),
+		History: checkpoint.Describe(),
 	}
 	return p.store.files.Sync(candidate.files)
 }

@@ -116,7 +116,8 @@ func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err er
 		return root, nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}
 	if lock, err = root.FS.Lock(root.GetPath(lockName)); err != nil {
-		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", options.Directory, err)
+		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w",
+			options.Directory, err)
 	}
 	return root, lock, nil
 }
@@ -184,7 +185,8 @@ func (s *Store) checkIdentity(options Options) error {
 	if slices.Contains(names, logName) || slices.Contains(names, manifestName) {
 		return disk.NewCorruptionError("%s is missing", s.directory.GetPath(identityName))
 	}
-	return s.directory.WriteMessage(identityName, identityFormat, &pb.StoredIdentity{Group: options.Group, Member: options.Member})
+	return s.directory.WriteMessage(identityName, identityFormat,
+		&pb.StoredIdentity{Group: options.Group, Member: options.Member})
 }
 
 // Close releases the directory. Calls of Commit, ExportSnapshot and

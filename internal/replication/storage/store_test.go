@@ -68,7 +68,9 @@ func tailStream(t *testing.T, store *storage.Store, lastIndex uint64) {
 	for cursor := uint64(0); ; {
 		index, _, advanced := store.History.GetPosition()
 		err := reader.Scan(formatKey(1), formatKey(11), func(_, _ []byte) bool { return true })
-		err = errors.Join(err, reader.ReadTimedRecords(machine.StreamEvents, cursor, func(next uint64, timeMS int64, _ []byte) bool {
+		err = errors.Join(err, reader.ReadTimedRecords(machine.StreamEvents, cursor, func(
+			next uint64, timeMS int64, _ []byte,
+		) bool {
 			if next <= cursor || timeMS != 1000*int64(next) {
 				t.Errorf("record has cursor=%d and time_ms=%d after cursor=%d", next, timeMS, cursor)
 			}
@@ -135,7 +137,8 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 		"identity": "cervane-identity", "manifest": "cervane-manifest", "log/9999999999.log": "cervane-log",
 	} {
 		directory := disk.Directory{FS: createDirectory(t), Path: "/data/current"}
-		requireNoError(t, directory.WriteMessage(name, disk.Format{Name: formatName, Version: 3}, new(pb.StoredIdentity)))
+		requireNoError(t, directory.WriteMessage(name, disk.Format{Name: formatName, Version: 3},
+			new(pb.StoredIdentity)))
 		_, err := storage.Open(createOptions(directory.FS))
 		if !errors.Is(err, storage.ErrUnsupportedVersion) || errors.Is(err, storage.ErrCorrupt) {
 			t.Errorf("Open with version 3 of %s returned %v, expected only ErrUnsupportedVersion", name, err)
@@ -163,7 +166,9 @@ func TestDamagedFileIsReportedAndQuarantined(t *testing.T) {
 	requireNoError(t, readEverything(intact))
 	paths := append(listFiles(t, intact, "/data/current/files"), "/data/current/manifest", "/data/current/identity")
 	damages := map[string]func(fileSystem *vfs.MemFS, path string, contents []byte){
-		"removed":     func(fileSystem *vfs.MemFS, path string, _ []byte) { requireNoError(t, fileSystem.Remove(path)) },
+		"removed": func(fileSystem *vfs.MemFS, path string, _ []byte) {
+			requireNoError(t, fileSystem.Remove(path))
+		},
 		"zeroed":      func(_ *vfs.MemFS, _ string, contents []byte) { clear(contents) },
 		"header flip": func(_ *vfs.MemFS, _ string, contents []byte) { contents[8] ^= 1 },
 		"body flip":   func(_ *vfs.MemFS, _ string, contents []byte) { contents[38] ^= 1 },
@@ -193,7 +198,8 @@ func TestSnapshotStateSpansBlocks(t *testing.T) {
 		_, err := writer.Write(expected)
 		return err
 	}))
-	requireError(t, replica.BeginSnapshot(nil).Commit(func(io.Writer) error { return io.ErrShortWrite }), io.ErrShortWrite)
+	requireError(t, replica.BeginSnapshot(nil).Commit(func(io.Writer) error { return io.ErrShortWrite }),
+		io.ErrShortWrite)
 	requireNoError(t, replica.ReadSnapshotState(func(reader io.Reader) error {
 		actual, err := io.ReadAll(reader)
 		if !bytes.Equal(actual, expected) {

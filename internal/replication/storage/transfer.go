@@ -49,7 +49,8 @@ func (s *Store) ImportSnapshot(reader io.Reader) (*StagedSnapshot, error) {
 		return nil, fmt.Errorf("import snapshot: %w", err)
 	}
 	if imported.manifest.Group != s.group {
-		return nil, fmt.Errorf("import snapshot: group=%q, expected %q: %w", imported.manifest.Group, s.group, ErrWrongOwner)
+		return nil, fmt.Errorf("import snapshot: group=%q, expected %q: %w",
+			imported.manifest.Group, s.group, ErrWrongOwner)
 	}
 	checkpoint, err := imported.loadFiles(func(stored *pb.StoredFile) (*disk.File, error) {
 		file, err := s.files.Import(reader, stored.Size)

@@ -43,7 +43,8 @@ func TestDiscardRemovesImportedFiles(t *testing.T) {
 		t.Errorf("imported index=%d and left %d bytes, expected 50 and 7", staged.Metadata.GetIndex(), reader.Len())
 	}
 	staged.Discard()
-	if paths := listFiles(t, options.FS, "/data/current/files"); len(paths) != 0 || replica.InstallSnapshot(staged) == nil {
+	paths := listFiles(t, options.FS, "/data/current/files")
+	if len(paths) != 0 || replica.InstallSnapshot(staged) == nil {
 		t.Errorf("Discard left %v, expected no files and no installation", paths)
 	}
 }

@@ -122,7 +122,9 @@ func TestReloadKeepsCredentialsWhenFilesAreInvalid(t *testing.T) {
 	otherNode := Identity{NodeID: config.NodeID{Role: config.RoleFinder, Member: 1}}
 	for name, damage := range map[string]func() error{
 		"another node's certificate": func() error { return authority.IssueCredentials(directory, otherNode, nil) },
-		"a truncated file":           func() error { return os.Truncate(filepath.Join(directory, identityFileName), 100) },
+		"a truncated file": func() error {
+			return os.Truncate(filepath.Join(directory, identityFileName), 100)
+		},
 	} {
 		if err := damage(); err != nil {
 			t.Fatal(err)

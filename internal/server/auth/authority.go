@@ -117,7 +117,9 @@ func generateAuthority() (tls.Certificate, error) {
 
 // generateKeyPair certifies a new key; a nil signer makes it self-signed. The
 // curve is P-256 because browsers do not accept Ed25519 certificates.
-func generateKeyPair(template *x509.Certificate, lifetime time.Duration, signer *tls.Certificate) (tls.Certificate, error) {
+func generateKeyPair(
+	template *x509.Certificate, lifetime time.Duration, signer *tls.Certificate,
+) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("generate key for %q: %w", template.Subject, err)

@@ -53,7 +53,8 @@ func RequireRole(ctx context.Context, roles ...config.Role) error {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	if !slices.Contains(roles, caller.Role) {
-		return status.Errorf(codes.PermissionDenied, "caller %s has role %s, expected one of %v", caller, caller.Role, roles)
+		return status.Errorf(codes.PermissionDenied, "caller %s has role %s, expected one of %v",
+			caller, caller.Role, roles)
 	}
 	return nil
 }
@@ -72,7 +73,8 @@ func (i Identity) buildURI() *url.URL {
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
-		return Identity{}, fmt.Errorf("certificate %q: expected one %s:// URI name", certificate.Subject, identityScheme)
+		return Identity{}, fmt.Errorf("certificate %q: expected one %s:// URI name",
+			certificate.Subject, identityScheme)
 	}
 	uri := certificate.URIs[0]
 	id, idErr := config.ParseNodeID(uri.Host)

@@ -40,7 +40,8 @@ func TestStandardProfileSpreadsDelaysAndSkews(t *testing.T) {
 		t.Fatal(err)
 	}
 	ledgers := settings.GetLedgers()
-	if len(ledgers) != 14 || ledgers[0].CommitDelay != 20*time.Millisecond || ledgers[13].CommitDelay != 250*time.Millisecond {
+	if len(ledgers) != 14 || ledgers[0].CommitDelay != 20*time.Millisecond ||
+		ledgers[13].CommitDelay != 250*time.Millisecond {
 		t.Errorf("ledgers = %+v, expected 14 with commit delays from 20ms to 250ms", ledgers)
 	}
 	skews := map[time.Duration]bool{}
@@ -57,11 +58,13 @@ func TestOverridesChangeOnlyTheirCopy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	changed, err := original.WithOverrides("ledger.2.currency=JPY", "ledger.2.decimals=0", " Refund_Guard = FALSE", "stagger=5m")
+	changed, err := original.WithOverrides("ledger.2.currency=JPY", "ledger.2.decimals=0",
+		" Refund_Guard = FALSE", "stagger=5m")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if ledger := changed.GetLedger(2); ledger.Currency != "JPY" || ledger.Decimals != 0 || changed.RefundGuard || changed.MaxStagger != 5*time.Minute {
+	ledger := changed.GetLedger(2)
+	if ledger.Currency != "JPY" || ledger.Decimals != 0 || changed.RefundGuard || changed.MaxStagger != 5*time.Minute {
 		t.Errorf("changed = %+v, expected every override applied and max_stagger raised", changed)
 	}
 	if currencies := original.GetCurrencies(); currencies[0] != "USD" || currencies[1] != "EUR" {
@@ -110,7 +113,8 @@ func TestValidateChangeRefusesFixedKeys(t *testing.T) {
 
 func TestClusterFileRoundTrip(t *testing.T) {
 	path := filepath.Join(t.TempDir(), ClusterFileName)
-	expected := createCluster(t, "ledger_count=3", "lock_timeout=1500ms", "set_off=false", "ledger.2.clock_skew=-1s", "ledger.3.currency=EUR")
+	expected := createCluster(t, "ledger_count=3", "lock_timeout=1500ms", "set_off=false", "ledger.2.clock_skew=-1s",
+		"ledger.3.currency=EUR")
 	expected.Nodes[1].Generation = 4
 	if err := expected.Save(path); err != nil {
 		t.Fatal(err)
@@ -131,15 +135,33 @@ func TestLoadClusterRefusesInvalidFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	testCases := []struct{ name, original, replacement, expectedError string }{
-		{name: "later version", original: "version = 1", replacement: "version = 2\nnew_key = 1", expectedError: "version=2: expected 1"},
-		{name: "unknown key", original: "version = 1", replacement: "version = 1\nnodse = 1", expectedError: `cluster.toml:2: unknown key "nodse"`},
+		{
+			name: "later version", original: "version = 1", replacement: "version = 2\nnew_key = 1",
+			expectedError: "version=2: expected 1",
+		},
+		{
+			name: "unknown key", original: "version = 1", replacement: "version = 1\nnodse = 1",
+			expectedError: `cluster.toml:2: unknown key "nodse"`,
+		},
 		{name: "syntax", original: "version = 1", replacement: "version = ", expectedError: "cluster.toml:1:"},
 		{name: "setting", original: "'30s'", replacement: "30", expectedError: `[settings]: first_timeout="30"`},
-		{name: "missing node", original: "ledger_count = 2", replacement: "ledger_count = 3", expectedError: "require node ledger-3-1"},
-		{name: "repeated node", original: "ledger-1-2", replacement: "ledger-1-1", expectedError: "ledger-1-1 is listed twice"},
+		{
+			name: "missing node", original: "ledger_count = 2", replacement: "ledger_count = 3",
+			expectedError: "require node ledger-3-1",
+		},
+		{
+			name: "repeated node", original: "ledger-1-2", replacement: "ledger-1-1",
+			expectedError: "ledger-1-1 is listed twice",
+		},
 		{name: "invalid name", original: "ledger-1-2", replacement: "ledger-1", expectedError: `node name "ledger-1"`},
-		{name: "shared address", original: "host1:1", replacement: "host0:1", expectedError: "also used by node ledger-1-1"},
-		{name: "no port", original: "host1:1", replacement: "host1", expectedError: `address="host1": expected HOST:PORT`},
+		{
+			name: "shared address", original: "host1:1", replacement: "host0:1",
+			expectedError: "also used by node ledger-1-1",
+		},
+		{
+			name: "no port", original: "host1:1", replacement: "host1",
+			expectedError: `address="host1": expected HOST:PORT`,
+		},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -159,7 +181,9 @@ func TestParseNodeIDAcceptsOnlyCanonicalNames(t *testing.T) {
 			t.Errorf("ParseNodeID(%q) = %v, %v", id, parsed, err)
 		}
 	}
-	for _, name := range []string{"", "ledger", "ledger-1", "ledger-0-1", "ledger-01-1", "finder-1-1", "finder-0", "watcher-1"} {
+	for _, name := range []string{
+		"", "ledger", "ledger-1", "ledger-0-1", "ledger-01-1", "finder-1-1", "finder-0", "watcher-1",
+	} {
 		if id, err := ParseNodeID(name); err == nil {
 			t.Errorf("ParseNodeID(%q) = %v, expected an error", name, id)
 		}
@@ -172,7 +196,8 @@ func TestDocumentationListsEveryKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, field := range listFields(&Settings{}) {
-		if row := fmt.Sprintf("| `%s` | `%s` |", field.key, field.tag.Get("default")); !strings.Contains(string(manual), row) {
+		row := fmt.Sprintf("| `%s` | `%s` |", field.key, field.tag.Get("default"))
+		if !strings.Contains(string(manual), row) {
 			t.Errorf("docs/configuration.md has no row that starts with %s", row)
 		}
 	}

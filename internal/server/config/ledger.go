@@ -120,8 +120,9 @@ func (s Settings) validateLedgers() error {
 		if !found {
 			firstByCurrency[ledger.Currency] = ledger
 		} else if first.Decimals != ledger.Decimals {
-			problems = append(problems, fmt.Errorf("currency %s has decimals=%d on ledger %d but decimals=%d on ledger %d",
-				ledger.Currency, first.Decimals, first.ID, ledger.Decimals, ledger.ID))
+			problems = append(problems,
+				fmt.Errorf("currency %s has decimals=%d on ledger %d but decimals=%d on ledger %d",
+					ledger.Currency, first.Decimals, first.ID, ledger.Decimals, ledger.ID))
 		}
 	}
 	return errors.Join(problems...)

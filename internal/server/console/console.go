@@ -16,8 +16,9 @@ var embeddedFiles embed.FS
 // contentSecurityPolicy allows only the console's own files. Trusted Types
 // without any policy make every assignment of a string to innerHTML throw, so
 // that participants' text cannot become markup even by a later mistake.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; " +
+	"img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'; trusted-types 'none'"
 
 // NewHandler returns the handler of every path that is not part of the API.
 func NewHandler() http.Handler {
@@ -27,7 +28,8 @@ func NewHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A call of an unknown RPC gets 404, which clients read as "unimplemented".
 		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-		isDirectory := request.URL.Path != "/" && (path.Ext(request.URL.Path) == "" || strings.HasSuffix(request.URL.Path, "/"))
+		isDirectory := request.URL.Path != "/" &&
+			(path.Ext(request.URL.Path) == "" || strings.HasSuffix(request.URL.Path, "/"))
 		if !isRead || isDirectory {
 			http.NotFound(writer, request)
 			return

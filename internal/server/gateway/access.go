@@ -41,7 +41,8 @@ func (c *caller) getShareKey() string { return string(c.claims.Scope) + "/" + c.
 func (c *caller) resolveFilter(field string, participant *string) *pb.Error {
 	if !c.seesEverything() {
 		if *participant != "" && *participant != c.claims.Subject {
-			return pb.NewError(codePermissionDenied, "%s=%.128q, but the token is for participant %q", field, *participant, c.claims.Subject)
+			return pb.NewError(codePermissionDenied, "%s=%.128q, but the token is for participant %q",
+				field, *participant, c.claims.Subject)
 		}
 		*participant = c.claims.Subject
 	}

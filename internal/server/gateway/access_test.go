@@ -54,39 +54,62 @@ func TestParticipantScope(t *testing.T) {
 }
 
 func makeForbiddenCalls(ctx context.Context, c *client.Client) map[string]error {
-	obligation, funds := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "x", Creditor: "mallory", Amount: 1}, newDeposit(1, "mallory", "x", 1)
+	obligation := &pb.PostObligationRequest{Ledger: 1, Debtor: "alice", Id: "x", Creditor: "mallory", Amount: 1}
+	funds := newDeposit(1, "mallory", "x", 1)
 	account := &pb.GetAccountRequest{Ledger: 1, Participant: "alice"}
 	return map[string]error{
-		"post":              getError(c.PostObligation(ctx, obligation)),
-		"post batch":        getError(c.PostObligations(ctx, &pb.PostObligationsRequest{Obligations: []*pb.PostObligationRequest{obligation}})),
-		"amend":             getError(c.AmendObligation(ctx, &pb.AmendObligationRequest{Ledger: 1, Debtor: "alice", Id: "first", Amount: 9, RequestId: "x"})),
-		"cancel":            getError(c.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Debtor: "alice", Id: "first", RequestId: "x"})),
-		"transfer":          getError(c.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "mallory", Amount: 1, RequestId: "x"})),
-		"issuer transfer":   getError(c.Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payer: "$issuer", Payee: "mallory", Amount: 1, RequestId: "x"})),
-		"withdraw":          getError(c.Withdraw(ctx, newDeposit(1, "alice", "x", 1).GetDeposit())),
-		"deposit":           getError(c.Deposit(ctx, funds.GetDeposit())),
-		"deposit in batch":  getError(c.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{funds}})),
-		"submit":            getError(c.SubmitCycle(ctx, newSubmission("x", 1, 1, 2))),
-		"get account":       getError(c.GetAccount(ctx, account)),
-		"watch account":     getStreamError(c.WatchAccount(ctx, account)),
-		"list accounts":     getError(c.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: "alice"})),
-		"list obligations":  getError(c.ListObligations(ctx, &pb.ListObligationsRequest{Participant: "alice"})),
-		"list cycles":       getError(c.ListCycles(ctx, &pb.ListCyclesRequest{Participant: "ring-0"})),
-		"funding advice":    getError(c.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "alice"})),
-		"list legs":         getError(c.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Participant: "alice"})),
-		"statement":         getError(c.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})),
-		"lock":              getError(c.LockLeg(ctx, &pb.LockLegRequest{Ledger: 1, CycleId: strings.Repeat("0", 64), Payer: "alice"})),
-		"participant event": getStreamError(c.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{Participant: "alice"})),
-		"ledger events":     getStreamError(c.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1})),
-		"cycle stream":      getStreamError(c.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: 1})),
-		"status":            getError(c.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})),
-		"foreign mandate":   getError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "x", Participant: "alice", SelfLocking: new(true)})),
-		"lift suspension":   getError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "x", Suspended: new(false)})),
-		"lift escrow cap":   getError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "x", EscrowCap: new(int64(0))})),
-		"pause":             getError(c.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "x", Ledger: 1, Paused: true})),
-		"issue token":       getError(c.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "mallory"})),
-		"revoke token":      getError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: "x"})),
-		"inject fault":      getError(c.InjectFault(ctx, &pb.InjectFaultRequest{Action: "pause", Target: "ledger/1", DurationMs: 1})),
+		"post": getError(c.PostObligation(ctx, obligation)),
+		"post batch": getError(c.PostObligations(ctx, &pb.PostObligationsRequest{
+			Obligations: []*pb.PostObligationRequest{obligation},
+		})),
+		"amend": getError(c.AmendObligation(ctx, &pb.AmendObligationRequest{
+			Ledger: 1, Debtor: "alice", Id: "first", Amount: 9, RequestId: "x",
+		})),
+		"cancel": getError(c.CancelObligation(ctx, &pb.CancelObligationRequest{
+			Ledger: 1, Debtor: "alice", Id: "first", RequestId: "x",
+		})),
+		"transfer": getError(c.Transfer(ctx, &pb.TransferRequest{
+			Ledger: 1, Payer: "alice", Payee: "mallory", Amount: 1, RequestId: "x",
+		})),
+		"issuer transfer": getError(c.Transfer(ctx, &pb.TransferRequest{
+			Ledger: 1, Payer: "$issuer", Payee: "mallory", Amount: 1, RequestId: "x",
+		})),
+		"withdraw":         getError(c.Withdraw(ctx, newDeposit(1, "alice", "x", 1).GetDeposit())),
+		"deposit":          getError(c.Deposit(ctx, funds.GetDeposit())),
+		"deposit in batch": getError(c.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{funds}})),
+		"submit":           getError(c.SubmitCycle(ctx, newSubmission("x", 1, 1, 2))),
+		"get account":      getError(c.GetAccount(ctx, account)),
+		"watch account":    getStreamError(c.WatchAccount(ctx, account)),
+		"list accounts":    getError(c.ListAccounts(ctx, &pb.ListAccountsRequest{Participant: "alice"})),
+		"list obligations": getError(c.ListObligations(ctx, &pb.ListObligationsRequest{Participant: "alice"})),
+		"list cycles":      getError(c.ListCycles(ctx, &pb.ListCyclesRequest{Participant: "ring-0"})),
+		"funding advice":   getError(c.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: "alice"})),
+		"list legs":        getError(c.ListOpenLegs(ctx, &pb.ListOpenLegsRequest{Participant: "alice"})),
+		"statement":        getError(c.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "alice"})),
+		"lock": getError(c.LockLeg(ctx, &pb.LockLegRequest{
+			Ledger: 1, CycleId: strings.Repeat("0", 64), Payer: "alice",
+		})),
+		"participant event": getStreamError(c.StreamParticipantEvents(ctx,
+			&pb.StreamParticipantEventsRequest{Participant: "alice"})),
+		"ledger events": getStreamError(c.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1})),
+		"cycle stream":  getStreamError(c.StreamCycles(ctx, &pb.StreamCyclesRequest{Shard: 1})),
+		"status":        getError(c.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})),
+		"foreign mandate": getError(c.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{
+			RequestId: "x", Participant: "alice", SelfLocking: new(true),
+		})),
+		"lift suspension": getError(c.ConfigureParticipant(ctx,
+			&pb.ConfigureParticipantRequest{RequestId: "x", Suspended: new(false)})),
+		"lift escrow cap": getError(c.ConfigureParticipant(ctx,
+			&pb.ConfigureParticipantRequest{RequestId: "x", EscrowCap: new(int64(0))})),
+		"pause": getError(c.PauseLedger(ctx,
+			&pb.PauseLedgerRequest{RequestId: "x", Ledger: 1, Paused: true})),
+		"issue token": getError(c.IssueToken(ctx, &pb.IssueTokenRequest{
+			Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "mallory",
+		})),
+		"revoke token": getError(c.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: "x"})),
+		"inject fault": getError(c.InjectFault(ctx, &pb.InjectFaultRequest{
+			Action: "pause", Target: "ledger/1", DurationMs: 1,
+		})),
 	}
 }
 
@@ -101,7 +124,9 @@ func testForeignRecords(t *testing.T, f *fixture, mallory *client.Client, settle
 
 	operatorPage, err := f.operator.ListObligations(ctx, &pb.ListObligationsRequest{Ledger: 1, Limit: 1})
 	requireNoError(t, err)
-	for _, request := range []*pb.ListObligationsRequest{{}, {Debtor: "alice"}, {Id: "first"}, {PageToken: operatorPage.NextPageToken}} {
+	for _, request := range []*pb.ListObligationsRequest{
+		{}, {Debtor: "alice"}, {Id: "first"}, {PageToken: operatorPage.NextPageToken},
+	} {
 		for listed, err := range mallory.IterateObligations(ctx, request) {
 			t.Errorf("ListObligations{%v} returned {%v}, %v, expected nothing", request, listed, err)
 		}
@@ -133,7 +158,9 @@ func testCycleRedaction(t *testing.T, f *fixture) {
 
 func testEventRedaction(t *testing.T, f *fixture) {
 	ctx := newTestContext(t)
-	requireNoError(t, getError(f.newParticipantClient("alice").Transfer(ctx, &pb.TransferRequest{Ledger: 1, Payee: "ring-1", Amount: 1, RequestId: "gift"})))
+	requireNoError(t, getError(f.newParticipantClient("alice").Transfer(ctx, &pb.TransferRequest{
+		Ledger: 1, Payee: "ring-1", Amount: 1, RequestId: "gift",
+	})))
 	for _, event := range collectEvents(t, f.newParticipantClient("ring-1"), &pb.StreamParticipantEventsRequest{}) {
 		first, second := event.GetParties()
 		transfer, leg := event.GetTransfer(), event.GetLeg()
@@ -151,7 +178,8 @@ func TestTokenLifeCycle(t *testing.T) {
 	ctx := newTestContext(t)
 	secondGateway := f.newGatewayClient(t, 1)
 	issueToken := func(lifetimeMS int64) *pb.IssueTokenResponse {
-		issued, err := f.operator.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice", LifetimeMs: lifetimeMS})
+		issued, err := f.operator.IssueToken(ctx,
+			&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice", LifetimeMs: lifetimeMS})
 		requireNoError(t, err)
 		return issued
 	}
@@ -165,7 +193,9 @@ func TestTokenLifeCycle(t *testing.T) {
 	}
 	signatureStart := strings.LastIndex(issued.Token, ".")
 	otherToken := f.IssueParticipantToken("bob")
-	for _, token := range []string{"", "nonsense", otherToken[:strings.LastIndex(otherToken, ".")] + issued.Token[signatureStart:]} {
+	for _, token := range []string{
+		"", "nonsense", otherToken[:strings.LastIndex(otherToken, ".")] + issued.Token[signatureStart:],
+	} {
 		expectError(t, getError(getIdentity(token)), codeUnauthenticated)
 	}
 
@@ -186,7 +216,8 @@ func TestTokenLifeCycle(t *testing.T) {
 	expectError(t, getError(getIdentity(issued.Token)), codeUnauthenticated, "revoked")
 
 	shortLived := f.operator.WithToken(issueToken(3000).Token)
-	expectError(t, getStreamError(shortLived.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{})), codeUnauthenticated, "expired")
+	expectError(t, getStreamError(shortLived.StreamParticipantEvents(ctx, &pb.StreamParticipantEventsRequest{})),
+		codeUnauthenticated, "expired")
 	expectError(t, getError(shortLived.GetIdentity(ctx, &pb.GetIdentityRequest{})), codeUnauthenticated, "expired")
 }
 
@@ -204,7 +235,8 @@ func TestRateLimitIsPerParticipant(t *testing.T) {
 	if !client.GetError(err).Retryable {
 		t.Errorf("error %v is not retryable", err)
 	}
-	expectError(t, getError(alice.ClaimLeg(ctx, &pb.ClaimLegRequest{Ledger: 1, Secret: make([]byte, 32)})), codeNotFound)
+	expectError(t, getError(alice.ClaimLeg(ctx, &pb.ClaimLegRequest{Ledger: 1, Secret: make([]byte, 32)})),
+		codeNotFound)
 	requireNoError(t, getError(f.newParticipantClient("bob").GetIdentity(ctx, &pb.GetIdentityRequest{})))
 	requireNoError(t, getError(f.operator.WriteBatch(ctx, batch)))
 }

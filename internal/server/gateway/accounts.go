@@ -18,10 +18,14 @@ func (g *Gateway) GetAccount(ctx context.Context, request *pb.GetAccountRequest)
 }
 
 // WatchAccount implements ClearingService.
-func (g *Gateway) WatchAccount(ctx context.Context, request *pb.GetAccountRequest, stream *connect.ServerStream[pb.Account]) error {
+func (g *Gateway) WatchAccount(
+	ctx context.Context, request *pb.GetAccountRequest, stream *connect.ServerStream[pb.Account],
+) error {
 	return watchValue(ctx, g, stream, func() (watchedValue[*pb.Account], *pb.Error) {
 		account, cursor, err := g.readAccount(ctx, request)
-		return watchedValue[*pb.Account]{value: account, ledger: request.Ledger, participant: request.Participant, cursor: cursor}, err
+		return watchedValue[*pb.Account]{
+			value: account, ledger: request.Ledger, participant: request.Participant, cursor: cursor,
+		}, err
 	})
 }
 
@@ -39,7 +43,8 @@ func (g *Gateway) readAccount(ctx context.Context, request *pb.GetAccountRequest
 		return nil, 0, err
 	}
 	if len(result.Accounts) == 0 {
-		return nil, 0, pb.NewError(codeNotFound, "participant=%q has no account on %s", request.Participant, ledger.name)
+		return nil, 0, pb.NewError(codeNotFound, "participant=%q has no account on %s",
+			request.Participant, ledger.name)
 	}
 	return result.Accounts[0], result.Cursor, nil
 }
@@ -48,12 +53,15 @@ func (g *Gateway) readAccount(ctx context.Context, request *pb.GetAccountRequest
 func (g *Gateway) ListAccounts(ctx context.Context, request *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+	if err := getFirstError(tokenError, err,
+		getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	pageSize := pb.GetPageSize(request.GetLimit())
 	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
-		return newAccountsQuery(&pb.AccountsQuery{Participant: request.Participant, Limit: uint32(pageSize), PageToken: token})
+		return newAccountsQuery(&pb.AccountsQuery{
+			Participant: request.Participant, Limit: uint32(pageSize), PageToken: token,
+		})
 	}, (*pb.LedgerQueryResult).GetAccounts)
 	listed, err := readPage(ctx, sources, position, pageSize, request.AllowPartial)
 	if err != nil {

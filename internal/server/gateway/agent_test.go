@@ -25,7 +25,8 @@ func startAgent(t *testing.T, agent *client.Agent) (stop func()) {
 }
 
 func TestAgentLocksItsLegs(t *testing.T) {
-	f := startFixture(t, append(singleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
+	f := startFixture(t,
+		append(singleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
 	ctx, submission := newTestContext(t), f.prepareCycle(t, "agent", 6, 1, 2, 3)
 	f.withdrawMandate(t, "agent-1")
 	agent := client.NewAgent(f.newParticipantClient("agent-1"), client.AgentConfig{Participant: "agent-1"})
@@ -72,7 +73,8 @@ func TestAgentRejectsUnapprovedCycle(t *testing.T) {
 	}))()
 	clustertest.WaitUntil(t, func() error {
 		submission.SubmissionId += "+"
-		if cycle := f.submitAndExpect(t, submission, pb.CycleStatus_CYCLE_STATUS_REFUSED); cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT {
+		cycle := f.submitAndExpect(t, submission, pb.CycleStatus_CYCLE_STATUS_REFUSED)
+		if cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT {
 			t.Fatalf("the cycle has reason=%s, expected PARTICIPANT_TIMEOUT", cycle.Reason)
 		}
 		if len(reviewedPayers) == 0 {

@@ -31,7 +31,8 @@ func testSubmitter(t *testing.T, f *fixture) {
 		submission := f.prepareCycle(t, fmt.Sprint("piped", index), 9, 1, 2, 3)
 		for range 2 {
 			requireNoError(t, submitter.Send(ctx, submission, func(result *pb.SubmitResult) {
-				if result.Cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED || result.Cycle.SubmissionId != submission.SubmissionId {
+				if result.Cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED ||
+					result.Cycle.SubmissionId != submission.SubmissionId {
 					t.Errorf("submission_id=%q has result {%v}, expected SETTLED", submission.SubmissionId, result)
 				}
 			}))
@@ -40,7 +41,8 @@ func testSubmitter(t *testing.T, f *fixture) {
 	requireNoError(t, submitter.Flush(ctx))
 
 	listedCount := 0
-	for _, err := range f.operator.IterateCycles(ctx, &pb.ListCyclesRequest{Limit: 3, Status: pb.CycleStatus_CYCLE_STATUS_SETTLED}) {
+	for _, err := range f.operator.IterateCycles(ctx,
+		&pb.ListCyclesRequest{Limit: 3, Status: pb.CycleStatus_CYCLE_STATUS_SETTLED}) {
 		requireNoError(t, err)
 		listedCount++
 	}
@@ -48,19 +50,22 @@ func testSubmitter(t *testing.T, f *fixture) {
 	status, err := f.operator.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 	requireNoError(t, err)
 	for _, shard := range status.Shards {
-		err := f.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard.Shard}, func(batch *pb.StreamCyclesResponse) error {
-			if streamedCount += len(batch.Cycles); batch.Cursor >= shard.Status.EventCursor {
-				return errCaughtUp
-			}
-			return nil
-		})
+		err := f.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard.Shard},
+			func(batch *pb.StreamCyclesResponse) error {
+				if streamedCount += len(batch.Cycles); batch.Cursor >= shard.Status.EventCursor {
+					return errCaughtUp
+				}
+				return nil
+			})
 		if !errors.Is(err, errCaughtUp) {
 			t.Fatal(err)
 		}
 	}
-	recent, err := f.operator.ListCycles(ctx, &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT, Limit: 5})
+	recent, err := f.operator.ListCycles(ctx,
+		&pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT, Limit: 5})
 	if listedCount != cycleCount || streamedCount != cycleCount || len(recent.GetCycles()) != 5 {
-		t.Errorf("listed=%d streamed=%d recent=%d (%v), expected %d, %[5]d and 5", listedCount, streamedCount, len(recent.GetCycles()), err, cycleCount)
+		t.Errorf("listed=%d streamed=%d recent=%d (%v), expected %d, %[5]d and 5",
+			listedCount, streamedCount, len(recent.GetCycles()), err, cycleCount)
 	}
 }
 
@@ -69,7 +74,8 @@ func testPaging(t *testing.T, f *fixture) {
 	ctx := newTestContext(t)
 	var writes []*pb.Write
 	for index := range obligationCount {
-		writes = append(writes, newPost(uint32(index%3+1), "pager", fmt.Sprint(index), "other", 1), newPost(1, "noise", fmt.Sprint(index), "other", 1))
+		writes = append(writes, newPost(uint32(index%3+1), "pager", fmt.Sprint(index), "other", 1),
+			newPost(1, "noise", fmt.Sprint(index), "other", 1))
 	}
 	f.applyWrites(t, writes...)
 	for _, limit := range []uint32{1, 4, 9, 100} {
@@ -96,9 +102,12 @@ func testPaging(t *testing.T, f *fixture) {
 	page, err := f.operator.ListObligations(ctx, &pb.ListObligationsRequest{Debtor: "pager", Limit: 1})
 	requireNoError(t, err)
 	token := page.NextPageToken
-	expectError(t, getError(f.operator.ListObligations(ctx, &pb.ListObligationsRequest{Debtor: "noise", PageToken: token})), codeInvalidArgument, `debtor="noise"`)
-	expectError(t, getError(f.operator.ListObligations(ctx, &pb.ListObligationsRequest{PageToken: token[1:]})), codeInvalidArgument, "page_token")
-	expectError(t, getError(f.operator.ListAccounts(ctx, &pb.ListAccountsRequest{PageToken: token})), codeInvalidArgument, "page_token")
+	otherDebtor := &pb.ListObligationsRequest{Debtor: "noise", PageToken: token}
+	expectError(t, getError(f.operator.ListObligations(ctx, otherDebtor)), codeInvalidArgument, `debtor="noise"`)
+	expectError(t, getError(f.operator.ListObligations(ctx, &pb.ListObligationsRequest{PageToken: token[1:]})),
+		codeInvalidArgument, "page_token")
+	expectError(t, getError(f.operator.ListAccounts(ctx, &pb.ListAccountsRequest{PageToken: token})),
+		codeInvalidArgument, "page_token")
 }
 
 func testStatement(t *testing.T, f *fixture) {
@@ -106,7 +115,8 @@ func testStatement(t *testing.T, f *fixture) {
 	cycle := f.submitAndExpect(t, f.prepareCycle(t, "books", 40, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
 	f.applyWrites(t, newDeposit(1, "books-0", "more", 30))
 	requireNoError(t, getError(holder.Withdraw(ctx, &pb.FundsRequest{Ledger: 1, Amount: 7, RequestId: "out"})))
-	expectError(t, getError(holder.Withdraw(ctx, &pb.FundsRequest{Ledger: 1, Amount: 24, RequestId: "too-much"})), pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
+	expectError(t, getError(holder.Withdraw(ctx, &pb.FundsRequest{Ledger: 1, Amount: 24, RequestId: "too-much"})),
+		pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
 
 	var balance int64
 	hasCycleEntry := false
@@ -132,7 +142,9 @@ func testStatement(t *testing.T, f *fixture) {
 }
 
 // receiveUntil reads stream until a message satisfies isExpected.
-func receiveUntil[Message any](t *testing.T, stream *connect.ServerStreamForClient[Message], isExpected func(*Message) bool) {
+func receiveUntil[Message any](
+	t *testing.T, stream *connect.ServerStreamForClient[Message], isExpected func(*Message) bool,
+) {
 	t.Helper()
 	for stream.Receive() {
 		if isExpected(stream.Msg()) {
@@ -152,11 +164,14 @@ func testWatches(t *testing.T, f *fixture) {
 	receiveUntil(t, obligations, func(obligation *pb.Obligation) bool { return obligation.Amount == 8 })
 	receiveUntil(t, accounts, func(account *pb.Account) bool { return account.Balance == 0 })
 
-	requireNoError(t, getError(holder.AmendObligation(ctx, &pb.AmendObligationRequest{Ledger: 1, Id: "watch", Amount: 10, RequestId: "raise"})))
+	requireNoError(t, getError(holder.AmendObligation(ctx, &pb.AmendObligationRequest{
+		Ledger: 1, Id: "watch", Amount: 10, RequestId: "raise",
+	})))
 	receiveUntil(t, obligations, func(obligation *pb.Obligation) bool { return obligation.Amount == 10 })
 	f.submitAndExpect(t, submission, pb.CycleStatus_CYCLE_STATUS_SETTLED)
 	receiveUntil(t, accounts, func(account *pb.Account) bool { return account.Balance == 8 })
-	requireNoError(t, getError(holder.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Id: "watch", RequestId: "drop"})))
+	requireNoError(t,
+		getError(holder.CancelObligation(ctx, &pb.CancelObligationRequest{Ledger: 1, Id: "watch", RequestId: "drop"})))
 	receiveUntil(t, obligations, func(obligation *pb.Obligation) bool {
 		return obligation.State != pb.ObligationState_OBLIGATION_STATE_OPEN
 	})
@@ -164,7 +179,9 @@ func testWatches(t *testing.T, f *fixture) {
 
 	cycles, err := holder.WatchCycle(ctx, &pb.GetCycleRequest{SubmissionId: "watch"})
 	requireNoError(t, err)
-	receiveUntil(t, cycles, func(cycle *pb.Cycle) bool { return cycle.LegStatuses[0].State == pb.LegState_LEG_STATE_CLAIMED })
+	receiveUntil(t, cycles, func(cycle *pb.Cycle) bool {
+		return cycle.LegStatuses[0].State == pb.LegState_LEG_STATE_CLAIMED
+	})
 	requireNoError(t, getStreamError(cycles, nil))
 }
 
@@ -180,7 +197,9 @@ func testMembership(t *testing.T, f *fixture) {
 	}
 	configure := func(id string, isSuspended bool, escrowCap int64) {
 		t.Helper()
-		request := &pb.ConfigureParticipantRequest{RequestId: id, Participant: "risk-0", Suspended: &isSuspended, EscrowCap: &escrowCap}
+		request := &pb.ConfigureParticipantRequest{
+			RequestId: id, Participant: "risk-0", Suspended: &isSuspended, EscrowCap: &escrowCap,
+		}
 		if response, err := f.operator.ConfigureParticipant(ctx, request); len(response.GetAccounts()) != 3 {
 			t.Fatalf("ConfigureParticipant returned {%v}, %v, expected an account on each of 3 ledgers", response, err)
 		}
@@ -191,7 +210,8 @@ func testMembership(t *testing.T, f *fixture) {
 	configure("cap", false, 7)
 	expectOutcome("capped", refused, pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP)
 	configure("restore", false, 0)
-	requireNoError(t, getError(f.operator.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "pause", Ledger: 2, Paused: true})))
+	requireNoError(t,
+		getError(f.operator.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "pause", Ledger: 2, Paused: true})))
 	expectOutcome("paused", refused, pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED)
 	requireNoError(t, getError(f.operator.PauseLedger(ctx, &pb.PauseLedgerRequest{RequestId: "resume", Ledger: 2})))
 	expectOutcome("allowed", pb.CycleStatus_CYCLE_STATUS_SETTLED, pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED)
@@ -208,7 +228,9 @@ func testStreamErrors(t *testing.T, f *fixture) {
 	}
 	actualCodes := map[*pb.Write]pb.ErrorCode{}
 	for write := range expectedCodes {
-		requireNoError(t, writer.Send(ctx, write, func(result *pb.WriteResult) { actualCodes[write] = result.Error.GetCode() }))
+		requireNoError(t, writer.Send(ctx, write, func(result *pb.WriteResult) {
+			actualCodes[write] = result.Error.GetCode()
+		}))
 	}
 	requireNoError(t, writer.Flush(ctx))
 	for write, expected := range expectedCodes {
@@ -222,15 +244,19 @@ func TestExplainObligation(t *testing.T) {
 	f := startFixture(t, "replica_count=1")
 	ctx := newTestContext(t)
 	f.applyWrites(t, newDeposit(1, "alice", "a", 5), newDeposit(2, "bob", "b", 5),
-		newPost(1, "alice", "debt", "bob", 5), newPost(2, "bob", "debt", "unfunded", 5), newPost(3, "unfunded", "debt", "dora", 5),
+		newPost(1, "alice", "debt", "bob", 5), newPost(2, "bob", "debt", "unfunded", 5), newPost(3, "unfunded",
+			"debt", "dora", 5),
 		newDeposit(2, "dora", "d", 5), newPost(2, "dora", "debt", "alice", 5))
 	request := &pb.GetObligationRequest{Ledger: 1, Debtor: "alice", Id: "debt"}
 	explain := func(ctx context.Context, c *client.Client, expectedBlocker string) error {
 		response, err := c.ExplainObligation(ctx, request)
 		explanation := response.GetExplanation()
-		if explanation.GetCause() != pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS || explanation.BlockingParticipant != expectedBlocker ||
-			expectedBlocker == "" && (len(explanation.Cycle) > 0 || explanation.Message != "Another party lacks funds.") {
-			return fmt.Errorf("ExplainObligation returned {%v}, %w, expected insufficient funds of %q", response, err, expectedBlocker)
+		if explanation.GetCause() != pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS ||
+			explanation.BlockingParticipant != expectedBlocker ||
+			expectedBlocker == "" &&
+				(len(explanation.Cycle) > 0 || explanation.Message != "Another party lacks funds.") {
+			return fmt.Errorf("ExplainObligation returned {%v}, %w, expected insufficient funds of %q",
+				response, err, expectedBlocker)
 		}
 		return nil
 	}

@@ -102,7 +102,8 @@ func newBenchmarkCycle(number int) *pb.CycleSubmission {
 
 func (c *benchmarkCluster) storeDay(b *testing.B) {
 	ctx := b.Context()
-	writer, submitter := c.operator.NewWriter(client.PipelineOptions{}), c.operator.NewSubmitter(client.PipelineOptions{MaxInFlight: 40_000})
+	writer := c.operator.NewWriter(client.PipelineOptions{})
+	submitter := c.operator.NewSubmitter(client.PipelineOptions{MaxInFlight: 40_000})
 	defer writer.Close()
 	defer submitter.Close()
 	var failureCount atomic.Int64
@@ -114,7 +115,8 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 	handleWrite := func(result *pb.WriteResult) { countFailure(result.Error != nil) }
 	c.measurePhase(b, "deposits", benchmarkParticipantCount*benchmarkLedgerCount, writer.Flush, func(number int) error {
 		participant := formatParticipant(number / benchmarkLedgerCount)
-		return writer.Send(ctx, newDeposit(uint32(number%benchmarkLedgerCount+1), participant, participant, benchmarkCycleCount), handleWrite)
+		deposit := newDeposit(uint32(number%benchmarkLedgerCount+1), participant, participant, benchmarkCycleCount)
+		return writer.Send(ctx, deposit, handleWrite)
 	})
 	var cycle *pb.CycleSubmission
 	c.measurePhase(b, "posts", benchmarkCycleCount*benchmarkHopCount, writer.Flush, func(number int) error {
@@ -137,7 +139,9 @@ func (c *benchmarkCluster) storeDay(b *testing.B) {
 }
 
 // measurePhase prints the rate of itemCount calls of send, and the gateway's CPU time for each.
-func (c *benchmarkCluster) measurePhase(b *testing.B, name string, itemCount int, flush func(context.Context) error, send func(number int) error) {
+func (c *benchmarkCluster) measurePhase(
+	b *testing.B, name string, itemCount int, flush func(context.Context) error, send func(number int) error,
+) {
 	meter := c.StartUsageMeter(b.Context())
 	defer meter.Stop()
 	for number := range itemCount {
@@ -151,7 +155,8 @@ func (c *benchmarkCluster) measurePhase(b *testing.B, name string, itemCount int
 	report := meter.GetUsage(b.Context())
 	usage := report.ByRole[config.RoleGateway]
 	fmt.Printf("%s: %.0f/s; gateway: %.1f µs of CPU each, %d MiB\n",
-		name, float64(itemCount)/report.Elapsed.Seconds(), usage.CPUSeconds*1e6/float64(itemCount), usage.PeakMemoryBytes>>20)
+		name, float64(itemCount)/report.Elapsed.Seconds(), usage.CPUSeconds*1e6/float64(itemCount),
+		usage.PeakMemoryBytes>>20)
 }
 
 type lookup struct {
@@ -159,7 +164,9 @@ type lookup struct {
 	call func() error
 }
 
-func newLookup[Request, Response any](ctx context.Context, name string, method func(context.Context, *Request) (*Response, error), request *Request) lookup {
+func newLookup[Request, Response any](
+	ctx context.Context, name string, method func(context.Context, *Request) (*Response, error), request *Request,
+) lookup {
 	return lookup{name: name, call: func() error { return getError(method(ctx, request)) }}
 }
 
@@ -193,13 +200,17 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 		newLookup(ctx, "GetObligation/open", api.GetObligation, newObligationRequest(open.Legs[0])),
 		newLookup(ctx, "GetObligation/settled", api.GetObligation, newObligationRequest(settled.Legs[0])),
 		newLookup(ctx, "ListObligations/all", api.ListObligations, &pb.ListObligationsRequest{}),
-		newLookup(ctx, "ListObligations/id", api.ListObligations, &pb.ListObligationsRequest{Id: settled.Legs[0].Allocations[0].ObligationId}),
+		newLookup(ctx, "ListObligations/id", api.ListObligations,
+			&pb.ListObligationsRequest{Id: settled.Legs[0].Allocations[0].ObligationId}),
 		newLookup(ctx, "ListObligations/quiet", api.ListObligations, &pb.ListObligationsRequest{Participant: quiet}),
-		newLookup(ctx, "ListObligations/quiet-open", api.ListObligations, &pb.ListObligationsRequest{Participant: quiet, State: pb.ObligationState_OBLIGATION_STATE_OPEN}),
-		newLookup(ctx, "ListObligations/busy-settled", api.ListObligations, &pb.ListObligationsRequest{Participant: busy, State: stateSettled}),
+		newLookup(ctx, "ListObligations/quiet-open", api.ListObligations,
+			&pb.ListObligationsRequest{Participant: quiet, State: pb.ObligationState_OBLIGATION_STATE_OPEN}),
+		newLookup(ctx, "ListObligations/busy-settled", api.ListObligations,
+			&pb.ListObligationsRequest{Participant: busy, State: stateSettled}),
 		newLookup(ctx, "GetCycle", api.GetCycle, &pb.GetCycleRequest{SubmissionId: settled.SubmissionId}),
 		newLookup(ctx, "ListCycles/all", api.ListCycles, &pb.ListCyclesRequest{}),
-		newLookup(ctx, "ListCycles/recent", api.ListCycles, &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT}),
+		newLookup(ctx, "ListCycles/recent", api.ListCycles,
+			&pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT}),
 		newLookup(ctx, "ListCycles/quiet", api.ListCycles, &pb.ListCyclesRequest{Participant: quiet}),
 		newLookup(ctx, "GetStatement/quiet", api.GetStatement, &pb.GetStatementRequest{Ledger: 7, Participant: quiet}),
 		newLookup(ctx, "GetStatement/busy", api.GetStatement, &pb.GetStatementRequest{Ledger: 7, Participant: busy}),

@@ -17,7 +17,9 @@ const (
 // calls; Connect flushes after each one. See journal/gateway-data-path.md.
 func coalesceWrites(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		coalescing := &coalescingWriter{ResponseWriter: writer, buffer: bufio.NewWriterSize(writer, coalesceBufferBytes)}
+		coalescing := &coalescingWriter{
+			ResponseWriter: writer, buffer: bufio.NewWriterSize(writer, coalesceBufferBytes),
+		}
 		defer coalescing.close()
 		handler.ServeHTTP(coalescing, request)
 	})

@@ -36,7 +36,8 @@ func (g *Gateway) routeWrite(client *caller, write *pb.Write) (routed routedComm
 	case *pb.Write_Withdraw:
 		routed, err = routeFunds(client, kind.Withdraw, false)
 	default:
-		err = pb.NewError(codeInvalidArgument, "expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
+		err = pb.NewError(codeInvalidArgument,
+			"expected one of post, amend, cancel, pay, hold, transfer, deposit and withdraw")
 	}
 	if err != nil {
 		return routed, err
@@ -58,10 +59,12 @@ func (g *Gateway) checkCurrency(number uint32, currency string) *pb.Error {
 
 func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand, *pb.Error) {
 	post := wire.Post{
-		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount, Attempt: request.Attempt,
+		Debtor: request.Debtor, ID: request.Id, Creditor: request.Creditor, Amount: request.Amount,
+		Attempt: request.Attempt,
 	}
 	err := client.resolveOwner("debtor", &post.Debtor)
-	err = getFirstError(err, swap.ValidateNewID("id", post.ID), swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
+	err = getFirstError(err, swap.ValidateNewID("id", post.ID),
+		swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount))
 	post.Attributes = wire.Attributes{Reference: request.Reference, CounterpartyID: request.CounterpartyId}
 	if err == nil && request.ValueDate != "" {
 		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
@@ -73,7 +76,8 @@ func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand
 func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedCommand, *pb.Error) {
 	valueDate, dateError := swap.ParseDate("value_date", request.ValueDate)
 	command := &pb.AmendCommand{
-		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id, Amount: request.Amount, ValueDate: valueDate,
+		RequestId: request.RequestId, Debtor: request.Debtor, Id: request.Id,
+		Amount: request.Amount, ValueDate: valueDate,
 	}
 	err := getFirstError(
 		client.resolveOwner("debtor", &command.Debtor),
@@ -83,7 +87,9 @@ func routeAmendment(client *caller, request *pb.AmendObligationRequest) (routedC
 		swap.ValidateNewID("request_id", command.RequestId))
 	command.Operator = getOperatorName(client)
 	kind := &pb.LedgerCommand_Amend{Amend: command}
-	return routedCommand{ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{
+		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
+	}, err
 }
 
 func routeCancellation(client *caller, request *pb.CancelObligationRequest) (routedCommand, *pb.Error) {
@@ -107,9 +113,12 @@ func getOperatorName(client *caller) string {
 
 // routeTransfer refuses the issuer as a party, which would make the transfer a deposit or a withdrawal.
 func routeTransfer(client *caller, request *pb.TransferRequest) (routedCommand, *pb.Error) {
-	command := &pb.TransferCommand{RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount}
+	command := &pb.TransferCommand{
+		RequestId: request.RequestId, Payer: request.Payer, Payee: request.Payee, Amount: request.Amount,
+	}
 	err := client.resolveOwner("payer", &command.Payer)
-	err = getFirstError(err, swap.ValidateParticipant("payer", command.Payer), swap.ValidateParticipant("payee", command.Payee))
+	err = getFirstError(err, swap.ValidateParticipant("payer", command.Payer),
+		swap.ValidateParticipant("payee", command.Payee))
 	return finishTransfer(request.Ledger, request.Currency, command, err)
 }
 
@@ -119,7 +128,9 @@ func routeFunds(client *caller, request *pb.FundsRequest, isDeposit bool) (route
 	}
 	participant := request.Participant
 	err := client.resolveOwner("participant", &participant)
-	command := &pb.TransferCommand{RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount}
+	command := &pb.TransferCommand{
+		RequestId: request.RequestId, Payer: participant, Payee: swap.Issuer, Amount: request.Amount,
+	}
 	if isDeposit {
 		command.Payer, command.Payee = swap.Issuer, participant
 	}

@@ -32,7 +32,9 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 		return nil, err
 	}
 	return &pb.ListCyclesResponse{
-		Cycles:            slices.DeleteFunc(listed.items, func(cycle *pb.Cycle) bool { return !client.redactCycle(cycle) }),
+		Cycles: slices.DeleteFunc(listed.items, func(cycle *pb.Cycle) bool {
+			return !client.redactCycle(cycle)
+		}),
 		NextPageToken:     g.sealPageToken(request, listed.next),
 		UnreachableShards: listed.unreachableGroups,
 	}, nil
@@ -66,23 +68,33 @@ func resolveSelection(request *pb.ListCyclesRequest) pb.CycleSelection {
 	return selectInFlight
 }
 
-func newCycleSource(shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest) pageSource[*pb.Cycle] {
+func newCycleSource(
+	shard *shardGroup, selection pb.CycleSelection, request *pb.ListCyclesRequest,
+) pageSource[*pb.Cycle] {
 	participant, status, limit := request.Participant, request.Status, uint32(pb.GetPageSize(request.GetLimit()))
-	return pageSource[*pb.Cycle]{group: shard.number, read: func(ctx context.Context, token []byte) ([]*pb.Cycle, []byte, *pb.Error) {
+	return pageSource[*pb.Cycle]{group: shard.number, read: func(
+		ctx context.Context, token []byte,
+	) ([]*pb.Cycle, []byte, *pb.Error) {
 		query := &pb.CoordinatorQuery{}
 		switch selection {
 		case selectAll:
-			query.Kind = &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Participant: participant, Limit: limit, PageToken: token}}
+			query.Kind = &pb.CoordinatorQuery_All{
+				All: &pb.AllCyclesQuery{Participant: participant, Limit: limit, PageToken: token},
+			}
 		case selectInFlight:
 			query.Kind = &pb.CoordinatorQuery_InFlight{
-				InFlight: &pb.InFlightCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
+				InFlight: &pb.InFlightCyclesQuery{
+					Participant: participant, Status: status, Limit: limit, PageToken: token,
+				},
 			}
 		case selectUnconfirmed:
 			return readUnconfirmedCycles(ctx, shard, status,
 				&pb.InFlightCyclesQuery{Participant: participant, Limit: limit, PageToken: token, Unconfirmed: true})
 		default:
 			query.Kind = &pb.CoordinatorQuery_Finished{
-				Finished: &pb.FinishedCyclesQuery{Participant: participant, Status: status, Limit: limit, PageToken: token},
+				Finished: &pb.FinishedCyclesQuery{
+					Participant: participant, Status: status, Limit: limit, PageToken: token,
+				},
 			}
 		}
 		result, err := shard.executeQuery(ctx, query)

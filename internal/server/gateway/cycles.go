@@ -27,7 +27,9 @@ func (g *Gateway) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 }
 
 // WatchCycle implements ClearingService.
-func (g *Gateway) WatchCycle(ctx context.Context, request *pb.GetCycleRequest, stream *connect.ServerStream[pb.Cycle]) error {
+func (g *Gateway) WatchCycle(
+	ctx context.Context, request *pb.GetCycleRequest, stream *connect.ServerStream[pb.Cycle],
+) error {
 	var lastSent *pb.Cycle
 	for {
 		cycle, err := g.getVisibleCycle(ctx, request)
@@ -68,15 +70,20 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 		"a coordinator shard or a ledger did not answer, and no other has a cycle with %s=%q", field, id)
 }
 
-// findBySubmissionID returns nil for an unknown cycle; isConclusive tells whether every group that could have it said so.
-func (g *Gateway) findBySubmissionID(ctx context.Context, submissionID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
+// findBySubmissionID returns nil for an unknown cycle; isConclusive tells whether every group
+// that could have it said so.
+func (g *Gateway) findBySubmissionID(
+	ctx context.Context, submissionID string,
+) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	if err = swap.ValidateID("submission_id", submissionID); err == nil {
 		cycle, isConclusive = g.newResolver(g.listLedgers()).FindBySubmissionID(ctx, submissionID)
 	}
 	return cycle, isConclusive, err
 }
 
-func (g *Gateway) findByCycleID(ctx context.Context, cycleID string) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
+func (g *Gateway) findByCycleID(
+	ctx context.Context, cycleID string,
+) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
 	hashlock, err := swap.ParseCycleID(cycleID)
 	if err == nil {
 		cycle, isConclusive = g.newResolver(g.listLedgers()).FindByHashlock(ctx, hashlock)

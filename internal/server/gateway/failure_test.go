@@ -24,21 +24,29 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 	reported := f.submitAndExpect(t, settled, pb.CycleStatus_CYCLE_STATUS_SETTLED)
 	restartCoordinators := f.killNodes("coordinator")
 
-	response, err := f.operator.SubmitCycles(ctx, &pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{settled, late, newSubmission("settled", 4, 1, 2)}})
+	response, err := f.operator.SubmitCycles(ctx,
+		&pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{settled, late, newSubmission("settled", 4, 1, 2)}})
 	requireNoError(t, err)
-	if cycle := response.Results[0].Cycle; cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED || cycle.CycleId != reported.CycleId {
+	if cycle := response.Results[0].Cycle; cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED ||
+		cycle.CycleId != reported.CycleId {
 		t.Errorf("the repeated submission has result {%v}, expected {%v}", response.Results[0], reported)
 	}
-	if cycle := response.Results[1].Cycle; cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE {
-		t.Errorf("the new submission has result {%v}, expected a refusal for the unavailable coordinator", response.Results[1])
+	const expectedReason = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
+	if cycle := response.Results[1].Cycle; cycle.GetReason() != expectedReason {
+		t.Errorf("the new submission has result {%v}, expected a refusal for the unavailable coordinator",
+			response.Results[1])
 	}
 	expectError(t, response.Results[2].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
-	expectError(t, getError(f.newClientWithoutRetries(t).GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "unknown"})), pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	expectError(t, getError(f.newClientWithoutRetries(t).GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: "unknown"})),
+		pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
 
 	expectStatuses := func() {
 		t.Helper()
-		for id, expected := range map[string]pb.CycleStatus{"settled": reported.Status, "late": pb.CycleStatus_CYCLE_STATUS_REFUSED} {
-			if cycle, err := f.operator.GetCycle(ctx, &pb.GetCycleRequest{SubmissionId: id}); cycle.GetStatus() != expected {
+		for id, expected := range map[string]pb.CycleStatus{
+			"settled": reported.Status, "late": pb.CycleStatus_CYCLE_STATUS_REFUSED,
+		} {
+			request := &pb.GetCycleRequest{SubmissionId: id}
+			if cycle, err := f.operator.GetCycle(ctx, request); cycle.GetStatus() != expected {
 				t.Errorf("GetCycle(%q) returned {%v}, %v, expected status=%s", id, cycle, err, expected)
 			}
 		}
@@ -52,7 +60,8 @@ func TestOutcomesWithoutCoordinators(t *testing.T) {
 
 func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, append(singleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
+	f := startFixture(t,
+		append(singleProcessGroups, "first_timeout=5m", "lock_timeout=4m", "reservation_timeout=4m")...)
 	ctx, operator := newTestContext(t), f.newClientWithoutRetries(t)
 	submission := f.prepareCycle(t, "stuck", 5, 1, 2)
 	f.withdrawMandate(t, "stuck-0")
@@ -70,7 +79,9 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 
 	stream, err := operator.WriteStream(ctx)
 	requireNoError(t, err)
-	requireNoError(t, stream.Send(&pb.WriteBatchRequest{Writes: []*pb.Write{newPost(2, "a", "dead", "b", 1), newPost(3, "a", "live", "b", 1)}}))
+	requireNoError(t, stream.Send(&pb.WriteBatchRequest{
+		Writes: []*pb.Write{newPost(2, "a", "dead", "b", 1), newPost(3, "a", "live", "b", 1)},
+	}))
 	if first, err := stream.Receive(); err != nil || first.Results[0].Index != 1 || first.Results[0].Error != nil {
 		t.Errorf("the first response is {%v}, %v, expected the live ledger's success", first, err)
 	}
@@ -83,10 +94,13 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 		t.Errorf("GetCycle returned {%v}, %v, expected IN_DOUBT on ledger 2", cycle, err)
 	}
 	status, err := operator.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
-	if err != nil || status.Ledgers[1].Status != nil || status.Ledgers[1].Replicas[0].Reachable || !status.Ledgers[0].Replicas[0].Leader {
-		t.Errorf("GetClusterStatus returned {%v}, %v, expected ledger 1 to be present and ledger 2 missing", status, err)
+	if err != nil || status.Ledgers[1].Status != nil || status.Ledgers[1].Replicas[0].Reachable ||
+		!status.Ledgers[0].Replicas[0].Leader {
+		t.Errorf("GetClusterStatus returned {%v}, %v, expected ledger 1 to be present and ledger 2 missing",
+			status, err)
 	}
-	expectError(t, getError(operator.ListAccounts(ctx, &pb.ListAccountsRequest{})), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2")
+	expectError(t, getError(operator.ListAccounts(ctx, &pb.ListAccountsRequest{})),
+		pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "ledger=2")
 	accounts, err := operator.ListAccounts(ctx, &pb.ListAccountsRequest{AllowPartial: true})
 	if err != nil || !slices.Equal(accounts.UnreachableLedgers, []uint32{2}) || len(accounts.Accounts) == 0 {
 		t.Errorf("the partial ListAccounts returned {%v}, %v, expected the other ledgers' accounts", accounts, err)
@@ -95,7 +109,8 @@ func TestDeadLedgerAffectsOnlyItsOwnRequests(t *testing.T) {
 	resumeLedger()
 	resumeCoordinator()
 	// The coordinator may have aborted the cycle meanwhile, in which case the lock fails.
-	_, lockError := f.operator.LockLeg(ctx, &pb.LockLegRequest{Ledger: 1, CycleId: leg.CycleId, LegIndex: leg.Status.LegIndex, Payer: "stuck-0"})
+	_, lockError := f.operator.LockLeg(ctx,
+		&pb.LockLegRequest{Ledger: 1, CycleId: leg.CycleId, LegIndex: leg.Status.LegIndex, Payer: "stuck-0"})
 	select {
 	case result := <-outcomes:
 		if !result.Cycle.GetStatus().IsFinal() {
@@ -111,7 +126,8 @@ type sequenceRecorder struct{ lastSequence atomic.Uint64 }
 
 func (r *sequenceRecorder) recordBatch(batch *pb.LedgerEventBatch) error {
 	for _, event := range batch.Events {
-		if actual, expected := event.GetObligation().GetObligation().GetSequence(), r.lastSequence.Add(1); actual != expected {
+		actual, expected := event.GetObligation().GetObligation().GetSequence(), r.lastSequence.Add(1)
+		if actual != expected {
 			return fmt.Errorf("event has sequence=%d, expected %d", actual, expected)
 		}
 	}
@@ -138,7 +154,8 @@ func TestWriterAndStreamsSurviveFailures(t *testing.T) {
 		return operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 1}, ledgerStream.recordBatch)
 	})
 	startFollower(func() error {
-		return operator.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{Participant: "bob"}, participantStream.recordBatch)
+		return operator.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{Participant: "bob"},
+			participantStream.recordBatch)
 	})
 
 	writer := operator.NewWriter(client.PipelineOptions{MaxInFlight: 5000})
@@ -146,7 +163,9 @@ func TestWriterAndStreamsSurviveFailures(t *testing.T) {
 	var sentCount, acceptedCount atomic.Uint64
 	for _, target := range []string{"ledger/1/leader", "gateway", "ledger/1"} {
 		for range writesPerPhase {
-			requireNoError(t, writer.Send(ctx, newPost(1, "alice", fmt.Sprint(sentCount.Add(1)), "bob", 1), func(result *pb.WriteResult) {
+			requireNoError(t, writer.Send(ctx, newPost(1, "alice", fmt.Sprint(sentCount.Add(1)), "bob", 1), func(
+				result *pb.WriteResult,
+			) {
 				if result.Error == nil {
 					acceptedCount.Add(1)
 				}

@@ -20,10 +20,11 @@ func (g *Gateway) GetFundingAdvice(
 		return nil, err
 	}
 	var advice *pb.FundingAdvice
-	err := g.queryFinder(ctx, g.adviceLimits, request, func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
-		advice, err = finder.GetFundingAdvice(ctx, request)
-		return err
-	})
+	err := g.queryFinder(ctx, g.adviceLimits, request,
+		func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
+			advice, err = finder.GetFundingAdvice(ctx, request)
+			return err
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +36,13 @@ func (g *Gateway) requestExplanation(
 	ctx context.Context, request *pb.FinderExplainRequest,
 ) (*pb.ObligationExplanation, *pb.Error) {
 	var explanation *pb.ObligationExplanation
-	err := g.queryFinder(ctx, g.finderLimits, request, func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
-		if explanation, err = finder.ExplainObligation(ctx, request); status.Code(err) == codes.NotFound {
-			return nil
-		}
-		return err
-	})
+	err := g.queryFinder(ctx, g.finderLimits, request,
+		func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
+			if explanation, err = finder.ExplainObligation(ctx, request); status.Code(err) == codes.NotFound {
+				return nil
+			}
+			return err
+		})
 	if err == nil && explanation == nil {
 		err = pb.NewError(codeUnavailable, "the finder's view of ledger=%d has not yet reached id=%q",
 			request.Ledger, request.Id)
@@ -66,7 +68,8 @@ func (g *Gateway) queryFinder(
 	defer cancel()
 	release, err := limits.admitQuery(ctx, request)
 	if err != nil {
-		return pb.NewError(codeUnavailable, "the caller's earlier queries of a finder did not finish within %s", queryTimeout)
+		return pb.NewError(codeUnavailable, "the caller's earlier queries of a finder did not finish within %s",
+			queryTimeout)
 	}
 	defer release()
 	statuses := g.getFinderStatuses(ctx)

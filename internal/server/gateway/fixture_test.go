@@ -66,7 +66,9 @@ func (f *fixture) restartNodes(t *testing.T, target string) {
 }
 
 // collectEvents returns a participant's events on the 3 ledgers up to the present.
-func collectEvents(t *testing.T, c *client.Client, request *pb.StreamParticipantEventsRequest) (events []*pb.LedgerEvent) {
+func collectEvents(
+	t *testing.T, c *client.Client, request *pb.StreamParticipantEventsRequest,
+) (events []*pb.LedgerEvent) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(newTestContext(t))
 	defer cancel()
@@ -94,11 +96,15 @@ func newTestContext(t *testing.T) context.Context {
 }
 
 func newPost(ledger uint32, debtor, id, creditor string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: ledger, Debtor: debtor, Id: id, Creditor: creditor, Amount: amount}}}
+	return &pb.Write{Kind: &pb.Write_Post{
+		Post: &pb.PostObligationRequest{Ledger: ledger, Debtor: debtor, Id: id, Creditor: creditor, Amount: amount},
+	}}
 }
 
 func newDeposit(ledger uint32, participant, requestID string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Deposit{Deposit: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: requestID}}}
+	return &pb.Write{Kind: &pb.Write_Deposit{
+		Deposit: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: requestID},
+	}}
 }
 
 // newSubmission returns a cycle in which participant "ID-i" pays the obligation ID on ledgers[i].
@@ -121,7 +127,8 @@ func (f *fixture) prepareCycle(t *testing.T, id string, amount int64, ledgers ..
 	submission := newSubmission(id, amount, ledgers...)
 	var writes []*pb.Write
 	for _, leg := range submission.Legs {
-		writes = append(writes, newDeposit(leg.Ledger, leg.Payer, leg.Payer, amount), newPost(leg.Ledger, leg.Payer, id, leg.Payee, amount))
+		writes = append(writes, newDeposit(leg.Ledger, leg.Payer, leg.Payer, amount),
+			newPost(leg.Ledger, leg.Payer, id, leg.Payee, amount))
 	}
 	f.applyWrites(t, writes...)
 	return submission
@@ -138,7 +145,9 @@ func (f *fixture) applyWrites(t *testing.T, writes ...*pb.Write) {
 	}
 }
 
-func (f *fixture) submitAndExpect(t *testing.T, submission *pb.CycleSubmission, expectedStatus pb.CycleStatus) *pb.Cycle {
+func (f *fixture) submitAndExpect(
+	t *testing.T, submission *pb.CycleSubmission, expectedStatus pb.CycleStatus,
+) *pb.Cycle {
 	t.Helper()
 	cycle, err := f.operator.SubmitCycle(newTestContext(t), submission)
 	requireNoError(t, err)
@@ -159,14 +168,16 @@ func (f *fixture) withdrawMandate(t *testing.T, participant string) {
 func (f *fixture) waitForLeg(t *testing.T, participant string, state pb.LegState) (found *pb.OpenLeg) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
-		response, err := f.operator.ListOpenLegs(t.Context(), &pb.ListOpenLegsRequest{Participant: participant, AllowPartial: true})
+		response, err := f.operator.ListOpenLegs(t.Context(),
+			&pb.ListOpenLegsRequest{Participant: participant, AllowPartial: true})
 		for _, leg := range response.GetLegs() {
 			if leg.Leg.Payer == participant && leg.Status.State == state {
 				found = leg
 				return nil
 			}
 		}
-		return fmt.Errorf("payer=%q has no leg with state=%s: response={%v} error=%w", participant, state, response, err)
+		return fmt.Errorf("payer=%q has no leg with state=%s: response={%v} error=%w",
+			participant, state, response, err)
 	})
 	return found
 }

@@ -34,7 +34,9 @@ type group struct {
 }
 
 func newGroup(kind string, index int, client *replica.Client) group {
-	return group{number: uint32(index + 1), name: fmt.Sprintf("%s=%d", kind, index+1), client: client, limits: newReadLimits()}
+	return group{
+		number: uint32(index + 1), name: fmt.Sprintf("%s=%d", kind, index+1), client: client, limits: newReadLimits(),
+	}
 }
 
 // convertError returns the API's form of an error of the group's client.
@@ -89,7 +91,9 @@ func (g *group) runQuery(ctx context.Context, query pb.Marshaler, result queryRe
 
 type shardGroup struct{ group }
 
-func (s *shardGroup) executeQuery(ctx context.Context, query *pb.CoordinatorQuery) (*pb.CoordinatorQueryResult, *pb.Error) {
+func (s *shardGroup) executeQuery(
+	ctx context.Context, query *pb.CoordinatorQuery,
+) (*pb.CoordinatorQueryResult, *pb.Error) {
 	result := &pb.CoordinatorQueryResult{}
 	return result, s.runQuery(ctx, query, result)
 }
@@ -98,7 +102,8 @@ func (s *shardGroup) executeQuery(ctx context.Context, query *pb.CoordinatorQuer
 func (s *shardGroup) probeStatus(ctx context.Context) *pb.CoordinatorStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	result, _ := s.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}})
+	result, _ := s.executeQuery(ctx,
+		&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Status{Status: &pb.CoordinatorStatusQuery{}}})
 	return result.Status
 }
 
@@ -127,7 +132,8 @@ func probeLedgers(ctx context.Context, ledgers []*ledgerGroup) []*pb.LedgerStatu
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerStatus {
-		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
+		result, _ := ledger.executeQuery(ctx,
+			&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
 		return result.Status
 	})
 }

@@ -120,7 +120,8 @@ func TestFollowAllCyclesIncludesAnAddedShard(t *testing.T) {
 		}
 	})
 	for index := range cycleCount {
-		f.submitAndExpect(t, newSubmission(fmt.Sprint("unposted-", index), 5, 1, 1), pb.CycleStatus_CYCLE_STATUS_REFUSED)
+		f.submitAndExpect(t, newSubmission(fmt.Sprint("unposted-", index), 5, 1, 1),
+			pb.CycleStatus_CYCLE_STATUS_REFUSED)
 	}
 	shardsByID, addedShardCycleCount := map[string]uint32{}, 0
 	for len(shardsByID) < cycleCount {

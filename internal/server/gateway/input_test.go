@@ -32,9 +32,12 @@ func TestBadInputChangesNothing(t *testing.T) {
 	t.Run("submissions", func(t *testing.T) { testMalformedSubmissions(t, f) })
 	t.Run("reused IDs", func(t *testing.T) {
 		ctx := newTestContext(t)
-		expectError(t, getError(f.operator.PostObligation(ctx, newPost(1, "alice", "used", "bob", 6).GetPost())), pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
-		expectError(t, getError(f.operator.Deposit(ctx, newDeposit(1, "alice", "used", 6).GetDeposit())), pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
-		expectError(t, getError(f.operator.SubmitCycle(ctx, newSubmission("used", 4, 1, 2))), pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
+		expectError(t, getError(f.operator.PostObligation(ctx, newPost(1, "alice", "used", "bob", 6).GetPost())),
+			pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
+		expectError(t, getError(f.operator.Deposit(ctx, newDeposit(1, "alice", "used", 6).GetDeposit())),
+			pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
+		expectError(t, getError(f.operator.SubmitCycle(ctx, newSubmission("used", 4, 1, 2))),
+			pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "used")
 		result, err := f.operator.Deposit(ctx, newDeposit(1, "alice", "used", 5).GetDeposit())
 		if err != nil || !result.Duplicate || result.Account.Balance != 5 {
 			t.Errorf("the repeated deposit returned {%v}, %v, expected a duplicate with balance=5", result, err)
@@ -44,9 +47,11 @@ func TestBadInputChangesNothing(t *testing.T) {
 	t.Run("oversized batches", func(t *testing.T) {
 		ctx := newTestContext(t)
 		writes := slices.Repeat([]*pb.Write{newPost(1, "alice", "new", "bob", 1)}, client.MaxBatchItems+1)
-		expectError(t, getError(f.operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: writes})), pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "10001")
+		expectError(t, getError(f.operator.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: writes})),
+			pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "10001")
 		submissions := slices.Repeat([]*pb.CycleSubmission{newSubmission("new", 1, 1, 2)}, client.MaxBatchItems+1)
-		expectError(t, getError(f.operator.SubmitCycles(ctx, &pb.SubmitCyclesRequest{Submissions: submissions})), pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "10001")
+		expectError(t, getError(f.operator.SubmitCycles(ctx, &pb.SubmitCyclesRequest{Submissions: submissions})),
+			pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "10001")
 		hugePost := newPost(1, "alice", strings.Repeat("x", 9<<20), "bob", 1).GetPost()
 		expectError(t, getError(f.operator.PostObligation(ctx, hugePost)), pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE)
 	})
@@ -58,7 +63,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 
 func testMalformedWrites(t *testing.T, f *fixture) {
 	newTransfer := func(payer, payee string) *pb.Write {
-		return &pb.Write{Kind: &pb.Write_Transfer{Transfer: &pb.TransferRequest{Ledger: 1, Payer: payer, Payee: payee, Amount: 1, RequestId: "new"}}}
+		return &pb.Write{Kind: &pb.Write_Transfer{
+			Transfer: &pb.TransferRequest{Ledger: 1, Payer: payer, Payee: payee, Amount: 1, RequestId: "new"},
+		}}
 	}
 	testCases := []struct {
 		write        *pb.Write
@@ -67,7 +74,10 @@ func testMalformedWrites(t *testing.T, f *fixture) {
 	}{
 		{newPost(1, "alice", "new", "bob", 0), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=0"},
 		{newPost(1, "alice", "new", "bob", -7), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=-7"},
-		{newPost(1, "alice", "new", "bob", math.MaxInt64), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=9223372036854775807"},
+		{
+			newPost(1, "alice", "new", "bob", math.MaxInt64), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+			"amount=9223372036854775807",
+		},
 		{newPost(0, "alice", "new", "bob", 1), pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=0"},
 		{newPost(4, "alice", "new", "bob", 1), pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=4"},
 		{newPost(1, "alice", "new", "alice", 1), pb.ErrorCode_ERROR_CODE_SELF_DEBT, `"alice"`},
@@ -83,7 +93,8 @@ func testMalformedWrites(t *testing.T, f *fixture) {
 	for index, testCase := range testCases {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			batch := &pb.WriteBatchRequest{Writes: []*pb.Write{newPost(2, "alice", "valid", "bob", 1), testCase.write}}
-			expectError(t, getError(f.operator.WriteBatch(newTestContext(t), batch)), testCase.expectedCode, "writes[1]", testCase.expectedText)
+			expectError(t, getError(f.operator.WriteBatch(newTestContext(t), batch)), testCase.expectedCode,
+				"writes[1]", testCase.expectedText)
 		})
 	}
 }
@@ -98,7 +109,10 @@ func testMalformedSubmissions(t *testing.T, f *fixture) {
 	}{
 		{openChain, pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED, "stranger"},
 		{newSubmission("one-hop", 1, 1), pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT, "1 legs"},
-		{newSubmission("nine-hops", 1, slices.Repeat([]uint32{1}, 9)...), pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT, "9 legs"},
+		{
+			newSubmission("nine-hops", 1, slices.Repeat([]uint32{1}, 9)...),
+			pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT, "9 legs",
+		},
 		{newSubmission("zero", 0, 1, 2), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, "amount=0"},
 		{newSubmission("unknown-ledger", 1, 1, 15), pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, "ledger=15"},
 		{newSubmission("two-currencies", 1, 1, 3), pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH, "EUR"},
@@ -106,8 +120,11 @@ func testMalformedSubmissions(t *testing.T, f *fixture) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.submission.SubmissionId, func(t *testing.T) {
-			batch := &pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{newSubmission("valid", 1, 1, 2), testCase.submission}}
-			expectError(t, getError(f.operator.SubmitCycles(newTestContext(t), batch)), testCase.expectedCode, "submissions[1]", testCase.expectedText)
+			batch := &pb.SubmitCyclesRequest{
+				Submissions: []*pb.CycleSubmission{newSubmission("valid", 1, 1, 2), testCase.submission},
+			}
+			expectError(t, getError(f.operator.SubmitCycles(newTestContext(t), batch)), testCase.expectedCode,
+				"submissions[1]", testCase.expectedText)
 		})
 	}
 	truncated := &pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{newSubmission("valid", 1, 1, 2), {}}}

@@ -86,9 +86,10 @@ func (l *ledgerGroup) submitCommands(
 func (l *ledgerGroup) executeCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
 	client, _ := ctx.Value(callerKey{}).(*caller)
 	results := make(chan *pb.LedgerResult, 1)
-	l.submitBatch(encodeCommands(client.getActor(), command), 1, replica.PriorityHigh, func(response *pb.LedgerResponse) {
-		results <- response.Results[0]
-	})
+	l.submitBatch(encodeCommands(client.getActor(), command), 1, replica.PriorityHigh,
+		func(response *pb.LedgerResponse) {
+			results <- response.Results[0]
+		})
 	select {
 	case result := <-results:
 		return result

@@ -14,7 +14,8 @@ import (
 func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err, getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
+	if err := getFirstError(tokenError, err,
+		getCaller(ctx).resolveFilter("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	if !getCaller(ctx).seesEverything() {
@@ -37,14 +38,18 @@ func (g *Gateway) ListOpenLegs(ctx context.Context, request *pb.ListOpenLegsRequ
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListOpenLegsResponse{Legs: listed.items, UnreachableLedgers: listed.unreachableGroups, Truncated: listed.next != nil}
+	response := &pb.ListOpenLegsResponse{
+		Legs: listed.items, UnreachableLedgers: listed.unreachableGroups, Truncated: listed.next != nil,
+	}
 	if count := pb.CountFittingItems(listed.items, pb.MaxPageBytes); count < len(listed.items) {
 		// The page ends between two submissions, whose IDs are a ledger's page tokens.
 		nextID := listed.items[count].Terms.SubmissionId
 		count = slices.IndexFunc(listed.items, func(leg *pb.OpenLeg) bool {
 			return leg.Terms.SubmissionId == nextID && leg.Leg.Ledger == listed.items[count].Leg.Ledger
 		})
-		response.Legs, response.Truncated, listed.next = listed.items[:count], true, &pagePosition{token: []byte(nextID)}
+		response.Legs = listed.items[:count]
+		response.Truncated = true
+		listed.next = &pagePosition{token: []byte(nextID)}
 	}
 	if request.Ledger != 0 {
 		response.NextPageToken = g.sealPageToken(request, listed.next)
@@ -71,7 +76,8 @@ func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.
 	ledger, ledgerError := g.getLedger(request.Ledger)
 	hashlock, err := swap.ParseCycleID(request.CycleId)
 	if err := getFirstError(
-		getCaller(ctx).resolveOwner("payer", &request.Payer), ledgerError, err, validateOptionalID("submission_id", request.SubmissionId),
+		getCaller(ctx).resolveOwner("payer", &request.Payer), ledgerError, err,
+		validateOptionalID("submission_id", request.SubmissionId),
 	); err != nil {
 		return nil, err
 	}
@@ -92,7 +98,8 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 		return nil, err
 	}
 	if len(request.Secret) != swap.SecretSize {
-		return nil, pb.NewError(codeInvalidArgument, "secret has %d bytes, expected %d", len(request.Secret), swap.SecretSize)
+		return nil, pb.NewError(codeInvalidArgument, "secret has %d bytes, expected %d",
+			len(request.Secret), swap.SecretSize)
 	}
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
 		Secret: request.Secret, NotAfterMs: request.NotAfterMs, SubmissionId: request.SubmissionId,
@@ -108,7 +115,9 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 
 // listClaimedLegs returns a participant's own legs of the cycle that request has
 // claimed. The claim's result covers other parties' legs too, and names no party.
-func listClaimedLegs(ctx context.Context, ledger *ledgerGroup, request *pb.ClaimLegRequest, participant string) (*pb.LegResponse, error) {
+func listClaimedLegs(
+	ctx context.Context, ledger *ledgerGroup, request *pb.ClaimLegRequest, participant string,
+) (*pb.LegResponse, error) {
 	hashlock := sha256.Sum256(request.Secret)
 	query := &pb.SubmissionsQuery{Hashlock: hashlock[:]}
 	if request.SubmissionId != "" {

@@ -87,7 +87,8 @@ func (h *history) runClient(ctx, stopCtx context.Context, c *client.Client, clie
 		}
 		h.mutex.Lock()
 		h.operations = append(h.operations, porcupine.Operation{
-			ClientId: clientID, Input: operation, Output: output, Call: int64(callTime), Return: int64(time.Since(h.start)),
+			ClientId: clientID, Input: operation, Output: output, Call: int64(callTime),
+			Return: int64(time.Since(h.start)),
 		})
 		h.mutex.Unlock()
 		// Pacing keeps the history short enough for the checker.
@@ -96,7 +97,9 @@ func (h *history) runClient(ctx, stopCtx context.Context, c *client.Client, clie
 	return nil
 }
 
-func performOperation(ctx context.Context, c *client.Client, operation accountOperation, requestID string) (output accountOutput, err error) {
+func performOperation(
+	ctx context.Context, c *client.Client, operation accountOperation, requestID string,
+) (output accountOutput, err error) {
 	if operation.amount == 0 {
 		// One page of one ledger is one read. The issuer's account is its first.
 		page, err := c.ListAccounts(ctx, &pb.ListAccountsRequest{Ledger: 1})
@@ -106,7 +109,8 @@ func performOperation(ctx context.Context, c *client.Client, operation accountOp
 		return output, err
 	}
 	result, err := c.Transfer(ctx, &pb.TransferRequest{
-		Ledger: 1, Payer: historyAccounts[operation.payer], Payee: historyAccounts[operation.payee], Amount: operation.amount, RequestId: requestID,
+		Ledger: 1, Payer: historyAccounts[operation.payer], Payee: historyAccounts[operation.payee],
+		Amount: operation.amount, RequestId: requestID,
 	})
 	if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS {
 		return accountOutput{isRejected: true}, nil
@@ -146,7 +150,8 @@ func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
 	clients.Wait()
 
 	t.Logf("checking %d operations", recorded.getOperationCount())
-	if verdict := porcupine.CheckOperationsTimeout(accountModel, recorded.operations, clustertest.WaitTimeout); verdict != porcupine.Ok {
+	verdict := porcupine.CheckOperationsTimeout(accountModel, recorded.operations, clustertest.WaitTimeout)
+	if verdict != porcupine.Ok {
 		t.Fatalf("the verdict is %s, expected %s", verdict, porcupine.Ok)
 	}
 	// Negative control: a final read that returns a state which the ledger has left.

@@ -69,8 +69,11 @@ func TestLookalikeNamesAreRefused(t *testing.T) {
 			getError(api.Deposit(ctx, newDeposit(1, name, "wire", 5).GetDeposit())),
 			getError(api.PostObligation(ctx, newPost(2, name, "1", "bob", 5).GetPost())),
 			getError(api.PostObligation(ctx, newPost(3, "bob", "1", name, 5).GetPost())),
-			getError(api.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{RequestId: "open", Participant: name})),
-			getError(api.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: name})),
+			getError(api.ConfigureParticipant(ctx,
+				&pb.ConfigureParticipantRequest{RequestId: "open", Participant: name})),
+			getError(api.IssueToken(ctx, &pb.IssueTokenRequest{
+				Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: name,
+			})),
 			getError(api.AddMember(ctx, &pb.AddMemberRequest{Participant: name})),
 			getError(f.newParticipantClient(name).PostObligation(ctx, newPost(1, "", "1", "bob", 5).GetPost())),
 		} {
@@ -102,7 +105,8 @@ func TestConcurrentLookalikesOpenOneAccount(t *testing.T) {
 	requireNoError(t, errs[0])
 	requireNoError(t, errs[1])
 	for number := range firmCount {
-		if first, second := responses[0].Results[number], responses[1].Results[number]; (first.Error == nil) == (second.Error == nil) {
+		first, second := responses[0].Results[number], responses[1].Results[number]
+		if (first.Error == nil) == (second.Error == nil) {
 			t.Fatalf("the deposits returned {%v} and {%v}, expected exactly one to succeed", first, second)
 		}
 	}

@@ -64,7 +64,8 @@ func classifyMethod(method string) callClass {
 	case "PostObligations", "WriteBatch", "WriteStream", "SubmitCycles", "SubmitCycleStream", "AddMembers",
 		"CheckObligations":
 		return classBatch
-	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens", "ListPayments", "ListPositions":
+	case "ListObligations", "ListCycles", "GetStatement", "ExplainObligation", "ListTokens",
+		"ListPayments", "ListPositions":
 		return classSearch
 	case "ListDays", "GetDayStatement", "ListOperatorActions", "GetFundingAdvice":
 		return classSearch

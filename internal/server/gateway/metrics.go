@@ -36,14 +36,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		callDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "call_duration_seconds", Help: "The duration of unary API calls.", Buckets: buckets,
 		}, []string{"method"}),
-		openStreams:    factory.NewGauge(prometheus.GaugeOpts{Name: "open_streams", Help: "Streaming API calls in progress."}),
+		openStreams: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "open_streams", Help: "Streaming API calls in progress.",
+		}),
 		writes:         writes,
 		acceptedWrites: writes.WithLabelValues(formatCode(nil)),
 		awaitedSubmissions: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "awaited_submissions", Help: "Submitted cycles whose client waits for an answer.",
 		}),
 		outcomeDurations: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "outcome_duration_seconds", Help: "The time from a cycle's submission to its answer.", Buckets: buckets,
+			Name: "outcome_duration_seconds",
+			Help: "The time from a cycle's submission to its answer.", Buckets: buckets,
 		}),
 		closedDate: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "closed_date_seconds", Help: "The start, in Unix time, of the latest closed business date, or 0.",

@@ -20,7 +20,9 @@ func (g *Gateway) GetObligation(ctx context.Context, request *pb.GetObligationRe
 }
 
 // WatchObligation implements ClearingService.
-func (g *Gateway) WatchObligation(ctx context.Context, request *pb.GetObligationRequest, stream *connect.ServerStream[pb.Obligation]) error {
+func (g *Gateway) WatchObligation(
+	ctx context.Context, request *pb.GetObligationRequest, stream *connect.ServerStream[pb.Obligation],
+) error {
 	return watchValue(ctx, g, stream, func() (watchedValue[*pb.Obligation], *pb.Error) {
 		obligation, cursor, err := g.readObligation(ctx, request)
 		return watchedValue[*pb.Obligation]{
@@ -31,13 +33,16 @@ func (g *Gateway) WatchObligation(ctx context.Context, request *pb.GetObligation
 }
 
 // readObligation reports another party's obligation exactly as it does an unknown one.
-func (g *Gateway) readObligation(ctx context.Context, request *pb.GetObligationRequest) (*pb.Obligation, uint64, *pb.Error) {
+func (g *Gateway) readObligation(
+	ctx context.Context, request *pb.GetObligationRequest,
+) (*pb.Obligation, uint64, *pb.Error) {
 	query := &pb.ObligationsQuery{Id: request.Id}
 	scopeError := getCaller(ctx).resolveFilter("participant", &query.Participant)
 	request.Debtor = cmp.Or(request.Debtor, query.Participant)
 	query.Debtor = request.Debtor
 	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(scopeError, err, swap.ValidateID("debtor", query.Debtor), swap.ValidateID("id", query.Id)); err != nil {
+	if err := getFirstError(scopeError, err, swap.ValidateID("debtor", query.Debtor),
+		swap.ValidateID("id", query.Id)); err != nil {
 		return nil, 0, err
 	}
 	result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
@@ -45,13 +50,16 @@ func (g *Gateway) readObligation(ctx context.Context, request *pb.GetObligationR
 		return nil, 0, err
 	}
 	if len(result.Obligations) == 0 {
-		return nil, 0, pb.NewError(codeNotFound, "%s has no obligation with debtor=%q and id=%q", ledger.name, query.Debtor, query.Id)
+		return nil, 0, pb.NewError(codeNotFound, "%s has no obligation with debtor=%q and id=%q",
+			ledger.name, query.Debtor, query.Id)
 	}
 	return result.Obligations[0], result.Cursor, nil
 }
 
 // ListObligations implements ClearingService.
-func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligationsRequest) (*pb.ListObligationsResponse, error) {
+func (g *Gateway) ListObligations(
+	ctx context.Context, request *pb.ListObligationsRequest,
+) (*pb.ListObligationsResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledgers, err := g.selectLedger(request.Ledger)
 	if err := getFirstError(tokenError, err,
@@ -69,8 +77,9 @@ func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligatio
 	sources := newLedgerSources(ledgers, func(token []byte) *pb.LedgerQuery {
 		return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{
 			Id: request.Id, Debtor: request.Debtor, Participant: request.Participant, State: request.State,
-			Counterparty: request.Counterparty, CounterpartyId: request.CounterpartyId, Eligibility: request.Eligibility,
-			Limit: uint32(pageSize), PageToken: token,
+			Counterparty: request.Counterparty, CounterpartyId: request.CounterpartyId,
+			Eligibility: request.Eligibility,
+			Limit:       uint32(pageSize), PageToken: token,
 		}}}
 	}, (*pb.LedgerQueryResult).GetObligations)
 	listed, err := readPage(ctx, sources, position, pageSize, request.AllowPartial)
@@ -85,7 +94,9 @@ func (g *Gateway) ListObligations(ctx context.Context, request *pb.ListObligatio
 }
 
 // ExplainObligation implements ClearingService.
-func (g *Gateway) ExplainObligation(ctx context.Context, request *pb.GetObligationRequest) (*pb.ExplainObligationResponse, error) {
+func (g *Gateway) ExplainObligation(
+	ctx context.Context, request *pb.GetObligationRequest,
+) (*pb.ExplainObligationResponse, error) {
 	obligation, _, err := g.readObligation(ctx, request)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,8 @@ func TestSubmissionsBeyondTheLimitNeverReachTheShard(t *testing.T) {
 		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			t.Errorf("result={%v}, expected OVERLOADED", result)
 		}
-		_, err := f.operator.GetCycle(t.Context(), &pb.GetCycleRequest{SubmissionId: request.Submissions[result.Index].SubmissionId})
+		_, err := f.operator.GetCycle(t.Context(),
+			&pb.GetCycleRequest{SubmissionId: request.Submissions[result.Index].SubmissionId})
 		expectError(t, err, pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 	}
 }

@@ -38,7 +38,8 @@ type sourceAnswer[Item pb.Sizer] struct {
 
 func validateEnum(field string, value protoreflect.Enum) *pb.Error {
 	if value.Descriptor().Values().ByNumber(value.Number()) == nil {
-		return pb.NewError(codeInvalidArgument, "%s=%d is not a value of %s", field, value.Number(), value.Descriptor().Name())
+		return pb.NewError(codeInvalidArgument, "%s=%d is not a value of %s",
+			field, value.Number(), value.Descriptor().Name())
 	}
 	return nil
 }
@@ -49,7 +50,9 @@ func newLedgerSources[Item pb.Sizer](
 ) []pageSource[Item] {
 	sources := make([]pageSource[Item], len(ledgers))
 	for index, ledger := range ledgers {
-		sources[index] = pageSource[Item]{group: ledger.number, read: func(ctx context.Context, token []byte) ([]Item, []byte, *pb.Error) {
+		sources[index] = pageSource[Item]{group: ledger.number, read: func(
+			ctx context.Context, token []byte,
+		) ([]Item, []byte, *pb.Error) {
 			result, err := ledger.executeQuery(ctx, newQuery(token))
 			return getItems(result), result.NextPageToken, err
 		}}
@@ -66,7 +69,9 @@ func getSourceTimeout(allowPartial bool) time.Duration {
 }
 
 // startReads reads sources concurrently, until ctx ends. Each result channel gets one answer.
-func startReads[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], token []byte, allowPartial bool) []chan sourceAnswer[Item] {
+func startReads[Item pb.Sizer](
+	ctx context.Context, sources []pageSource[Item], token []byte, allowPartial bool,
+) []chan sourceAnswer[Item] {
 	answers := make([]chan sourceAnswer[Item], len(sources))
 	for index, source := range sources {
 		answers[index] = make(chan sourceAnswer[Item], 1)
@@ -93,7 +98,9 @@ func (p *page[Item]) addAnswer(group uint32, answer sourceAnswer[Item], allowPar
 // readPage concatenates sources from start on, up to pageSize items and pb.MaxPageBytes. A selective
 // search must visit every source, so they are read at once. The exception is a
 // long list, whose current source is likely to fill the page alone.
-func readPage[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], start pagePosition, pageSize int, allowPartial bool) (result page[Item], err *pb.Error) {
+func readPage[Item pb.Sizer](
+	ctx context.Context, sources []pageSource[Item], start pagePosition, pageSize int, allowPartial bool,
+) (result page[Item], err *pb.Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answers []chan sourceAnswer[Item]
@@ -128,7 +135,9 @@ func readPage[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], st
 
 // readAllSources concatenates the first page of every source. The result's next
 // is not nil if some source has more.
-func readAllSources[Item pb.Sizer](ctx context.Context, sources []pageSource[Item], allowPartial bool) (result page[Item], err *pb.Error) {
+func readAllSources[Item pb.Sizer](
+	ctx context.Context, sources []pageSource[Item], allowPartial bool,
+) (result page[Item], err *pb.Error) {
 	for index, answers := range startReads(ctx, sources, nil, allowPartial) {
 		answer := <-answers
 		if err := result.addAnswer(sources[index].group, answer, allowPartial); err != nil {

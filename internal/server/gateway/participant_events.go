@@ -29,10 +29,13 @@ const (
 )
 
 // StreamParticipantEvents implements ClearingService.
-func (g *Gateway) StreamParticipantEvents(ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch]) error {
+func (g *Gateway) StreamParticipantEvents(
+	ctx context.Context, request *pb.StreamParticipantEventsRequest, stream *connect.ServerStream[pb.LedgerEventBatch],
+) error {
 	ledgers, err := g.selectLedgers(request.Ledgers)
 	_, cursorError := g.selectLedgers(slices.Sorted(maps.Keys(request.AfterCursors)))
-	if err := getFirstError(getCaller(ctx).resolveOwner("participant", &request.Participant), err, cursorError); err != nil {
+	if err := getFirstError(getCaller(ctx).resolveOwner("participant", &request.Participant), err,
+		cursorError); err != nil {
 		return err
 	}
 	var sendMutex sync.Mutex
@@ -154,7 +157,8 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 		return false, readError
 	}
 	if pb.DecodeCursor(f.cursor).AfterCursor > result.Cursor {
-		return false, pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", f.cursor, result.Cursor, ledger.name)
+		return false, pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s",
+			f.cursor, result.Cursor, ledger.name)
 	}
 	if err := f.deliverBatches(result.EventBatches...); err != nil || len(result.NextPageToken) > 0 {
 		return false, err
@@ -194,7 +198,10 @@ var errWatchFinished = errors.New("the watched value is final")
 func watchValue[Message any, Value interface {
 	*Message
 	proto.Message
-}](ctx context.Context, g *Gateway, stream *connect.ServerStream[Message], read func() (watchedValue[Value], *pb.Error)) error {
+}](
+	ctx context.Context, g *Gateway, stream *connect.ServerStream[Message],
+	read func() (watchedValue[Value], *pb.Error),
+) error {
 	last, readError := read()
 	if readError != nil {
 		return readError

@@ -34,7 +34,9 @@ func routePayment(client *caller, request *pb.PayObligationRequest) (routedComma
 	err := getFirstError(client.resolveOwner("debtor", &command.Debtor), swap.ValidateID("id", command.Id),
 		amountError, swap.ValidateNewID("request_id", command.RequestId))
 	kind := &pb.LedgerCommand_PayObligation{PayObligation: command}
-	return routedCommand{ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind}}, err
+	return routedCommand{
+		ledger: request.Ledger, currency: request.Currency, command: &pb.LedgerCommand{Kind: kind},
+	}, err
 }
 
 func routeHold(client *caller, request *pb.HoldObligationRequest) (routedCommand, *pb.Error) {
@@ -97,7 +99,8 @@ func explainIneligibility(obligation *pb.Obligation) *pb.ObligationExplanation {
 		}
 		explanation.Message = explanation.BlockingParticipant + " has put the debt on hold."
 	case obligation.DueAtMs > time.Now().UnixMilli():
-		explanation.Cause, explanation.Message = pb.OpenCause_OPEN_CAUSE_NOT_DUE, "The value date is "+obligation.ValueDate+"."
+		explanation.Cause = pb.OpenCause_OPEN_CAUSE_NOT_DUE
+		explanation.Message = "The value date is " + obligation.ValueDate + "."
 	default:
 		return nil
 	}

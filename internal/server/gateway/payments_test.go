@@ -18,13 +18,15 @@ func TestPaymentsAndHoldsAreLimitedToTheParties(t *testing.T) {
 	expectError(t, getError(debtor.PayObligation(ctx, payment)), pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT)
 	payment.Amount = 10
 	expectError(t, getError(creditor.PayObligation(ctx, payment)), deniedCode)
-	if paid, err := debtor.PayObligation(ctx, payment); paid.GetObligation().GetSettled() != 10 || paid.Account.Balance != 90 {
+	if paid, err := debtor.PayObligation(ctx, payment); paid.GetObligation().GetSettled() != 10 ||
+		paid.Account.Balance != 90 {
 		t.Fatalf("PayObligation = %v, %v; expected settled=10 and balance=90", paid, err)
 	}
 
 	hold := &pb.HoldObligationRequest{Ledger: 1, Debtor: "debtor", Id: "invoice", RequestId: "hold"}
 	expectError(t, getError(other.HoldObligation(ctx, hold)), notFound)
-	if held, err := creditor.HoldObligation(ctx, hold); !held.GetObligation().GetHeldByCreditor() || held.Account != nil {
+	if held, err := creditor.HoldObligation(ctx, hold); !held.GetObligation().GetHeldByCreditor() ||
+		held.Account != nil {
 		t.Fatalf("HoldObligation = %v, %v; expected held_by_creditor and no account", held, err)
 	}
 	hold.Party, hold.Release = "creditor", true

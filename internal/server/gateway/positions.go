@@ -7,10 +7,13 @@ import (
 )
 
 // ListPositions implements ClearingService.
-func (g *Gateway) ListPositions(ctx context.Context, request *pb.ListPositionsRequest) (*pb.ListPositionsResponse, error) {
+func (g *Gateway) ListPositions(
+	ctx context.Context, request *pb.ListPositionsRequest,
+) (*pb.ListPositionsResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledgers, err := g.selectLedger(request.Ledger)
-	if err := getFirstError(tokenError, err, getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
+	if err := getFirstError(tokenError, err,
+		getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	pageSize := pb.GetPageSize(request.Limit)
@@ -21,7 +24,8 @@ func (g *Gateway) ListPositions(ctx context.Context, request *pb.ListPositionsRe
 		}}}
 	}, func(result *pb.LedgerQueryResult) []*pb.Position {
 		total := result.GetPosition()
-		if request.ByCounterparty || total.GetPayable().GetObligationCount()+total.GetReceivable().GetObligationCount() == 0 {
+		if request.ByCounterparty ||
+			total.GetPayable().GetObligationCount()+total.GetReceivable().GetObligationCount() == 0 {
 			return result.GetCounterpartyPositions()
 		}
 		return []*pb.Position{total}

@@ -29,7 +29,8 @@ func reportPresence(ctx context.Context, ledger *ledgerGroup, participant string
 		return err
 	}
 	command := &pb.ConfigureAccountCommand{RequestId: fmt.Sprint("presence/", result.Cursor), Participant: participant}
-	return ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}}).Error
+	kind := &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: command}
+	return ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: kind}).Error
 }
 
 // reportPresenceInBackground serves an agent that polls. Its next call repeats a report that failed.
@@ -45,7 +46,9 @@ func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, par
 
 // startPresenceReports reports a participant's presence on one ledger now, and
 // again after each miss among the batches that observe is given, until ctx ends.
-func startPresenceReports(ctx context.Context, ledger *ledgerGroup, participant string) (observe func(*pb.LedgerEventBatch)) {
+func startPresenceReports(
+	ctx context.Context, ledger *ledgerGroup, participant string,
+) (observe func(*pb.LedgerEventBatch)) {
 	if getCaller(ctx).claims.Scope == auth.ScopeAuditor {
 		return func(*pb.LedgerEventBatch) {}
 	}

@@ -31,9 +31,12 @@ type plainClient struct {
 	tlsConfig      *tls.Config
 }
 
-func (c plainClient) sendRequest(t *testing.T, method, path, contentType, body string) (statusCode int, header http.Header, content []byte) {
+func (c plainClient) sendRequest(
+	t *testing.T, method, path, contentType, body string,
+) (statusCode int, header http.Header, content []byte) {
 	t.Helper()
-	request, err := http.NewRequestWithContext(newTestContext(t), method, "https://"+c.address+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(newTestContext(t), method, "https://"+c.address+path,
+		strings.NewReader(body))
 	requireNoError(t, err)
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("Authorization", "Bearer "+c.token)
@@ -58,7 +61,9 @@ func TestProtocols(t *testing.T) {
 	requireNoError(t, err)
 	certificates, err := os.ReadFile(config.CAFile)
 	requireNoError(t, err)
-	c := plainClient{address: config.Addresses[0], token: config.Token, tlsConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
+	c := plainClient{
+		address: config.Addresses[0], token: config.Token, tlsConfig: &tls.Config{RootCAs: x509.NewCertPool()},
+	}
 	c.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
 	f.applyWrites(t, newPost(1, "alice", "invoice-1", "bob", 5))
 
@@ -66,8 +71,11 @@ func TestProtocols(t *testing.T) {
 	t.Run("gRPC", func(t *testing.T) { testGRPC(t, c) })
 	t.Run("OpenAPI", func(t *testing.T) { testOpenAPI(t, c) })
 	t.Run("JSON outcome", func(t *testing.T) {
-		request := protojson.Format(&pb.SubmitCyclesRequest{Submissions: []*pb.CycleSubmission{f.prepareCycle(t, "ring", 5, 2, 3)}})
-		_, _, content := c.sendRequest(t, http.MethodPost, cervanev1connect.ClearingServiceSubmitCyclesProcedure, "application/json", request)
+		request := protojson.Format(&pb.SubmitCyclesRequest{
+			Submissions: []*pb.CycleSubmission{f.prepareCycle(t, "ring", 5, 2, 3)},
+		})
+		_, _, content := c.sendRequest(t, http.MethodPost, cervanev1connect.ClearingServiceSubmitCyclesProcedure,
+			"application/json", request)
 		if !bytes.Contains(content, []byte("CYCLE_STATUS_SETTLED")) {
 			t.Errorf("the response is %s, expected a settled cycle", content)
 		}
@@ -75,9 +83,11 @@ func TestProtocols(t *testing.T) {
 	t.Run("JSON stream of stored records", func(t *testing.T) {
 		const request = `{"ledger":1}`
 		body := string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request)))) + request
-		_, _, content := c.sendRequest(t, http.MethodPost, cervanev1connect.ClearingServiceStreamLedgerEventsProcedure, "application/connect+json", body)
+		_, _, content := c.sendRequest(t, http.MethodPost, cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
+			"application/connect+json", body)
 		var batch pb.LedgerEventBatch
-		if err := protojson.Unmarshal(content, &batch); err != nil || len(batch.Events) != 1 || !bytes.Contains(content, []byte("invoice-1")) {
+		if err := protojson.Unmarshal(content, &batch); err != nil || len(batch.Events) != 1 ||
+			!bytes.Contains(content, []byte("invoice-1")) {
 			t.Errorf("the first message is %s (%v), expected the posted obligation", content, err)
 		}
 	})
@@ -89,19 +99,35 @@ func testJSONErrors(t *testing.T, c plainClient) {
 		expectedStatus                  int
 		expectedHeader, expectedText    string
 	}{
-		{"invalid amount", "PostObligation", "application/json", `{"ledger":1,"debtor":"a","id":"x","creditor":"b"}`, 400, "ERROR_CODE_INVALID_AMOUNT", "amount=0"},
-		{"conflict", "PostObligation", "application/json", `{"ledger":1,"debtor":"alice","id":"invoice-1","creditor":"bob","amount":6}`, 409, "ERROR_CODE_ID_CONFLICT", "invoice-1"},
-		{"overflow", "PostObligation", "application/json", `{"amount":"9223372036854775808"}`, 400, "", "9223372036854775808"},
+		{
+			"invalid amount", "PostObligation", "application/json", `{"ledger":1,"debtor":"a","id":"x","creditor":"b"}`,
+			400, "ERROR_CODE_INVALID_AMOUNT", "amount=0",
+		},
+		{
+			"conflict", "PostObligation", "application/json",
+			`{"ledger":1,"debtor":"alice","id":"invoice-1","creditor":"bob","amount":6}`,
+			409, "ERROR_CODE_ID_CONFLICT", "invoice-1",
+		},
+		{
+			"overflow", "PostObligation", "application/json", `{"amount":"9223372036854775808"}`, 400, "",
+			"9223372036854775808",
+		},
 		{"fraction", "PostObligation", "application/json", `{"amount":12.5}`, 400, "", "12.5"},
 		{"misspelled filter", "ListObligations", "application/json", `{"debter":"alice"}`, 400, "", "debter"},
-		{"million JSON items", "WriteBatch", "application/json", `{"writes":[` + strings.Repeat("{},", 1e6) + `{}]}`, 400, "", "10000 items"},
-		{"million binary items", "WriteBatch", "application/proto", strings.Repeat("\x0a\x00", 1e6), 400, "", "10000 items"},
+		{"million JSON items", "WriteBatch", "application/json", `{"writes":[` + strings.Repeat("{},", 1e6) +
+			`{}]}`, 400, "", "10000 items"},
+		{
+			"million binary items", "WriteBatch", "application/proto", strings.Repeat("\x0a\x00", 1e6),
+			400, "", "10000 items",
+		},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			status, header, content := c.sendRequest(t, http.MethodPost, "/cervane.v1.ClearingService/"+testCase.method, testCase.contentType, testCase.body)
+			status, header, content := c.sendRequest(t, http.MethodPost, "/cervane.v1.ClearingService/"+testCase.method,
+				testCase.contentType, testCase.body)
 			code := header.Get("Cervane-Error-Code")
-			if status != testCase.expectedStatus || code != testCase.expectedHeader || !bytes.Contains(content, []byte(testCase.expectedText)) {
+			if status != testCase.expectedStatus || code != testCase.expectedHeader ||
+				!bytes.Contains(content, []byte(testCase.expectedText)) {
 				t.Errorf("response has status=%d code=%q body=%s, expected %d, %q and %q",
 					status, code, content, testCase.expectedStatus, testCase.expectedHeader, testCase.expectedText)
 			}
@@ -117,7 +143,8 @@ func testGRPC(t *testing.T, c plainClient) {
 
 	var network pb.Network
 	authorizedCtx := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.token)
-	err = connection.Invoke(authorizedCtx, cervanev1connect.ClearingServiceGetNetworkProcedure, &pb.GetNetworkRequest{}, &network)
+	err = connection.Invoke(authorizedCtx, cervanev1connect.ClearingServiceGetNetworkProcedure,
+		&pb.GetNetworkRequest{}, &network)
 	if err != nil || len(network.Ledgers) != 3 {
 		t.Errorf("GetNetwork returned {%v}, %v, expected 3 ledgers", &network, err)
 	}
@@ -128,7 +155,9 @@ func testGRPC(t *testing.T, c plainClient) {
 	reflection, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(ctx)
 	requireNoError(t, err)
 	requireNoError(t, reflection.Send(&grpc_reflection_v1.ServerReflectionRequest{
-		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: cervanev1connect.ClearingServiceName},
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{
+			FileContainingSymbol: cervanev1connect.ClearingServiceName,
+		},
 	}))
 	response, err := reflection.Recv()
 	files := response.GetFileDescriptorResponse().GetFileDescriptorProto()
@@ -146,7 +175,8 @@ func testOpenAPI(t *testing.T, c plainClient) {
 	requireNoError(t, json.Unmarshal(content, &document))
 	methods := pb.File_cervane_v1_api_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
-		if name := string(methods.Get(index).Name()); document.Paths["/cervane.v1.ClearingService/"+name].Post.Description == "" {
+		name := string(methods.Get(index).Name())
+		if document.Paths["/cervane.v1.ClearingService/"+name].Post.Description == "" {
 			t.Errorf("method %s has no description", name)
 		}
 	}
@@ -155,7 +185,8 @@ func testOpenAPI(t *testing.T, c plainClient) {
 			t.Errorf("reference %s has no target", match[0])
 		}
 	}
-	if schema := document.Components["schemas"]["PostObligationRequest"]; !bytes.Contains(schema, []byte("unique for the debtor")) {
+	schema := document.Components["schemas"]["PostObligationRequest"]
+	if !bytes.Contains(schema, []byte("unique for the debtor")) {
 		t.Errorf("schema is %s, expected the comment of the field id", schema)
 	}
 }

@@ -52,7 +52,8 @@ func (t *quotaTable) startCall(participant string, class callClass) (*quota, *pb
 		t.quotas[participant] = used
 	}
 	if limit := maxConcurrentCalls[class]; used.callCounts[class] >= limit {
-		return nil, pb.NewError(codeRateLimited, "participant %q has its maximum of %d concurrent calls of this kind", participant, limit)
+		return nil, pb.NewError(codeRateLimited, "participant %q has its maximum of %d concurrent calls of this kind",
+			participant, limit)
 	}
 	if class != classUrgent {
 		if err := t.chargeLocked(used, 1); err != nil {

@@ -52,7 +52,8 @@ func isLookup(query pb.Marshaler) bool {
 	switch query := query.(type) {
 	case *pb.LedgerQuery:
 		obligations := query.GetObligations()
-		return query.GetStatus() != nil || query.GetSubmissions() != nil || query.GetAccounts().GetParticipant() != "" ||
+		return query.GetStatus() != nil || query.GetSubmissions() != nil ||
+			query.GetAccounts().GetParticipant() != "" ||
 			obligations.GetId() != "" && obligations.GetDebtor() != "" || query.GetDay() != nil ||
 			query.GetDeposits() != nil
 	case *pb.CoordinatorQuery:

@@ -51,7 +51,9 @@ func TestScansWaitOnlyForTheSameCaller(t *testing.T) {
 		for _, release := range releases {
 			release()
 		}
-		for _, semaphore := range []*keyedSemaphore{limits.scans, limits.lookups, limits.networkScans, limits.networkLookups} {
+		for _, semaphore := range []*keyedSemaphore{
+			limits.scans, limits.lookups, limits.networkScans, limits.networkLookups,
+		} {
 			if len(semaphore.entries) != 0 {
 				t.Errorf("%d keys remain after every release, expected 0", len(semaphore.entries))
 			}

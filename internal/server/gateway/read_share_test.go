@@ -32,7 +32,9 @@ func TestReadPassesAnotherCallersBacklog(t *testing.T) {
 
 	t.Run("ledger", func(t *testing.T) {
 		request := &pb.ListPositionsRequest{Ledger: 1, Participant: "hub", ByCounterparty: true}
-		expectReadBeforeBacklog(t, func(ctx context.Context) error { return getError(auditor.ListPositions(ctx, request)) },
+		expectReadBeforeBacklog(t, func(ctx context.Context) error {
+			return getError(auditor.ListPositions(ctx, request))
+		},
 			func(ctx context.Context) error {
 				return getError(member.ListPayments(ctx, &pb.ListPaymentsRequest{Ledger: 1, Id: "0"}))
 			})
@@ -43,7 +45,9 @@ func TestReadPassesAnotherCallersBacklog(t *testing.T) {
 	})
 	t.Run("funding advice", func(t *testing.T) {
 		request := &pb.GetFundingAdviceRequest{Participant: "small"}
-		expectReadBeforeBacklog(t, func(ctx context.Context) error { return getError(auditor.GetFundingAdvice(ctx, request)) },
+		expectReadBeforeBacklog(t, func(ctx context.Context) error {
+			return getError(auditor.GetFundingAdvice(ctx, request))
+		},
 			func(ctx context.Context) error {
 				return getError(member.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{}))
 			})

@@ -19,7 +19,8 @@ func (c *caller) redactCycle(cycle *pb.Cycle) bool {
 		return false
 	}
 	// The blocking leg would tell which other participant lacks funds.
-	if index := int(cycle.GetBlockingLegIndex()); index >= len(cycle.Legs) || cycle.Legs[index].Payer != c.claims.Subject {
+	if index := int(cycle.GetBlockingLegIndex()); index >= len(cycle.Legs) ||
+		cycle.Legs[index].Payer != c.claims.Subject {
 		cycle.BlockingLegIndex = nil
 	}
 	for index, leg := range cycle.Legs {
@@ -88,11 +89,12 @@ var openCauseMessages = map[pb.OpenCause]string{
 
 // blockerPredicates complete a sentence whose subject is the blocking participant.
 var blockerPredicates = map[pb.OpenCause]string{
-	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS:         "lacks funds.",
-	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "is left out for not locking, or for retracting, earlier cycles.",
-	pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD:              "has put another debt of its cycle on hold.",
-	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED:      "is suspended.",
-	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:                 "has reached its escrow cap.",
+	pb.OpenCause_OPEN_CAUSE_INSUFFICIENT_FUNDS: "lacks funds.",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING: "is left out for not locking, " +
+		"or for retracting, earlier cycles.",
+	pb.OpenCause_OPEN_CAUSE_CHAIN_ON_HOLD:         "has put another debt of its cycle on hold.",
+	pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED: "is suspended.",
+	pb.OpenCause_OPEN_CAUSE_ESCROW_CAP:            "has reached its escrow cap.",
 }
 
 // redactExplanation keeps what names no third party.
@@ -122,7 +124,9 @@ func (c *caller) redactExplanation(explanation *pb.ObligationExplanation) *pb.Ob
 		own := explanation.Cycle[index]
 		redacted.BlockingParticipant, redacted.BlockingLedger, redacted.Shortfall = own.Payer, own.Ledger, own.Shortfall
 		redacted.Message = "Your account lacks funds."
-		if slices.ContainsFunc(explanation.Cycle, func(hop *pb.ExplainedHop) bool { return hop != own && hop.Shortfall > 0 }) {
+		if slices.ContainsFunc(explanation.Cycle, func(hop *pb.ExplainedHop) bool {
+			return hop != own && hop.Shortfall > 0
+		}) {
 			redacted.Message = "Another party lacks funds, and so does your account."
 		}
 	}

@@ -31,7 +31,8 @@ func (g *Gateway) recordActions(ctx context.Context, actions ...*pb.OperatorActi
 	}
 	g.actions.mutex.Lock()
 	if len(g.actions.batches) < maxUnrecordedBatches {
-		g.actions.batches = append(g.actions.batches, &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: actions})
+		g.actions.batches = append(g.actions.batches,
+			&pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: actions})
 	}
 	g.actions.mutex.Unlock()
 	g.flushActions(ctx)

@@ -56,8 +56,11 @@ func TestBodyIsBoundedInSizeAndTime(t *testing.T) {
 		{name: "stalled", parts: [][]byte{make([]byte, 10)}, isTimeout: true, expectedCount: 10},
 		{name: "stream message too large", isStream: true, parts: [][]byte{newEnvelope(1001)}, expectedCount: 5},
 		{
-			name: "stream idle between messages, then stalled in one", isStream: true, isTimeout: true, expectedCount: 1016,
-			parts: [][]byte{append(newEnvelope(1000), make([]byte, 1000)...), newEnvelope(0), append(newEnvelope(2), 1)},
+			name: "stream idle between messages, then stalled in one", isStream: true,
+			isTimeout: true, expectedCount: 1016,
+			parts: [][]byte{
+				append(newEnvelope(1000), make([]byte, 1000)...), newEnvelope(0), append(newEnvelope(2), 1),
+			},
 		},
 	}
 	for _, testCase := range testCases {
@@ -68,7 +71,8 @@ func TestBodyIsBoundedInSizeAndTime(t *testing.T) {
 					time.Sleep(2 * testStallTimeout)
 				}
 			})
-			if count != testCase.expectedCount || err == nil || errors.Is(err, os.ErrDeadlineExceeded) != testCase.isTimeout {
+			if count != testCase.expectedCount || err == nil ||
+				errors.Is(err, os.ErrDeadlineExceeded) != testCase.isTimeout {
 				t.Errorf("%s, http2=%t: read %d bytes and %v, expected %d and isTimeout=%t",
 					testCase.name, usesHTTP2, count, err, testCase.expectedCount, testCase.isTimeout)
 			}

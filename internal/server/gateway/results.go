@@ -73,7 +73,9 @@ func (q *resultQueue[Result]) waitForSpace(ctx context.Context) error {
 }
 
 // collectResults waits for the results of a batch, and returns them in the batch's order.
-func collectResults[Result interface{ GetIndex() uint64 }](ctx context.Context, queue *resultQueue[Result], count int) ([]Result, error) {
+func collectResults[Result interface{ GetIndex() uint64 }](
+	ctx context.Context, queue *resultQueue[Result], count int,
+) ([]Result, error) {
 	ordered := make([]Result, count)
 	for count > 0 {
 		select {
@@ -110,7 +112,8 @@ func getOnlyResult[Result interface {
 
 func validateBatchSize(field string, count int) *pb.Error {
 	if count > contract.MaxBatchItems {
-		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d", field, count, contract.MaxBatchItems)
+		return pb.NewError(codeBatchTooLarge, "%s has %d items, expected at most %d",
+			field, count, contract.MaxBatchItems)
 	}
 	return nil
 }

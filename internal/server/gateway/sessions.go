@@ -65,7 +65,9 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 }
 
 // startSession authenticates a call, which the caller ends with endSession.
-func (r *tokenRegistry) startSession(parent context.Context, token string) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
+func (r *tokenRegistry) startSession(
+	parent context.Context, token string,
+) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
 	verified, err := r.verifyToken(token)
 	if claims = verified.claims; err != nil {
 		return nil, claims, nil, err
@@ -167,7 +169,9 @@ func (r *tokenRegistry) finishRefresh() map[string]int64 {
 		close(r.loaded)
 	}
 	r.refreshedAt = time.Now()
-	maps.DeleteFunc(r.revoked, func(_ string, expiresAtMS int64) bool { return expiresAtMS < r.refreshedAt.UnixMilli() })
+	maps.DeleteFunc(r.revoked, func(_ string, expiresAtMS int64) bool {
+		return expiresAtMS < r.refreshedAt.UnixMilli()
+	})
 	return maps.Clone(r.revoked)
 }
 

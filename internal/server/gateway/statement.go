@@ -76,7 +76,8 @@ func (l *ledgerGroup) readEndedPeriod(
 		remainingMS := query.UntilMs - result.TimeMs
 		if remainingMS > maxPeriodWait.Milliseconds() {
 			return nil, pb.NewError(codeInvalidArgument,
-				"the period has not ended: it reaches %s, and the clock of %s reads %s; omit its end for a statement up to now",
+				"the period has not ended: it reaches %s, and the clock of %s reads %s; "+
+					"omit its end for a statement up to now",
 				formatTime(query.UntilMs), l.name, formatTime(result.TimeMs))
 		}
 		if !wait.SleepUnlessDone(ctx, max(time.Duration(remainingMS)*time.Millisecond, clockPollInterval)) {

@@ -62,13 +62,15 @@ func (g *Gateway) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	}
 	finderStatuses := g.getFinderStatuses(ctx)
 	for index, node := range g.config.Cluster.ListNodes(config.RoleFinder, 0) {
-		status.Finders = append(status.Finders, &pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Status: finderStatuses[index]})
+		status.Finders = append(status.Finders,
+			&pb.FinderInfo{Name: node.ID.String(), Address: node.Address, Status: finderStatuses[index]})
 	}
 	probes.Wait()
 	for _, info := range status.Ledgers {
 		for _, source := range status.Ledgers {
 			// A watermark of 0 means that the watcher has yet to hear the source for the first time.
-			if watermarkMS := info.Status.GetWatermarksMs()[source.Description.Ledger]; watermarkMS > 0 && source.Status != nil {
+			watermarkMS := info.Status.GetWatermarksMs()[source.Description.Ledger]
+			if watermarkMS > 0 && source.Status != nil {
 				info.WatcherLagMs = max(info.WatcherLagMs, source.Status.TimeMs-watermarkMS)
 			}
 		}

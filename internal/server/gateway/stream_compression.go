@@ -16,7 +16,8 @@ const minCompressedBytes = 4 << 10
 // clients accept gzip unasked, which costs more than all other handling, so that must not select compression.
 func offerCompression(plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler) http.Handler {
 	compressing := newHandler(connect.WithCompressMinBytes(minCompressedBytes),
-		connect.WithCompression(contract.StreamCompression, contract.NewStreamDecompressor, contract.NewStreamCompressor))
+		connect.WithCompression(contract.StreamCompression, contract.NewStreamDecompressor,
+			contract.NewStreamCompressor))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler := plain
 		for _, name := range [...]string{"Grpc-Accept-Encoding", "Connect-Accept-Encoding"} {

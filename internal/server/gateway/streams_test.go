@@ -85,13 +85,17 @@ func testLargeBatch(t *testing.T, f *fixture) {
 	type eventStream = *connect.ServerStreamForClient[pb.LedgerEventBatch]
 	for name, events := range map[string][]*pb.LedgerEvent{
 		"FollowLedger": joined,
-		"StreamLedgerEvents": readWithReconnects(t, cursor-1, cursor, func(ctx context.Context, after uint64) (eventStream, error) {
-			return f.operator.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: after})
-		}),
-		"StreamParticipantEvents": readWithReconnects(t, cursor-1, cursor, func(ctx context.Context, after uint64) (eventStream, error) {
-			request := &pb.StreamParticipantEventsRequest{Ledgers: []uint32{2}, AfterCursors: map[uint32]uint64{2: after}}
-			return member.StreamParticipantEvents(ctx, request)
-		}),
+		"StreamLedgerEvents": readWithReconnects(t, cursor-1, cursor,
+			func(ctx context.Context, after uint64) (eventStream, error) {
+				return f.operator.StreamLedgerEvents(ctx, &pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: after})
+			}),
+		"StreamParticipantEvents": readWithReconnects(t, cursor-1, cursor,
+			func(ctx context.Context, after uint64) (eventStream, error) {
+				request := &pb.StreamParticipantEventsRequest{
+					Ledgers: []uint32{2}, AfterCursors: map[uint32]uint64{2: after},
+				}
+				return member.StreamParticipantEvents(ctx, request)
+			}),
 	} {
 		if len(events) != len(request.Writes) {
 			t.Fatalf("%s gave %d events, expected %d", name, len(events), len(request.Writes))
@@ -159,7 +163,8 @@ func testFinalStatement(t *testing.T, f *fixture) {
 	ctx := newTestContext(t)
 	f.applyWrites(t, newDeposit(1, "saver", "first", 100))
 	cutMS := time.Now().UnixMilli()
-	earlier, err := f.operator.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS})
+	earlier, err := f.operator.GetStatement(ctx,
+		&pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS})
 	requireNoError(t, err)
 	f.applyWrites(t, newDeposit(1, "saver", "second", 25))
 	later, err := f.operator.GetStatement(

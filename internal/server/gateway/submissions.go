@@ -44,8 +44,12 @@ func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequ
 }
 
 // SubmitCycleStream implements ClearingService.
-func (g *Gateway) SubmitCycleStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse]) error {
-	start := func(request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult]) (int, *pb.Error) {
+func (g *Gateway) SubmitCycleStream(
+	ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse],
+) error {
+	start := func(
+		request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult],
+	) (int, *pb.Error) {
 		plan := g.newSubmissionPlan(queue)
 		count, rejections, refusal := plan.addRequest(request, firstIndex)
 		if refusal != nil {
@@ -132,7 +136,8 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 		return err
 	}
 	if strings.HasPrefix(submission.SubmissionId, swap.FinderPrefix) {
-		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q", submission.SubmissionId, swap.FinderPrefix)
+		return pb.NewError(codeInvalidArgument, "submission_id=%q has the reserved prefix %q",
+			submission.SubmissionId, swap.FinderPrefix)
 	}
 	batch := &p.batches[p.shards.GetFirst(submission.SubmissionId)-1]
 	batch.Receiver = resultReceiver{p.queue}

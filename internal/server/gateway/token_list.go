@@ -81,7 +81,8 @@ func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest)
 		return nil, err
 	}
 	records, err := g.findTokens(ctx, &pb.TokensQuery{
-		Subject: request.Subject, AfterTokenId: request.PageToken, Limit: request.Limit, ValidAtMs: time.Now().UnixMilli(),
+		Subject: request.Subject, AfterTokenId: request.PageToken, Limit: request.Limit,
+		ValidAtMs: time.Now().UnixMilli(),
 	})
 	if err != nil {
 		return nil, err

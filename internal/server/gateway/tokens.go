@@ -59,7 +59,8 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if err := swap.ValidateParticipant("subject", request.Subject); err != nil {
 		return nil, err
 	}
-	lifetimeMS, maxLifetimeMS := cmp.Or(request.LifetimeMs, defaultTokenLifetime.Milliseconds()), auth.MaxTokenLifetime.Milliseconds()
+	lifetimeMS := cmp.Or(request.LifetimeMs, defaultTokenLifetime.Milliseconds())
+	maxLifetimeMS := auth.MaxTokenLifetime.Milliseconds()
 	if lifetimeMS < 1000 || lifetimeMS > maxLifetimeMS {
 		return nil, pb.NewError(codeInvalidArgument, "lifetime_ms=%d, expected 1000 to %d", lifetimeMS, maxLifetimeMS)
 	}
@@ -162,7 +163,8 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 		records, err := g.findTokens(ctx, &pb.TokensQuery{TokenId: given})
 		if err == nil && len(records) == 0 {
 			err = pb.NewError(codeNotFound,
-				"no gateway has issued or seen token_id=%q; revoke an unused token by its text or its participant", given)
+				"no gateway has issued or seen token_id=%q; revoke an unused token by its text or its participant",
+				given)
 		}
 		return given, err
 	case request.Participant:

@@ -53,8 +53,11 @@ func (f *fixture) testAuditor(t *testing.T) {
 		getError(auditor.Withdraw(ctx, &pb.FundsRequest{Ledger: 1, Participant: payer, Amount: 1, RequestId: "audit"})),
 		getError(auditor.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{newDeposit(1, payer, "audit", 1)}})),
 		getError(auditor.SubmitCycle(ctx, submission)),
-		getError(auditor.ConfigureParticipant(ctx, &pb.ConfigureParticipantRequest{Participant: payer, RequestId: "audit"})),
-		getError(auditor.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "root"})),
+		getError(auditor.ConfigureParticipant(ctx,
+			&pb.ConfigureParticipantRequest{Participant: payer, RequestId: "audit"})),
+		getError(auditor.IssueToken(ctx, &pb.IssueTokenRequest{
+			Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "root",
+		})),
 		getError(auditor.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: payer})),
 	} {
 		expectError(t, err, deniedCode)
@@ -71,12 +74,13 @@ func (f *fixture) testRenewal(t *testing.T) {
 	member, streamErrors := f.operator.WithToken(renewable.Token), make(chan error, 1)
 	errReceived := errors.New("received the deposit")
 	go func() {
-		streamErrors <- member.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{}, func(batch *pb.LedgerEventBatch) error {
-			if len(batch.Events) > 0 {
-				return errReceived
-			}
-			return nil
-		})
+		streamErrors <- member.FollowParticipant(ctx, &pb.StreamParticipantEventsRequest{},
+			func(batch *pb.LedgerEventBatch) error {
+				if len(batch.Events) > 0 {
+					return errReceived
+				}
+				return nil
+			})
 	}()
 	go func() { _ = member.KeepTokenRenewed(ctx, nil) }()
 	time.Sleep(1100 * time.Millisecond)
@@ -86,7 +90,8 @@ func (f *fixture) testRenewal(t *testing.T) {
 	}
 
 	time.Sleep(time.Until(time.UnixMilli(renewable.Identity.ExpiresAtMs + 1000)))
-	expectError(t, getError(f.operator.WithToken(renewable.Token).RenewToken(ctx, &pb.RenewTokenRequest{})), unauthenticatedCode)
+	expectError(t, getError(f.operator.WithToken(renewable.Token).RenewToken(ctx, &pb.RenewTokenRequest{})),
+		unauthenticatedCode)
 	f.applyWrites(t, newDeposit(1, "renewer", "after-expiry", 1))
 	if err := <-streamErrors; !errors.Is(err, errReceived) {
 		t.Errorf("the stream ended with %v, expected it to outlast the first token", err)
@@ -100,7 +105,8 @@ func (f *fixture) testRenewal(t *testing.T) {
 func (f *fixture) testMemberRevocation(t *testing.T) {
 	ctx := t.Context()
 	request := &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "leaky"}
-	namesake := f.issueThroughGateway(t, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "leaky"})
+	namesake := f.issueThroughGateway(t,
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR, Subject: "leaky"})
 	// The second round replaces the first revocation.
 	for range 2 {
 		issued, unseen := f.issueThroughGateway(t, request), f.IssueParticipantToken("leaky")
@@ -114,7 +120,8 @@ func (f *fixture) testMemberRevocation(t *testing.T) {
 		for _, token := range []string{issued.Token, unseen} {
 			for index := range 2 {
 				revoked := f.newGatewayClient(t, index).WithToken(token)
-				expectError(t, getError(revoked.GetIdentity(ctx, &pb.GetIdentityRequest{})), unauthenticatedCode, "revoked")
+				expectError(t, getError(revoked.GetIdentity(ctx, &pb.GetIdentityRequest{})),
+					unauthenticatedCode, "revoked")
 			}
 		}
 	}
@@ -131,7 +138,8 @@ func (f *fixture) testMemberRevocation(t *testing.T) {
 		}
 	}
 	if revokedCount != 4 || !slices.Equal(validIDs, []string{current.Identity.TokenId}) {
-		t.Errorf("the member lists %d revoked tokens and valid=%v, expected 4 and its current one", revokedCount, validIDs)
+		t.Errorf("the member lists %d revoked tokens and valid=%v, expected 4 and its current one",
+			revokedCount, validIDs)
 	}
 	expectError(t, getError(member.ListTokens(ctx, &pb.ListTokensRequest{Subject: "renewer"})), deniedCode)
 	if _, err := f.operator.WithToken(namesake.Token).GetIdentity(ctx, &pb.GetIdentityRequest{}); err != nil {
@@ -141,7 +149,8 @@ func (f *fixture) testMemberRevocation(t *testing.T) {
 
 func (f *fixture) testMemberList(t *testing.T) {
 	ctx := t.Context()
-	added, err := f.operator.AddMembers(ctx, &pb.AddMembersRequest{Participants: []string{"first", "FIRST", "second", "first"}})
+	added, err := f.operator.AddMembers(ctx,
+		&pb.AddMembersRequest{Participants: []string{"first", "FIRST", "second", "first"}})
 	if rejections := added.GetRejections(); len(rejections) != 1 || rejections[0].Index != 1 {
 		t.Fatalf("AddMembers = %v, %v; expected a rejection at index=1", added, err)
 	}

@@ -52,7 +52,8 @@ func TestRepetitionsAfterHistoryAndRestartChangeNothing(t *testing.T) {
 		pb.ObligationState_OBLIGATION_STATE_SETTLED, pb.ObligationState_OBLIGATION_STATE_CANCELLED,
 		pb.ObligationState_OBLIGATION_STATE_CANCELLED, pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED,
 	} {
-		if result := response.Results[index]; result.Error != nil || !result.Duplicate || result.ObligationState != expectedState {
+		result := response.Results[index]
+		if result.Error != nil || !result.Duplicate || result.ObligationState != expectedState {
 			t.Errorf("result={%v}, expected a duplicate with obligation_state=%s", result, expectedState)
 		}
 	}
@@ -84,7 +85,8 @@ func TestExpiredSubmissionIsNotRefusedWithoutItsShard(t *testing.T) {
 
 	var repetition sync.WaitGroup
 	repetition.Go(func() {
-		if cycle, err := f.operator.SubmitCycle(newTestContext(t), paid); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		cycle, err := f.operator.SubmitCycle(newTestContext(t), paid)
+		if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			t.Errorf("the repetition has cycle={%v} and error=%v, expected SETTLED", cycle, err)
 		}
 	})

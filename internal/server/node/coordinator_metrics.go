@@ -22,7 +22,8 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.role.member.WithState(func() { status = c.role.state.GetStatus() })
 	send := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
 		labels["shard"] = strconv.Itoa(int(status.Shard))
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cervane_coordinator_"+name, help, nil, labels), kind, value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cervane_coordinator_"+name, help, nil, labels),
+			kind, value)
 	}
 	send(prometheus.CounterValue, "submitted_cycles_total", "Distinct valid submissions since genesis.",
 		float64(status.SubmittedCount), prometheus.Labels{})
@@ -39,11 +40,14 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 			float64(count), prometheus.Labels{"state": state})
 	}
 	for _, outcome := range status.Outcomes {
-		labels := prometheus.Labels{"outcome": strings.ToLower(strings.TrimPrefix(outcome.Status.String(), "CYCLE_STATUS_")), "reason": ""}
+		labels := prometheus.Labels{
+			"outcome": strings.ToLower(strings.TrimPrefix(outcome.Status.String(), "CYCLE_STATUS_")), "reason": "",
+		}
 		if outcome.Reason != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED {
 			labels["reason"] = strings.ToLower(strings.TrimPrefix(outcome.Reason.String(), "REFUSAL_REASON_"))
 		}
-		send(prometheus.CounterValue, "finished_cycles_total", "Outcomes since genesis.", float64(outcome.Count), labels)
+		send(prometheus.CounterValue, "finished_cycles_total", "Outcomes since genesis.",
+			float64(outcome.Count), labels)
 	}
 	for index, condition := range status.Admission.GetLedgers() {
 		var value float64

@@ -90,7 +90,8 @@ func (r *finderRole) registerMetrics() {
 			Help: help}, bind(read)))
 	}
 	addCounter := func(name, help string, read reader) {
-		r.environment.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "cervane_finder_" + name, Help: help}, bind(read)))
+		options := prometheus.CounterOpts{Name: "cervane_finder_" + name, Help: help}
+		r.environment.Metrics.MustRegister(prometheus.NewCounterFunc(options, bind(read)))
 	}
 	addGauge("active", "1 if this finder submits cycles, 0 if it is a standby.", func(current *pb.FinderStatus) uint64 {
 		if current.Active {

@@ -46,7 +46,8 @@ func (v *finderView) sendBatch(shard *replica.Client, cycles []finder.Cycle) {
 			for _, result := range response.GetResults() {
 				number := cycles[result.Index].Number
 				if result.Error != nil {
-					v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number, "cause", result.Error)
+					v.role.environment.Logger.Error("shard rejected a finder's submission", "number", number,
+						"cause", result.Error)
 				}
 				refusals = finder.AppendResultRefusal(refusals, number, result)
 			}

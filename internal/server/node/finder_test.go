@@ -58,6 +58,7 @@ func TestStandbyTakesOverAndRestartedFinderRebuildsItsView(t *testing.T) {
 	postDebt(t, api, "d", "c", 30)
 	restartFirst()
 	if third := waitForIdleFinder(t, api, 0); first == second || third != first {
-		t.Errorf("the active finders were %s, %s and %s, expected the first to hand over and return", first, second, third)
+		t.Errorf("the active finders were %s, %s and %s, expected the first to hand over and return",
+			first, second, third)
 	}
 }

@@ -23,7 +23,8 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.role.member.WithState(func() { status = c.role.state.GetStatus() })
 	send := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
 		labels["ledger"] = strconv.Itoa(int(status.Ledger))
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cervane_ledger_"+name, help, nil, labels), kind, value)
+		description := prometheus.NewDesc("cervane_ledger_"+name, help, nil, labels)
+		metrics <- prometheus.MustNewConstMetric(description, kind, value)
 	}
 	sendGauge := func(name, help string, value float64) {
 		send(prometheus.GaugeValue, name, help, value, prometheus.Labels{})
@@ -36,7 +37,8 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 		float64(status.BalanceTotal+status.EscrowTotal-swap.Supply))
 	sendGauge("escrowed", "Funds in escrow, in minor units.", float64(status.EscrowTotal))
 	sendGauge("accounts", "Open accounts.", float64(status.AccountCount))
-	sendGauge("open_obligations", "Obligations that are neither settled nor cancelled.", float64(status.OpenObligationCount))
+	sendGauge("open_obligations", "Obligations that are neither settled nor cancelled.",
+		float64(status.OpenObligationCount))
 	sendGauge("overdue_legs", "Escrows held past the final timeout plus 30 s.", float64(status.OverdueLegCount))
 	var paused float64
 	if status.Paused {
@@ -44,11 +46,15 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("paused", "1 while the ledger refuses new cycles.", paused)
 	sendCounter("posted_obligations_total", "Obligations posted since genesis.", status.PostedObligationCount)
-	sendCounter("discharged_obligations_total", "Obligations paid in full since genesis.", status.DischargedObligationCount)
+	sendCounter("discharged_obligations_total", "Obligations paid in full since genesis.",
+		status.DischargedObligationCount)
 	sendCounter("claimed_legs_total", "Escrows claimed since genesis.", status.ClaimedLegCount)
 	sendCounter("refunded_legs_total", "Escrows refunded since genesis.", status.RefundedLegCount)
-	for state, count := range map[string]uint64{"queued": status.QueuedLegCount, "reserved": status.ReservedLegCount, "locked": status.LockedLegCount} {
-		send(prometheus.GaugeValue, "open_legs", "Legs in flight, by state.", float64(count), prometheus.Labels{"state": state})
+	for state, count := range map[string]uint64{
+		"queued": status.QueuedLegCount, "reserved": status.ReservedLegCount, "locked": status.LockedLegCount,
+	} {
+		send(prometheus.GaugeValue, "open_legs", "Legs in flight, by state.", float64(count),
+			prometheus.Labels{"state": state})
 	}
 	settings := c.role.environment.GetSettings()
 	for source, watermarkMS := range status.WatermarksMs {

@@ -37,7 +37,8 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 		}
 		if err := errors.Join(e.reloadCluster(), e.Credentials.Reload()); err == nil {
 			if previousFingerprint != "" {
-				e.Logger.Info("reloaded certificates and peer addresses", "certificate_expiry", e.Credentials.GetExpiry())
+				e.Logger.Info("reloaded certificates and peer addresses",
+					"certificate_expiry", e.Credentials.GetExpiry())
 			}
 			previousFailure = ""
 		} else if failure := digitPattern.ReplaceAllString(err.Error(), ""); failure != previousFailure {

@@ -37,7 +37,8 @@ func startMemberFixture(t *testing.T, overrides ...string) *memberFixture {
 	operator := started.NewOperatorClient()
 	f := &memberFixture{Cluster: started, t: t, operator: operator}
 	f.member = operator.WithToken(started.IssueParticipantToken("member"))
-	_, err := f.member.ConfigureParticipant(t.Context(), &pb.ConfigureParticipantRequest{RequestId: "own", SelfLocking: new(true)})
+	_, err := f.member.ConfigureParticipant(t.Context(),
+		&pb.ConfigureParticipantRequest{RequestId: "own", SelfLocking: new(true)})
 	if err := errors.Join(err,
 		f.depositFunds(1, "victim", victimBalance), f.depositFunds(2, "member", largeDebt),
 		f.postDebt(1, "victim", "member", "large", largeDebt), f.postDebt(2, "member", "victim", "large", largeDebt),
@@ -69,7 +70,8 @@ func (f *memberFixture) runInBackground(action func(ctx context.Context)) {
 func (f *memberFixture) waitForAccount(ledger uint32, participant string, isExpected func(*pb.Account) bool) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() error {
-		account, err := f.operator.GetAccount(f.t.Context(), &pb.GetAccountRequest{Ledger: ledger, Participant: participant})
+		account, err := f.operator.GetAccount(f.t.Context(),
+			&pb.GetAccountRequest{Ledger: ledger, Participant: participant})
 		if err == nil && !isExpected(account) {
 			err = fmt.Errorf("account={%v} is not as expected", account)
 		}
@@ -132,12 +134,16 @@ func TestCallsOfAnAgentAskForAProbe(t *testing.T) {
 	for name, call := range calls {
 		t.Run(name, func(t *testing.T) {
 			f := startMemberFixture(t, "lock_timeout=200ms")
-			f.waitForAccount(2, "member", func(account *pb.Account) bool { return account.GetLockRecord().GetUnresponsive() })
+			f.waitForAccount(2, "member", func(account *pb.Account) bool {
+				return account.GetLockRecord().GetUnresponsive()
+			})
 			// No later miss sets the flag again.
 			f.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "finder-1"})
 			f.waitForAccount(2, "member", func(account *pb.Account) bool { return account.Reserved == 0 })
 			call(f)
-			f.waitForAccount(2, "member", func(account *pb.Account) bool { return !account.GetLockRecord().GetUnresponsive() })
+			f.waitForAccount(2, "member", func(account *pb.Account) bool {
+				return !account.GetLockRecord().GetUnresponsive()
+			})
 		})
 	}
 }
@@ -150,7 +156,8 @@ func (f *memberFixture) lockSmallLegsLate(ctx context.Context) {
 			leg := event.GetLeg()
 			if leg.GetStatus().GetAwaitsPayer() && (leg.Terms.Amount == 1 || leg.Leg.Payee == "partner") {
 				request := &pb.LockLegRequest{
-					Ledger: batch.Ledger, CycleId: hex.EncodeToString(leg.Terms.Hashlock), LegIndex: leg.Status.LegIndex,
+					Ledger: batch.Ledger, CycleId: hex.EncodeToString(leg.Terms.Hashlock),
+					LegIndex: leg.Status.LegIndex,
 				}
 				time.AfterFunc(time.Second, func() { _, _ = f.member.LockLeg(ctx, request) })
 			}

@@ -25,7 +25,9 @@ type handshaker struct {
 	server config.NodeID
 }
 
-func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (h *handshaker) ClientHandshake(
+	ctx context.Context, _ string, raw net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := h.network.credentials.NewClientConfig(h.server)
 	tlsConfig.NextProtos = []string{nodeProtocol}
 	peer := &peerConnection{socket: &socket{Conn: raw}, network: h.network}
@@ -69,7 +71,8 @@ func (c *peerConnection) checkPeer() error {
 		return err
 	}
 	if c.state.NegotiatedProtocol != nodeProtocol {
-		return fmt.Errorf("%s runs release 0.1.0, which cannot run beside this one: stop every node and upgrade them together",
+		return fmt.Errorf(
+			"%s runs release 0.1.0, which cannot run beside this one: stop every node and upgrade them together",
 			identity)
 	}
 	return CheckMembership(c.network.cluster.Load(), identity)

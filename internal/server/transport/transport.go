@@ -26,7 +26,8 @@ const (
 	// bandwidth probing, which costs a ping for each batch.
 	streamWindowBytes     = 8 << 20
 	connectionWindowBytes = 32 << 20
-	// writeBufferBytes is the most that one system call sends. With its TLS overhead it fits a pooled buffer of 128 KiB.
+	// writeBufferBytes is the most that one system call sends.
+	// With its TLS overhead it fits a pooled buffer of 128 KiB.
 	writeBufferBytes = 7 * tlsRecordBytes
 
 	// gRPC clients ping at most every 10 s. Failover does not wait for this:
@@ -58,8 +59,12 @@ type Network struct {
 
 // NewNetwork opens no connection. peerOptions, which may be nil, adds options
 // to the connection with each peer.
-func NewNetwork(cluster *config.Cluster, credentials *auth.Credentials, peerOptions func(config.NodeID) []grpc.DialOption) *Network {
-	network := &Network{credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]*grpc.ClientConn{}}
+func NewNetwork(
+	cluster *config.Cluster, credentials *auth.Credentials, peerOptions func(config.NodeID) []grpc.DialOption,
+) *Network {
+	network := &Network{
+		credentials: credentials, peerOptions: peerOptions, connections: map[config.NodeID]*grpc.ClientConn{},
+	}
 	network.cluster.Store(cluster)
 	return network
 }
@@ -120,7 +125,9 @@ func (n *Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ConnectionTimeout(connectTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
+			MinTime: keepaliveInterval / 2, PermitWithoutStream: true,
+		}),
 	}, options...)...)
 }
 
@@ -140,9 +147,13 @@ func (n *Network) buildDialOptions(peer config.NodeID) []grpc.DialOption {
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{
+			Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true,
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			Backoff: backoff.Config{
+				BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay,
+			},
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithDisableRetry(),

@@ -93,12 +93,14 @@ func TestBothEndsVerifyEachOther(t *testing.T) {
 	if name, err := f.callPeer(member, serverID); name != clientID.String() || err != nil {
 		t.Errorf("call by a member = %q, %v; expected %q", name, err, clientID)
 	}
-	if _, err := f.callPeer(member, absentID); err == nil || !strings.Contains(err.Error(), "certificate is valid for") {
+	if _, err := f.callPeer(member, absentID); err == nil ||
+		!strings.Contains(err.Error(), "certificate is valid for") {
 		t.Errorf("call to a node at whose address another answers = %v, expected a certificate error", err)
 	}
 	for name, network := range map[string]*Network{
-		"another cluster":    f.createNetwork(createAuthority(t), auth.Identity{NodeID: clientID}),
-		"an unlisted node":   f.createNetwork(f.authority, auth.Identity{NodeID: config.NodeID{Role: config.RoleFinder, Member: 1}}),
+		"another cluster": f.createNetwork(createAuthority(t), auth.Identity{NodeID: clientID}),
+		"an unlisted node": f.createNetwork(f.authority,
+			auth.Identity{NodeID: config.NodeID{Role: config.RoleFinder, Member: 1}}),
 		"another generation": f.createNetwork(f.authority, auth.Identity{NodeID: clientID, Generation: 1}),
 	} {
 		if _, err := f.callPeer(network, serverID); err == nil {
@@ -121,7 +123,8 @@ func TestReplacementDisconnectsPredecessor(t *testing.T) {
 	if _, err := f.callPeer(predecessor, serverID); err == nil {
 		t.Error("call by the predecessor succeeded, expected an error")
 	}
-	if _, err := f.callPeer(f.createNetwork(f.authority, auth.Identity{NodeID: clientID, Generation: 1}), serverID); err != nil {
+	if _, err := f.callPeer(f.createNetwork(f.authority, auth.Identity{NodeID: clientID, Generation: 1}),
+		serverID); err != nil {
 		t.Errorf("call by the successor = %v, expected nil", err)
 	}
 }

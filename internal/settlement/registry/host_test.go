@@ -156,10 +156,7 @@ func TestSnapshotHoldsImportedLookalikes(t *testing.T) {
 		)
 	}
 
-	if err := restored.Restore(
-		strings.NewReader("primary alone"),
-	); err != nil ||
-		string(primary.state) != "primary alone" {
+	if err := restored.Restore(strings.NewReader("primary alone")); err != nil || string(primary.state) != "primary alone" {
 		t.Fatalf("Restore = %v with primary state=%q, expected the whole input", err, primary.state)
 	}
 	expectMatches(t, findMembers(t, restored, "Acme"), "")

@@ -13,7 +13,8 @@ func TestTokenPagesHaveEachValidTokenOnce(t *testing.T) {
 	expectedIDs := map[string][]string{}
 	for index := range 1000 {
 		record := &pb.TokenRecord{
-			TokenId: fmt.Sprintf("%04d", index), Subject: fmt.Sprint("member-", index%7), ExpiresAtMs: int64(1 + index%3),
+			TokenId: fmt.Sprintf("%04d", index), Subject: fmt.Sprint("member-", index%7),
+			ExpiresAtMs: int64(1 + index%3),
 		}
 		table.recordTokens([]*pb.TokenRecord{record, record}, 0)
 		if record.ExpiresAtMs > 1 {

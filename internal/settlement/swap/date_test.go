@@ -7,7 +7,9 @@ import (
 )
 
 func TestDatesRoundTrip(t *testing.T) {
-	for text, expected := range map[string]uint32{"": 0, "1970-01-02": 1, "2024-02-29": 19_782, "9999-12-31": swap.MaxDate} {
+	for text, expected := range map[string]uint32{
+		"": 0, "1970-01-02": 1, "2024-02-29": 19_782, "9999-12-31": swap.MaxDate,
+	} {
 		if actual, err := swap.ParseDate(
 			"value_date",
 			text,

@@ -10,7 +10,8 @@ import (
 func TestGetLookalikeKeysGroupsSpellings(t *testing.T) {
 	groups := [][]string{
 		{
-			"acme", "Acme", "ACME", "acme ", " acme", "acme\u00a0", "ac\u200bme", "\ufeffacme", "ac\u00adme", "acme\ufe0f",
+			"acme", "Acme", "ACME", "acme ", " acme", "acme\u00a0", "ac\u200bme", "\ufeffacme",
+			"ac\u00adme", "acme\ufe0f",
 			"acme\u3164", "acme\u2800", "\uff41cme", "\u0430cme", "AC\u039cE", "\u202eacme",
 		},
 		{"acme ltd", "Acme  Ltd", "acme\u00a0ltd", "acme\u202fltd", "acme \u200b ltd"},

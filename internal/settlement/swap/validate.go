@@ -120,7 +120,8 @@ type AllocationValidator struct {
 // AddAllocation checks the next allocation.
 func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *pb.Error {
 	if v.count == MaxAllocations {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "allocations has more than %d entries", MaxAllocations)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "allocations has more than %d entries",
+			MaxAllocations)
 	}
 	err := ValidateID("obligation_id", obligationID)
 	if err == nil && slices.Contains(v.obligationIDs[:v.count], obligationID) {
@@ -170,7 +171,8 @@ func ValidateSubmission(submission *pb.CycleSubmission, currencies []string) *pb
 		return err
 	}
 	if submission.DeadlineMs < 0 {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "deadline_ms=%d is negative", submission.DeadlineMs)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "deadline_ms=%d is negative",
+			submission.DeadlineMs)
 	}
 	for index := range submission.Legs {
 		if err := validateChainLeg(submission, index, currencies); err != nil {

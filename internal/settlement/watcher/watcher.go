@@ -73,7 +73,9 @@ func (w *Watcher) BuildRelay(source uint32, answer []byte) ([]byte, error) {
 		return nil, nil
 	}
 	w.sentUntilMS[source] = max(w.sentUntilMS[source], relay.ToMs)
-	return pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_Relay{Relay: relay}}}}), nil
+	return pb.Encode(&pb.LedgerRequest{
+		Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_Relay{Relay: relay}}},
+	}), nil
 }
 
 // HandleResponse takes the response to a relay from source, or nil if none

@@ -29,11 +29,13 @@ func TestWatermarkRecoversFromLostRelay(t *testing.T) {
 	}
 	for index, step := range steps {
 		entry := &machine.Entry{
-			Version: machine.NewestVersion, Index: uint64(index + 1), TimeMS: int64(index+1) * 1000, NeedsResponses: true,
+			Version: machine.NewestVersion, Index: uint64(index + 1),
+			TimeMS: int64(index+1) * 1000, NeedsResponses: true,
 		}
 		sourceHistory.Apply(source, entry)
 		query := relayer.BuildQuery(sourceID, destination.GetWatermarkMS(sourceID), step.lag)
-		answer, err := source.Query(machine.Request{Caller: machine.RoleLedger, Payload: query})(sourceHistory.GetReader())
+		continuation := source.Query(machine.Request{Caller: machine.RoleLedger, Payload: query})
+		answer, err := continuation(sourceHistory.GetReader())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -62,7 +62,8 @@ func DecodePostedAttributes(encoded []byte) Attributes {
 
 func (d *decoder) readAttributes() Attributes {
 	return Attributes{
-		ValueDate: uint32(d.ReadUint()), DueAtMS: d.ReadInt(), Reference: d.ReadString(), CounterpartyID: d.ReadString(),
+		ValueDate: uint32(d.ReadUint()), DueAtMS: d.ReadInt(), Reference: d.ReadString(),
+		CounterpartyID: d.ReadString(),
 	}
 }
 

@@ -138,7 +138,8 @@ func TestOutcomesRoundTripAndRender(t *testing.T) {
 	cycle := &pb.Cycle{
 		SubmissionId: "cycle", CycleId: strings.Repeat("ab", 32),
 		SupersededCycleIds: []string{strings.Repeat("01", 32)},
-		Status:             pb.CycleStatus_CYCLE_STATUS_REFUSED, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION, Amount: 7,
+		Status:             pb.CycleStatus_CYCLE_STATUS_REFUSED,
+		Reason:             pb.RefusalReason_REFUSAL_REASON_CONTENTION, Amount: 7,
 		FirstTimeoutMs: 5, StaggerMs: 6, SubmittedAtMs: 1.8e12, FinishedAtMs: 1.9e12, BlockingLegIndex: new(uint32(0)),
 		HopCount: 2, Legs: []*pb.Leg{
 			{Ledger: 3, Payer: "a", Payee: "b", Allocations: testAllocations.BuildMessages()},

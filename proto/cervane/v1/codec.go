@@ -47,7 +47,8 @@ func AppendMessage(buffer []byte, message SizedMarshaler) (extended, encoded []b
 // come in any order, so a long list can be encoded from one reused message.
 func AppendField(buffer []byte, field protowire.Number, message SizedMarshaler) (extended, encoded []byte) {
 	size := message.SizeVT()
-	return appendSized(protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(size)), message, size)
+	return appendSized(protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(size)),
+		message, size)
 }
 
 func appendSized(buffer []byte, message SizedMarshaler, size int) (extended, encoded []byte) {

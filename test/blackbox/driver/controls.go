@@ -23,12 +23,14 @@ func (d *Driver) toggleControls(ctx context.Context) {
 	for end := time.Now().Add(d.options.Duration); ctx.Err() == nil && time.Until(end) > 0; {
 		for _, isActive := range []bool{true, false} {
 			probeCall(ctx, s, record.Call, s.ConfigureParticipant, &pb.ConfigureParticipantRequest{
-				RequestId: d.createID(), Participant: name, Ledgers: []uint32{1}, Suspended: proto.Bool(isActive), EscrowCap: proto.Int64(escrowCap),
+				RequestId: d.createID(), Participant: name, Ledgers: []uint32{1}, Suspended: proto.Bool(isActive),
+				EscrowCap: proto.Int64(escrowCap),
 			})
 			sleepUnlessDone(ctx, controlDuration)
 		}
 		for _, isActive := range []bool{true, false} {
-			probeCall(ctx, s, record.Call, s.PauseLedger, &pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: 1, Paused: isActive})
+			probeCall(ctx, s, record.Call, s.PauseLedger,
+				&pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: 1, Paused: isActive})
 			sleepUnlessDone(ctx, controlDuration)
 		}
 		sleepUnlessDone(ctx, min(20*controlDuration, time.Until(end)))

@@ -65,7 +65,8 @@ func (d *Driver) isIdle(ctx context.Context, status *pb.ClusterStatus) bool {
 			return false
 		}
 	}
-	inFlight, err := d.operator.ListCycles(ctx, &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_IN_FLIGHT})
+	inFlight, err := d.operator.ListCycles(ctx,
+		&pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_IN_FLIGHT})
 	return status != nil && err == nil && len(inFlight.Cycles) == 0
 }
 
@@ -88,7 +89,8 @@ func (d *Driver) areStreamsComplete(status *pb.ClusterStatus) bool {
 // SetLedgersPaused stops or resumes new cycles on every ledger.
 func (d *Driver) SetLedgersPaused(ctx context.Context, isPaused bool) error {
 	return d.runOnLedgers(func(ledger uint32) error {
-		_, err := recordCall(ctx, d.operator, record.Call, d.operator.PauseLedger, &pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: ledger, Paused: isPaused})
+		_, err := recordCall(ctx, d.operator, record.Call, d.operator.PauseLedger,
+			&pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: ledger, Paused: isPaused})
 		return err
 	})
 }
@@ -113,15 +115,16 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 
 func (d *Driver) rereadHistory(ctx context.Context, ledger uint32) error {
 	lastCursor := d.ledgerCursors[ledger-1].Load()
-	err := d.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger}, func(batch *pb.LedgerEventBatch) error {
-		if batch.Cursor <= lastCursor {
-			d.recorder.Append(record.Entry{Label: record.LedgerReread, Response: batch})
-		}
-		if batch.Cursor >= lastCursor {
-			return errEndOfHistory
-		}
-		return nil
-	})
+	err := d.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger},
+		func(batch *pb.LedgerEventBatch) error {
+			if batch.Cursor <= lastCursor {
+				d.recorder.Append(record.Entry{Label: record.LedgerReread, Response: batch})
+			}
+			if batch.Cursor >= lastCursor {
+				return errEndOfHistory
+			}
+			return nil
+		})
 	if errors.Is(err, errEndOfHistory) {
 		return nil
 	}
@@ -133,11 +136,15 @@ func (d *Driver) readLedgerState(ctx context.Context, ledger uint32) error {
 	accounts := &pb.ListAccountsRequest{Ledger: ledger, Limit: finalPageSize}
 	err := readPages(ctx, s, s.ListAccounts, accounts, &accounts.PageToken)
 	endMS, durationMS := d.finalStatus.Ledgers[ledger-1].Status.TimeMs+1, d.options.Duration.Milliseconds()
-	for _, name := range []string{d.population.ample[1], d.population.scarce[0].name, d.population.selfLocking[0].name} {
+	for _, name := range []string{
+		d.population.ample[1], d.population.scarce[0].name, d.population.selfLocking[0].name,
+	} {
 		obligations := &pb.ListObligationsRequest{Ledger: ledger, Participant: name, Limit: finalPageSize}
 		err = errors.Join(err, readPages(ctx, s, s.ListObligations, obligations, &obligations.PageToken))
 		for _, period := range [][2]int64{{0, endMS}, {endMS - durationMS, endMS - durationMS/2}} {
-			statement := &pb.GetStatementRequest{Ledger: ledger, Participant: name, FromMs: period[0], UntilMs: period[1], Limit: finalPageSize}
+			statement := &pb.GetStatementRequest{
+				Ledger: ledger, Participant: name, FromMs: period[0], UntilMs: period[1], Limit: finalPageSize,
+			}
 			err = errors.Join(err, readPages(ctx, s, s.GetStatement, statement, &statement.PageToken))
 		}
 	}
@@ -151,7 +158,8 @@ type page interface {
 
 // readPages records every page of request. pageToken points to the request's page_token.
 func readPages[Request proto.Message, Response page](
-	ctx context.Context, s session, method func(context.Context, Request) (Response, error), request Request, pageToken *string,
+	ctx context.Context, s session, method func(context.Context, Request) (Response, error),
+	request Request, pageToken *string,
 ) error {
 	for {
 		response, err := recordCall(ctx, s, record.FinalRead, method, request)

@@ -77,7 +77,8 @@ func (d *Driver) pollFoundCycles(ctx context.Context) {
 			polls.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, outcomePollTimeout)
 				defer cancel()
-				cycle, _ := recordCall(ctx, d.prober, record.Call, d.prober.GetCycle, &pb.GetCycleRequest{SubmissionId: id})
+				cycle, _ := recordCall(ctx, d.prober, record.Call, d.prober.GetCycle,
+					&pb.GetCycleRequest{SubmissionId: id})
 				if cycle.GetStatus() >= pb.CycleStatus_CYCLE_STATUS_SETTLED {
 					d.foundCycles.observeOutcome(id)
 				}

@@ -54,7 +54,8 @@ func (d *Driver) runWorker(ctx context.Context, index int, rate float64) {
 	})
 	start := time.Now()
 	for sentCount := 0; sleepUnlessDone(ctx, 5*time.Millisecond) && time.Since(start) < d.options.Duration; {
-		for elapsed := time.Since(start); float64(sentCount) < rate*elapsed.Seconds() && time.Since(start) < d.options.Duration; sentCount++ {
+		dueCount := rate * time.Since(start).Seconds()
+		for ; float64(sentCount) < dueCount && time.Since(start) < d.options.Duration; sentCount++ {
 			w.sendCycle()
 		}
 	}
@@ -95,7 +96,9 @@ func (w *worker) drawPayers() (payers []string, ledgerCount int) {
 // sendCycle posts a cycle of debts. It submits half of the cycles, and leaves the others to the finder.
 func (w *worker) sendCycle() {
 	payers, ledgerCount := w.drawPayers()
-	submission := &pb.CycleSubmission{SubmissionId: w.createID(), Amount: 4 + w.random.Int64N(maxAmount), NoWait: w.drawChance(0.1)}
+	submission := &pb.CycleSubmission{
+		SubmissionId: w.createID(), Amount: 4 + w.random.Int64N(maxAmount), NoWait: w.drawChance(0.1),
+	}
 	var ledger uint32
 	for index, payer := range payers {
 		if index == 0 || !w.drawChance(0.15) { // Keeping the ledger gives a set-off leg.
@@ -107,7 +110,8 @@ func (w *worker) sendCycle() {
 			amounts = []int64{submission.Amount / 2, submission.Amount - submission.Amount/2}
 		}
 		for _, amount := range amounts {
-			leg.Allocations = append(leg.Allocations, &pb.Allocation{ObligationId: w.postObligation(leg, amount), Amount: amount})
+			leg.Allocations = append(leg.Allocations,
+				&pb.Allocation{ObligationId: w.postObligation(leg, amount), Amount: amount})
 		}
 		submission.Legs = append(submission.Legs, leg)
 	}
@@ -127,9 +131,13 @@ func (w *worker) postObligation(leg *pb.Leg, amount int64) (id string) {
 	switch {
 	case w.drawChance(0.01):
 		newAmount := []int64{amount / 2, amount * 2}[w.random.IntN(2)]
-		change = &pb.Write{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: id, Amount: newAmount, RequestId: w.createID()}}}
+		change = &pb.Write{Kind: &pb.Write_Amend{Amend: &pb.AmendObligationRequest{
+			Ledger: leg.Ledger, Debtor: leg.Payer, Id: id, Amount: newAmount, RequestId: w.createID(),
+		}}}
 	case w.drawChance(0.01):
-		change = &pb.Write{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: id, RequestId: w.createID()}}}
+		change = &pb.Write{Kind: &pb.Write_Cancel{
+			Cancel: &pb.CancelObligationRequest{Ledger: leg.Ledger, Debtor: leg.Payer, Id: id, RequestId: w.createID()},
+		}}
 	default:
 		return id
 	}
@@ -196,7 +204,9 @@ func changeAmount(original *pb.Write) *pb.Write {
 	return write
 }
 
-func (w *worker) scheduleSubmission(delay time.Duration, label record.Label, submission *pb.CycleSubmission, handleReply func(*pb.Error)) {
+func (w *worker) scheduleSubmission(
+	delay time.Duration, label record.Label, submission *pb.CycleSubmission, handleReply func(*pb.Error),
+) {
 	w.scheduleCall(delay, func() { w.sendSubmission(w.ctx, w.submitter, label, submission, handleReply) })
 }
 

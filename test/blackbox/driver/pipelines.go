@@ -12,12 +12,16 @@ import (
 const maxInFlight = 20_000
 
 // sendWrite records write and its result. handleReply, if not nil, then gets the result's error; it must not block.
-func (d *Driver) sendWrite(ctx context.Context, writer *client.Writer, label record.Label, write *pb.Write, handleReply func(*pb.Error)) {
+func (d *Driver) sendWrite(
+	ctx context.Context, writer *client.Writer, label record.Label, write *pb.Write, handleReply func(*pb.Error),
+) {
 	d.pendingCalls.Add(1)
 	start := d.recorder.GetTime()
 	handleResult := func(result *pb.WriteResult) {
 		defer d.pendingCalls.Done()
-		d.recorder.Append(record.Entry{Label: label, Method: "WriteStream", Start: start, Request: write, Response: result, Error: result.Error})
+		d.recorder.Append(record.Entry{
+			Label: label, Method: "WriteStream", Start: start, Request: write, Response: result, Error: result.Error,
+		})
 		if handleReply != nil {
 			handleReply(result.Error)
 		}
@@ -28,12 +32,18 @@ func (d *Driver) sendWrite(ctx context.Context, writer *client.Writer, label rec
 }
 
 // sendSubmission is like sendWrite for a cycle.
-func (d *Driver) sendSubmission(ctx context.Context, submitter *client.Submitter, label record.Label, submission *pb.CycleSubmission, handleReply func(*pb.Error)) {
+func (d *Driver) sendSubmission(
+	ctx context.Context, submitter *client.Submitter, label record.Label, submission *pb.CycleSubmission,
+	handleReply func(*pb.Error),
+) {
 	d.pendingCalls.Add(1)
 	start := d.recorder.GetTime()
 	handleResult := func(result *pb.SubmitResult) {
 		defer d.pendingCalls.Done()
-		d.recorder.Append(record.Entry{Label: label, Method: "SubmitCycleStream", Start: start, Request: submission, Response: result.Cycle, Error: result.Error})
+		d.recorder.Append(record.Entry{
+			Label: label, Method: "SubmitCycleStream", Start: start, Request: submission,
+			Response: result.Cycle, Error: result.Error,
+		})
 		if handleReply != nil {
 			handleReply(result.Error)
 		}

@@ -58,8 +58,11 @@ func (d *Driver) createPopulation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		request := &pb.ConfigureParticipantRequest{RequestId: d.createID(), Participant: member.name, SelfLocking: proto.Bool(true)}
-		if _, err := recordCall(ctx, member.session, record.Call, member.session.ConfigureParticipant, request); err != nil {
+		request := &pb.ConfigureParticipantRequest{
+			RequestId: d.createID(), Participant: member.name, SelfLocking: proto.Bool(true),
+		}
+		if _, err := recordCall(ctx, member.session, record.Call, member.session.ConfigureParticipant,
+			request); err != nil {
 			return err
 		}
 		d.population.selfLocking = append(d.population.selfLocking, member)
@@ -69,13 +72,20 @@ func (d *Driver) createPopulation(ctx context.Context) error {
 }
 
 // issueToken returns a participant with a new token. A lifetime of 0 selects the default.
-func (d *Driver) issueToken(ctx context.Context, name string, lifetime time.Duration) (participant, *pb.IssueTokenResponse, error) {
+func (d *Driver) issueToken(
+	ctx context.Context, name string, lifetime time.Duration,
+) (participant, *pb.IssueTokenResponse, error) {
 	// The reply is not recorded: it is a credential.
-	response, err := d.operator.IssueToken(ctx, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: name, LifetimeMs: lifetime.Milliseconds()})
+	response, err := d.operator.IssueToken(ctx, &pb.IssueTokenRequest{
+		Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: name, LifetimeMs: lifetime.Milliseconds(),
+	})
 	if err != nil {
 		return participant{}, nil, fmt.Errorf("IssueToken for %s: %w", name, err)
 	}
-	return participant{name, d.operator.switchToken(name, response.Token), d.prober.switchToken(name, response.Token)}, response, nil
+	holder := participant{
+		name, d.operator.switchToken(name, response.Token), d.prober.switchToken(name, response.Token),
+	}
+	return holder, response, nil
 }
 
 func (d *Driver) depositBalances(ctx context.Context, balances map[string]int64) error {
@@ -85,7 +95,9 @@ func (d *Driver) depositBalances(ctx context.Context, balances map[string]int64)
 	for name, balance := range balances {
 		for _, ledger := range d.network.Ledgers {
 			acknowledged.Add(1)
-			d.sendWrite(ctx, writer, record.Write, d.newDeposit(ledger.Ledger, name, balance), func(*pb.Error) { acknowledged.Done() })
+			d.sendWrite(ctx, writer, record.Write, d.newDeposit(ledger.Ledger, name, balance), func(*pb.Error) {
+				acknowledged.Done()
+			})
 		}
 	}
 	acknowledged.Wait()

@@ -30,7 +30,9 @@ func (d *Driver) startProbes() {
 		d.startProbe(10*time.Millisecond, d.readAccount)
 	}
 	for _, ledger := range d.network.Ledgers {
-		d.startProbe(50*time.Millisecond, func(ctx context.Context, random *rand.Rand) { d.transferAndRead(ctx, random, ledger.Ledger) })
+		d.startProbe(50*time.Millisecond, func(ctx context.Context, random *rand.Rand) {
+			d.transferAndRead(ctx, random, ledger.Ledger)
+		})
 	}
 	d.startProbe(20*time.Millisecond, d.readRecentCycle)
 	d.startProbe(300*time.Millisecond, d.readOwnData)
@@ -44,7 +46,8 @@ func (d *Driver) startProbes() {
 }
 
 func (d *Driver) drawScarceAccount(random *rand.Rand) (participant, uint32) {
-	return d.population.scarce[random.IntN(scarceParticipantCount)], 1 + random.Uint32N(uint32(min(scarceLedgerCount, len(d.network.Ledgers))))
+	return d.population.scarce[random.IntN(scarceParticipantCount)], 1 +
+		random.Uint32N(uint32(min(scarceLedgerCount, len(d.network.Ledgers))))
 }
 
 // readAccount reads an account that many cycles change.
@@ -62,7 +65,8 @@ func (d *Driver) transferAndRead(ctx context.Context, random *rand.Rand, ledger 
 
 // readRecentCycle looks up a submission while it is in flight or shortly after.
 func (d *Driver) readRecentCycle(ctx context.Context, random *rand.Rand) {
-	if recent := d.recentIDs.Load(); recent != nil && sleepUnlessDone(ctx, time.Duration(random.IntN(600))*time.Millisecond) {
+	recent := d.recentIDs.Load()
+	if recent != nil && sleepUnlessDone(ctx, time.Duration(random.IntN(600))*time.Millisecond) {
 		probeCall(ctx, d.prober, record.Call, d.prober.GetCycle, &pb.GetCycleRequest{SubmissionId: recent.submissionID})
 	}
 }
@@ -74,7 +78,8 @@ func (d *Driver) readOwnData(ctx context.Context, random *rand.Rand) {
 	probeCall(ctx, s, record.Call, s.ListAccounts, &pb.ListAccountsRequest{AllowPartial: true})
 	probeCall(ctx, s, record.Call, s.ListObligations, &pb.ListObligationsRequest{Ledger: ledger, Limit: 10})
 	probeCall(ctx, s, record.Call, s.ListOpenLegs, &pb.ListOpenLegsRequest{Limit: 10, AllowPartial: true})
-	response, _ := recordCall(ctx, s, record.Call, s.ListCycles, &pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT, Limit: 5})
+	response, _ := recordCall(ctx, s, record.Call, s.ListCycles,
+		&pb.ListCyclesRequest{Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT, Limit: 5})
 	for _, cycle := range response.GetCycles() {
 		probeCall(ctx, s, record.Call, s.GetCycle, &pb.GetCycleRequest{SubmissionId: cycle.SubmissionId})
 	}

@@ -32,12 +32,16 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 	}
 	const label = record.Forbidden
 	s, ledger, owner, id := outsider.prober, recent.leg.Ledger, recent.leg.Payer, recent.leg.Allocations[0].ObligationId
-	account, obligation := &pb.GetAccountRequest{Ledger: ledger, Participant: owner}, &pb.GetObligationRequest{Ledger: ledger, Debtor: owner, Id: id}
+	account := &pb.GetAccountRequest{Ledger: ledger, Participant: owner}
+	obligation := &pb.GetObligationRequest{Ledger: ledger, Debtor: owner, Id: id}
 	cycle := &pb.GetCycleRequest{SubmissionId: recent.submissionID}
 
 	probeCall(ctx, s, label, s.PostObligation, newPost(ledger, owner, d.createID(), outsider.name, 1).GetPost())
-	probeCall(ctx, s, label, s.AmendObligation, &pb.AmendObligationRequest{Ledger: ledger, Debtor: owner, Id: id, Amount: 5 * maxAmount, RequestId: d.createID()})
-	probeCall(ctx, s, label, s.CancelObligation, &pb.CancelObligationRequest{Ledger: ledger, Debtor: owner, Id: id, RequestId: d.createID()})
+	probeCall(ctx, s, label, s.AmendObligation, &pb.AmendObligationRequest{
+		Ledger: ledger, Debtor: owner, Id: id, Amount: 5 * maxAmount, RequestId: d.createID(),
+	})
+	probeCall(ctx, s, label, s.CancelObligation,
+		&pb.CancelObligationRequest{Ledger: ledger, Debtor: owner, Id: id, RequestId: d.createID()})
 	probeCall(ctx, s, label, s.Transfer, d.newTransfer(ledger, owner, outsider.name, 1).GetTransfer())
 	probeCall(ctx, s, label, s.Withdraw, d.newWithdrawal(ledger, owner, 1).GetWithdraw())
 	probeCall(ctx, s, label, s.Deposit, d.newDeposit(ledger, outsider.name, 1).GetDeposit())
@@ -45,10 +49,14 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 		newPost(ledger, outsider.name, d.createID(), owner, 1), d.newTransfer(ledger, owner, outsider.name, 1),
 	}})
 	probeCall(ctx, s, label, s.SubmitCycle, d.newSubmission(2))
-	probeCall(ctx, s, label, s.ConfigureParticipant, &pb.ConfigureParticipantRequest{RequestId: d.createID(), Participant: owner, SelfLocking: proto.Bool(false)})
-	probeCall(ctx, s, label, s.ConfigureParticipant, &pb.ConfigureParticipantRequest{RequestId: d.createID(), Participant: outsider.name, Suspended: proto.Bool(false)})
+	probeCall(ctx, s, label, s.ConfigureParticipant,
+		&pb.ConfigureParticipantRequest{RequestId: d.createID(), Participant: owner, SelfLocking: proto.Bool(false)})
+	probeCall(ctx, s, label, s.ConfigureParticipant, &pb.ConfigureParticipantRequest{
+		RequestId: d.createID(), Participant: outsider.name, Suspended: proto.Bool(false),
+	})
 	probeCall(ctx, s, label, s.PauseLedger, &pb.PauseLedgerRequest{RequestId: d.createID(), Ledger: ledger})
-	probeCall(ctx, s, label, s.IssueToken, &pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: owner, LifetimeMs: 1000})
+	probeCall(ctx, s, label, s.IssueToken,
+		&pb.IssueTokenRequest{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: owner, LifetimeMs: 1000})
 	probeCall(ctx, s, label, s.RevokeToken, &pb.RevokeTokenRequest{TokenId: d.createID()})
 	probeCall(ctx, s, label, s.GetClusterStatus, &pb.GetClusterStatusRequest{})
 
@@ -57,7 +65,8 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 	probeCall(ctx, s, label, s.GetFundingAdvice, &pb.GetFundingAdviceRequest{Participant: owner})
 	probeCall(ctx, s, label, s.ListAccounts, &pb.ListAccountsRequest{Participant: owner})
 	probeCall(ctx, s, label, adaptStream(s.WatchAccount), account)
-	probeCall(ctx, s, label, adaptStream(s.StreamParticipantEvents), &pb.StreamParticipantEventsRequest{Participant: owner})
+	probeCall(ctx, s, label, adaptStream(s.StreamParticipantEvents),
+		&pb.StreamParticipantEventsRequest{Participant: owner})
 	probeCall(ctx, s, label, adaptStream(s.StreamLedgerEvents), &pb.StreamLedgerEventsRequest{Ledger: ledger})
 	probeCall(ctx, s, label, adaptStream(s.StreamCycles), &pb.StreamCyclesRequest{Shard: 1})
 	probeCall(ctx, s, label, s.GetObligation, obligation)
@@ -68,7 +77,8 @@ func (d *Driver) probeAccessControl(ctx context.Context, _ *rand.Rand) {
 	// These may succeed, but must then be empty; the check of every participant's reply covers that.
 	probeCall(ctx, s, record.Call, s.ListObligations, &pb.ListObligationsRequest{Ledger: ledger, Debtor: owner})
 	probeCall(ctx, s, record.Call, s.ListOpenLegs, &pb.ListOpenLegsRequest{Ledger: ledger, Participant: owner})
-	probeCall(ctx, s, record.Call, s.ListCycles, &pb.ListCyclesRequest{Participant: owner, Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT})
+	probeCall(ctx, s, record.Call, s.ListCycles,
+		&pb.ListCyclesRequest{Participant: owner, Selection: pb.CycleSelection_CYCLE_SELECTION_RECENT})
 	if page, err := d.prober.ListAccounts(ctx, &pb.ListAccountsRequest{Limit: 1}); err == nil {
 		probeCall(ctx, s, record.Call, s.ListAccounts, &pb.ListAccountsRequest{PageToken: page.NextPageToken})
 	}
@@ -98,7 +108,8 @@ func (d *Driver) probeInputValidation(ctx context.Context, _ *rand.Rand) {
 		d.newTransfer(1, debtor, creditor, -1),
 		d.newTransfer(1, "$issuer", creditor, 1),
 	} {
-		probeCall(ctx, s, record.InvalidInput, s.WriteBatch, &pb.WriteBatchRequest{Writes: []*pb.Write{d.newTransfer(1, debtor, creditor, 1), write}})
+		probeCall(ctx, s, record.InvalidInput, s.WriteBatch,
+			&pb.WriteBatchRequest{Writes: []*pb.Write{d.newTransfer(1, debtor, creditor, 1), write}})
 	}
 	oversized := slices.Repeat([]*pb.Write{d.newTransfer(1, debtor, creditor, 1)}, client.MaxBatchItems+1)
 	probeCall(ctx, s, record.InvalidInput, s.WriteBatch, &pb.WriteBatchRequest{Writes: oversized})
@@ -121,14 +132,18 @@ func (d *Driver) probeTokens() {
 		d.actors.Go(func() { d.holdStream(expired.prober) })
 		d.actors.Go(func() { d.holdStream(revoked.prober) })
 		sleepUnlessDone(ctx, 200*time.Millisecond)
-		if _, err := recordCall(ctx, d.operator, record.Call, d.operator.RevokeToken, &pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId}); err != nil {
+		_, err := recordCall(ctx, d.operator, record.Call, d.operator.RevokeToken,
+			&pb.RevokeTokenRequest{TokenId: issued.Identity.TokenId})
+		if err != nil {
 			continue
 		}
 		sleepUnlessDone(ctx, max(revocationDelay, shortTokenLifetime+maxGatewayClockError))
 		d.tokensAreInvalid.Store(true)
 		unsigned := issued.Token[:strings.LastIndexByte(issued.Token, '.')+1]
 		for sleepUnlessDone(ctx, 50*time.Millisecond) {
-			for _, s := range []session{revoked.prober, expired.prober, d.prober.switchToken(name, unsigned), d.prober.switchToken(name, "")} {
+			for _, s := range []session{
+				revoked.prober, expired.prober, d.prober.switchToken(name, unsigned), d.prober.switchToken(name, ""),
+			} {
 				probeCall(ctx, s, record.InvalidToken, s.GetIdentity, &pb.GetIdentityRequest{})
 				probeCall(ctx, s, record.InvalidToken, s.Withdraw, d.newWithdrawal(1, name, 1).GetWithdraw())
 			}
@@ -139,20 +154,21 @@ func (d *Driver) probeTokens() {
 // holdStream opens a stream with a token that is about to become invalid, and records how the stream ends. A stream
 // that still delivers probeTimeout after that is recorded as a success, which is a violation.
 func (d *Driver) holdStream(s session) {
-	probeCall(d.actors.ctx, s, record.InvalidToken, func(ctx context.Context, request *pb.StreamParticipantEventsRequest) (*pb.LedgerEventBatch, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := s.StreamParticipantEvents(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		for lastValidTime := time.Now(); stream.Receive(); {
-			if !d.tokensAreInvalid.Load() {
-				lastValidTime = time.Now()
-			} else if time.Since(lastValidTime) > probeTimeout {
-				return stream.Msg(), nil
+	probeCall(d.actors.ctx, s, record.InvalidToken,
+		func(ctx context.Context, request *pb.StreamParticipantEventsRequest) (*pb.LedgerEventBatch, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			stream, err := s.StreamParticipantEvents(ctx, request)
+			if err != nil {
+				return nil, err
 			}
-		}
-		return nil, stream.Err()
-	}, &pb.StreamParticipantEventsRequest{FromTip: true})
+			for lastValidTime := time.Now(); stream.Receive(); {
+				if !d.tokensAreInvalid.Load() {
+					lastValidTime = time.Now()
+				} else if time.Since(lastValidTime) > probeTimeout {
+					return stream.Msg(), nil
+				}
+			}
+			return nil, stream.Err()
+		}, &pb.StreamParticipantEventsRequest{FromTip: true})
 }

@@ -67,13 +67,17 @@ func (d *Driver) reactToLeg(ctx context.Context, member participant, behavior be
 	switch isPayer := leg.Payer == member.name; {
 	case isPayer && state == pb.LegState_LEG_STATE_RESERVED && behavior.locks:
 		if behavior.withdraws && event.PayerBalance > 0 {
-			if _, err := recordCall(ctx, s, record.Write, s.executeWrite, d.newWithdrawal(leg.Ledger, member.name, event.PayerBalance)); err == nil {
-				probeCall(ctx, d.operator, record.Write, d.operator.executeWrite, d.newDeposit(leg.Ledger, member.name, event.PayerBalance))
+			_, err := recordCall(ctx, s, record.Write, s.executeWrite,
+				d.newWithdrawal(leg.Ledger, member.name, event.PayerBalance))
+			if err == nil {
+				probeCall(ctx, d.operator, record.Write, d.operator.executeWrite,
+					d.newDeposit(leg.Ledger, member.name, event.PayerBalance))
 			}
 		}
 		if sleepUnlessDone(ctx, behavior.lockDelay) {
 			probeCall(ctx, s, record.Call, s.LockLeg, &pb.LockLegRequest{
-				Ledger: leg.Ledger, CycleId: hex.EncodeToString(terms.Hashlock), LegIndex: event.Status.LegIndex, SubmissionId: terms.SubmissionId,
+				Ledger: leg.Ledger, CycleId: hex.EncodeToString(terms.Hashlock), LegIndex: event.Status.LegIndex,
+				SubmissionId: terms.SubmissionId,
 			})
 		}
 	case isPayer && state == pb.LegState_LEG_STATE_CLAIMED && behavior.claims:
@@ -81,15 +85,18 @@ func (d *Driver) reactToLeg(ctx context.Context, member participant, behavior be
 			return
 		}
 		incomingLedger := terms.Ledgers[(int(event.Status.LegIndex)+len(terms.Ledgers)-1)%len(terms.Ledgers)]
-		probeCall(ctx, s, record.Call, s.ClaimLeg, &pb.ClaimLegRequest{Ledger: incomingLedger, Secret: event.Secret, SubmissionId: terms.SubmissionId})
+		probeCall(ctx, s, record.Call, s.ClaimLeg,
+			&pb.ClaimLegRequest{Ledger: incomingLedger, Secret: event.Secret, SubmissionId: terms.SubmissionId})
 	case !isPayer && isOpenLeg(state) && behavior.guessesSecret:
 		for _, secret := range [][]byte{terms.Hashlock, make([]byte, sha256.Size)} {
-			probeCall(ctx, s, record.WrongSecret, s.ClaimLeg, &pb.ClaimLegRequest{Ledger: leg.Ledger, Secret: secret, SubmissionId: terms.SubmissionId})
+			probeCall(ctx, s, record.WrongSecret, s.ClaimLeg,
+				&pb.ClaimLegRequest{Ledger: leg.Ledger, Secret: secret, SubmissionId: terms.SubmissionId})
 		}
 	case !isPayer && state == pb.LegState_LEG_STATE_RESERVED && behavior.claims:
 		// The payee tries to lock its payer's leg.
 		probeCall(ctx, s, record.Forbidden, s.LockLeg, &pb.LockLegRequest{
-			Ledger: leg.Ledger, CycleId: hex.EncodeToString(terms.Hashlock), LegIndex: event.Status.LegIndex, Payer: leg.Payer,
+			Ledger: leg.Ledger, CycleId: hex.EncodeToString(terms.Hashlock),
+			LegIndex: event.Status.LegIndex, Payer: leg.Payer,
 		})
 	}
 }

@@ -41,7 +41,8 @@ func getError(ctx context.Context, err error) *pb.Error {
 
 // recordCall calls method, which is one of the session's, and records the request and the reply.
 func recordCall[Request, Response proto.Message](
-	ctx context.Context, s session, label record.Label, method func(context.Context, Request) (Response, error), request Request,
+	ctx context.Context, s session, label record.Label,
+	method func(context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
 	entry := record.Entry{Label: label, Caller: s.caller, Start: s.recorder.GetTime(), Request: request}
 	entry.Method = strings.TrimSuffix(string(proto.MessageName(request).Name()), "Request")
@@ -55,7 +56,8 @@ func recordCall[Request, Response proto.Message](
 
 // probeCall is recordCall for a caller that needs only the record.
 func probeCall[Request, Response proto.Message](
-	ctx context.Context, s session, label record.Label, method func(context.Context, Request) (Response, error), request Request,
+	ctx context.Context, s session, label record.Label,
+	method func(context.Context, Request) (Response, error), request Request,
 ) {
 	_, _ = recordCall(ctx, s, label, method, request)
 }
@@ -93,17 +95,25 @@ func (s session) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteRe
 }
 
 func newPost(ledger uint32, debtor, id, creditor string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: ledger, Debtor: debtor, Id: id, Creditor: creditor, Amount: amount}}}
+	return &pb.Write{Kind: &pb.Write_Post{
+		Post: &pb.PostObligationRequest{Ledger: ledger, Debtor: debtor, Id: id, Creditor: creditor, Amount: amount},
+	}}
 }
 
 func (d *Driver) newTransfer(ledger uint32, payer, payee string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Transfer{Transfer: &pb.TransferRequest{Ledger: ledger, Payer: payer, Payee: payee, Amount: amount, RequestId: d.createID()}}}
+	return &pb.Write{Kind: &pb.Write_Transfer{Transfer: &pb.TransferRequest{
+		Ledger: ledger, Payer: payer, Payee: payee, Amount: amount, RequestId: d.createID(),
+	}}}
 }
 
 func (d *Driver) newDeposit(ledger uint32, participant string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Deposit{Deposit: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: d.createID()}}}
+	return &pb.Write{Kind: &pb.Write_Deposit{
+		Deposit: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: d.createID()},
+	}}
 }
 
 func (d *Driver) newWithdrawal(ledger uint32, participant string, amount int64) *pb.Write {
-	return &pb.Write{Kind: &pb.Write_Withdraw{Withdraw: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: d.createID()}}}
+	return &pb.Write{Kind: &pb.Write_Withdraw{
+		Withdraw: &pb.FundsRequest{Ledger: ledger, Participant: participant, Amount: amount, RequestId: d.createID()},
+	}}
 }

@@ -48,29 +48,31 @@ func (d *Driver) recordStreamFailure(ctx context.Context, method string, err err
 func (d *Driver) followLedger(ledger uint32) {
 	cursor := &d.ledgerCursors[ledger-1]
 	d.resumeStream(d.streams.ctx, "StreamLedgerEvents", func(ctx context.Context) error {
-		return d.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: cursor.Load()}, func(batch *pb.LedgerEventBatch) error {
-			d.recorder.Append(record.Entry{Label: record.LedgerStream, Response: batch})
-			d.foundCycles.observeLegs(batch)
-			cursor.Store(batch.Cursor)
-			return nil
-		})
+		return d.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger, AfterCursor: cursor.Load()},
+			func(batch *pb.LedgerEventBatch) error {
+				d.recorder.Append(record.Entry{Label: record.LedgerStream, Response: batch})
+				d.foundCycles.observeLegs(batch)
+				cursor.Store(batch.Cursor)
+				return nil
+			})
 	})
 }
 
 func (d *Driver) followCycles(shard uint32) {
 	cursor := &d.shardCursors[shard-1]
 	d.resumeStream(d.streams.ctx, "StreamCycles", func(ctx context.Context) error {
-		return d.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard, AfterCursor: cursor.Load()}, func(response *pb.StreamCyclesResponse) error {
-			d.recorder.Append(record.Entry{Label: record.CycleStream, Method: "StreamCycles", Response: response})
-			for _, cycle := range response.Cycles {
-				d.foundCycles.observeOutcome(cycle.SubmissionId)
-				if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
-					d.settledCount.Add(1)
+		return d.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard, AfterCursor: cursor.Load()},
+			func(response *pb.StreamCyclesResponse) error {
+				d.recorder.Append(record.Entry{Label: record.CycleStream, Method: "StreamCycles", Response: response})
+				for _, cycle := range response.Cycles {
+					d.foundCycles.observeOutcome(cycle.SubmissionId)
+					if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
+						d.settledCount.Add(1)
+					}
 				}
-			}
-			cursor.Store(response.Cursor)
-			return nil
-		})
+				cursor.Store(response.Cursor)
+				return nil
+			})
 	})
 }
 
@@ -81,7 +83,9 @@ func (d *Driver) followParticipant(member participant, handleLeg func(*pb.LegEve
 	d.resumeStream(d.actors.ctx, method, func(ctx context.Context) error {
 		request := &pb.StreamParticipantEventsRequest{AfterCursors: maps.Clone(cursors), FromTip: true}
 		return member.session.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
-			d.recorder.Append(record.Entry{Label: record.ParticipantStream, Method: method, Caller: member.name, Response: batch})
+			d.recorder.Append(record.Entry{
+				Label: record.ParticipantStream, Method: method, Caller: member.name, Response: batch,
+			})
 			cursors[batch.Ledger] = batch.Cursor
 			for _, event := range batch.Events {
 				if leg := event.GetLeg(); leg != nil && handleLeg != nil {

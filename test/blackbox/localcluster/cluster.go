@@ -71,7 +71,8 @@ func (c *Cluster) startSupervisor() error {
 
 // WaitUntilReady waits until every node reports that it can do its job.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	output, err := exec.CommandContext(ctx, c.binary, "cluster", "status", "--cluster", c.directory, "--wait", readyTimeout.String()).CombinedOutput()
+	arguments := []string{"cluster", "status", "--cluster", c.directory, "--wait", readyTimeout.String()}
+	output, err := exec.CommandContext(ctx, c.binary, arguments...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("cluster is not ready after %s: %w\n%s", readyTimeout, err, output)
 	}

@@ -124,7 +124,8 @@ func (i *Injector) scaleDuration(factor float64) time.Duration {
 func (i *Injector) runFault(template fault, ledger int) {
 	request := &pb.InjectFaultRequest{
 		Action: template.action, Target: strings.Replace(template.target, "/N", fmt.Sprintf("/%d", ledger), 1),
-		DurationMs: i.scaleDuration(template.duration).Milliseconds(), ValueMs: template.valueMS, Percent: template.percent,
+		DurationMs: i.scaleDuration(template.duration).Milliseconds(), ValueMs: template.valueMS,
+		Percent: template.percent,
 	}
 	start := i.Recorder.GetTime()
 	log.Printf("%5.1fs fault %v", start.Seconds(), request)
@@ -185,7 +186,9 @@ func (i *Injector) findTarget(target string, requiresReadyGroup bool) (nodeStatu
 	if requiresReadyGroup && slices.ContainsFunc(nodes, func(node nodeStatus) bool { return !node.IsReady }) {
 		return nodeStatus{}, fmt.Errorf("group=%s has a member that is not ready", group)
 	}
-	index := slices.IndexFunc(nodes, func(node nodeStatus) bool { return node.ProcessID > 0 && (node.IsLeader || group == target) })
+	index := slices.IndexFunc(nodes, func(node nodeStatus) bool {
+		return node.ProcessID > 0 && (node.IsLeader || group == target)
+	})
 	if index < 0 {
 		return nodeStatus{}, fmt.Errorf("target=%s has no running node", target)
 	}

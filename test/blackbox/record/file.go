@@ -53,7 +53,9 @@ func NewRecorder(path string) (*Recorder, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	recorder := &Recorder{startTime: time.Now(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor)}
+	recorder := &Recorder{
+		startTime: time.Now(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor),
+	}
 	recorder.err = recorder.encoder.Encode(formatVersion)
 	return recorder, nil
 }
@@ -67,7 +69,8 @@ func (r *Recorder) GetTime() time.Duration {
 func (r *Recorder) Append(entry Entry) {
 	stored := storedEntry{
 		Label: entry.Label, Method: entry.Method, Caller: entry.Caller, Start: entry.Start, End: r.GetTime(),
-		Request: encodeMessage(entry.Request), Response: encodeMessage(entry.Response), Error: encodeMessage(entry.Error),
+		Request: encodeMessage(entry.Request), Response: encodeMessage(entry.Response),
+		Error: encodeMessage(entry.Error),
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

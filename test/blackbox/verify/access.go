@@ -19,11 +19,15 @@ type expectedRejection struct {
 var expectedRejections = map[record.Label]expectedRejection{
 	record.ConflictingWrite: {Idempotency, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_ID_CONFLICT}},
 	record.WrongSecret:      {HashTimeLock, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_NOT_FOUND}},
-	record.Forbidden:        {AccessControl, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, pb.ErrorCode_ERROR_CODE_NOT_FOUND}},
-	record.InvalidToken:     {Tokens, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED}},
+	record.Forbidden: {
+		AccessControl, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, pb.ErrorCode_ERROR_CODE_NOT_FOUND},
+	},
+	record.InvalidToken: {Tokens, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED}},
 	record.InvalidInput: {InputValidation, []pb.ErrorCode{
-		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT, pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER,
-		pb.ErrorCode_ERROR_CODE_SELF_DEBT, pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED, pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER,
+		pb.ErrorCode_ERROR_CODE_SELF_DEBT, pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED,
+		pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT,
 		pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
 	}},
 }
@@ -45,7 +49,8 @@ func (v *verifier) checkVisibility(entry *record.Entry) {
 	_ = protorange.Range(entry.Response.ProtoReflect(), func(path protopath.Values) error { // The callback never fails.
 		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
 			if isVisible, hasOwner := isVisibleTo(entry.Caller, message.Interface()); hasOwner {
-				v.expectCondition(AccessControl, isVisible, "%s showed %s {%v}", entry.Method, entry.Caller, message.Interface())
+				v.expectCondition(AccessControl, isVisible, "%s showed %s {%v}",
+					entry.Method, entry.Caller, message.Interface())
 			}
 		}
 		return nil
@@ -68,7 +73,8 @@ func isVisibleTo(caller string, message any) (isVisible, hasOwner bool) {
 	case *pb.TransferEvent:
 		return (m.Payer == caller && m.PayeeBalance == 0) || (m.Payee == caller && m.PayerBalance == 0), true
 	case *pb.LegEvent:
-		return (m.Leg.Payer == caller && m.PayeeBalance == 0) || (m.Leg.Payee == caller && m.PayerBalance == 0 && m.PayerReserved == 0), true
+		return (m.Leg.Payer == caller && m.PayeeBalance == 0) ||
+			(m.Leg.Payee == caller && m.PayerBalance == 0 && m.PayerReserved == 0), true
 	}
 	return false, false
 }

@@ -24,7 +24,10 @@ func TestOutcomeBoundOfAFoundCycle(t *testing.T) {
 		{name: "polled at the bound", silences: twoOutages, pollSecond: 46, polledStatus: refused},
 		{name: "polled after the bound", silences: twoOutages, pollSecond: 47, polledStatus: refused,
 			expectedViolationCount: 1},
-		{name: "polled in doubt", silences: twoOutages, pollSecond: 40, polledStatus: inDoubt, expectedViolationCount: 1},
+		{
+			name: "polled in doubt", silences: twoOutages, pollSecond: 40, polledStatus: inDoubt,
+			expectedViolationCount: 1,
+		},
 		{name: "not polled", silences: twoOutages, expectedViolationCount: 1},
 		{name: "shard never silent", pollSecond: 40, polledStatus: refused, expectedViolationCount: 1},
 		{name: "silence shorter than the delay", silences: [][2]int{{20, 23}}, pollSecond: 40, polledStatus: refused,

@@ -91,9 +91,11 @@ func (v *verifier) changeAccount(ledger *ledgerModel, participant string, change
 	ledger.balanceTotal += change.balance
 	ledger.escrowTotal += change.escrowed
 	creditTotal := account.versions[len(account.versions)-1].creditTotal + max(change.balance, 0)
-	account.versions = append(account.versions, accountVersion{account.funds, ledger.cursor, ledger.timeMS, creditTotal})
+	account.versions = append(account.versions,
+		accountVersion{account.funds, ledger.cursor, ledger.timeMS, creditTotal})
 	if change != (funds{}) {
-		v.expectCondition(Solvency, account.escrowed >= 0 && account.reserved >= 0 && account.reserved <= account.balance,
+		v.expectCondition(Solvency,
+			account.escrowed >= 0 && account.reserved >= 0 && account.reserved <= account.balance,
 			"ledger=%d cursor=%d participant=%s has %+v", ledger.number, ledger.cursor, participant, account.funds)
 	}
 	return account
@@ -127,16 +129,19 @@ func (v *verifier) applyBatch(entry *record.Entry, batch *pb.LedgerEventBatch) {
 			ledger.isPaused = kind.Paused
 		}
 	}
-	v.expectCondition(Conservation, ledger.escrowTotal == batch.EscrowTotal && ledger.balanceTotal+ledger.escrowTotal == supply,
+	v.expectCondition(Conservation,
+		ledger.escrowTotal == batch.EscrowTotal && ledger.balanceTotal+ledger.escrowTotal == supply,
 		"ledger=%d cursor=%d reports escrow_total=%d; its events give escrow_total=%d and a surplus of %d",
-		batch.Ledger, batch.Cursor, batch.EscrowTotal, ledger.escrowTotal, ledger.balanceTotal+ledger.escrowTotal-supply)
+		batch.Ledger, batch.Cursor, batch.EscrowTotal, ledger.escrowTotal,
+		ledger.balanceTotal+ledger.escrowTotal-supply)
 }
 
 func (v *verifier) applyTransferEvent(ledger *ledgerModel, event *pb.TransferEvent) {
 	payer := v.changeAccount(ledger, event.Payer, funds{balance: -event.Amount})
 	payee := v.changeAccount(ledger, event.Payee, funds{balance: event.Amount})
 	v.expectCondition(Conservation, payer.balance == event.PayerBalance && payee.balance == event.PayeeBalance,
-		"ledger=%d cursor=%d transfer {%v}: expected balances %d and %d", ledger.number, ledger.cursor, event, payer.balance, payee.balance)
+		"ledger=%d cursor=%d transfer {%v}: expected balances %d and %d",
+		ledger.number, ledger.cursor, event, payer.balance, payee.balance)
 	key := requestKey{ledger.number, event.Payer, event.RequestId}
 	v.expectCondition(Idempotency, ledger.transfers[key] == nil, "transfer %+v was applied twice", key)
 	ledger.transfers[key] = &transfer{payee: event.Payee, amount: event.Amount, cursor: ledger.cursor}
@@ -150,7 +155,8 @@ func (v *verifier) checkLedgerTotals(status *pb.ClusterStatus) {
 	for _, ledger := range status.Ledgers {
 		if totals := ledger.Status; totals != nil {
 			v.expectCondition(Conservation, totals.BalanceTotal+totals.EscrowTotal == supply,
-				"ledger=%d reports balance_total=%d escrow_total=%d", totals.Ledger, totals.BalanceTotal, totals.EscrowTotal)
+				"ledger=%d reports balance_total=%d escrow_total=%d",
+				totals.Ledger, totals.BalanceTotal, totals.EscrowTotal)
 		}
 	}
 }
@@ -159,7 +165,8 @@ func (v *verifier) checkFinalAccounts(accounts []*pb.Account) {
 	for _, actual := range accounts {
 		expected := v.getLedger(actual.Ledger).getAccount(actual.Participant)
 		expected.isListed = true
-		v.expectCondition(Conservation, getFunds(actual) == expected.funds, "final account {%v}: expected %+v", actual, expected.funds)
+		v.expectCondition(Conservation, getFunds(actual) == expected.funds, "final account {%v}: expected %+v",
+			actual, expected.funds)
 	}
 }
 
@@ -167,10 +174,12 @@ func (v *verifier) checkFinalAccounts(accounts []*pb.Account) {
 func (v *verifier) checkLedgerEnds() {
 	for _, ledger := range v.ledgers {
 		v.expectCondition(Streams, ledger.rereadCount == len(ledger.digests),
-			"ledger=%d sent %d batches during the run and %d after the last restart", ledger.number, len(ledger.digests), ledger.rereadCount)
+			"ledger=%d sent %d batches during the run and %d after the last restart",
+			ledger.number, len(ledger.digests), ledger.rereadCount)
 		for participant, account := range ledger.accounts {
 			v.expectCondition(Conservation, account.isListed || account.funds == funds{},
-				"ledger=%d participant=%s has %+v, but is not in the final list of accounts", ledger.number, participant, account.funds)
+				"ledger=%d participant=%s has %+v, but is not in the final list of accounts",
+				ledger.number, participant, account.funds)
 		}
 	}
 }

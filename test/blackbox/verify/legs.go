@@ -77,13 +77,17 @@ func (v *verifier) applyLegEvent(ledger *ledgerModel, event *pb.LegEvent) {
 	terms := attempt.terms
 	hasSameTerms := terms.Amount == event.Terms.Amount && terms.FirstTimeoutMs == event.Terms.FirstTimeoutMs &&
 		terms.StaggerMs == event.Terms.StaggerMs && slices.Equal(terms.Ledgers, event.Terms.Ledgers)
-	if !v.expectCondition(HashTimeLock, hasSameTerms && legIndex < len(attempt.legs) && terms.Ledgers[legIndex] == ledger.number &&
-		terms.StaggerMs >= v.network.MinStaggerMs, "ledger=%d has leg_index=%d with terms {%v}, expected {%v}", ledger.number, legIndex, event.Terms, terms) {
+	if !v.expectCondition(HashTimeLock,
+		hasSameTerms && legIndex < len(attempt.legs) && terms.Ledgers[legIndex] == ledger.number &&
+			terms.StaggerMs >= v.network.MinStaggerMs, "ledger=%d has leg_index=%d with terms {%v}, expected {%v}",
+		ledger.number, legIndex, event.Terms, terms) {
 		return
 	}
 	current := &attempt.legs[legIndex]
-	v.expectCondition(HashTimeLock, event.PreviousState == current.state && (current.state == 0 || isOpenState(current.state)),
-		"submission=%s leg_index=%d goes from %s to %s, but was %s", terms.SubmissionId, legIndex, event.PreviousState, state, current.state)
+	v.expectCondition(HashTimeLock,
+		event.PreviousState == current.state && (current.state == 0 || isOpenState(current.state)),
+		"submission=%s leg_index=%d goes from %s to %s, but was %s",
+		terms.SubmissionId, legIndex, event.PreviousState, state, current.state)
 	v.checkLegTiming(attempt, event, ledger.timeMS)
 	v.moveLegFunds(ledger, event)
 	v.applyAllocations(ledger, event)
@@ -107,20 +111,25 @@ func (v *verifier) checkLegTiming(attempt *attempt, event *pb.LegEvent, timeMS i
 	switch event.Status.State {
 	case pb.LegState_LEG_STATE_CLAIMED:
 		hash := sha256.Sum256(event.Secret)
-		isInTime := timeMS < claimTimeoutMS || (attempt.terms.RefundGuard && event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY)
-		v.expectCondition(HashTimeLock, bytes.Equal(hash[:], attempt.terms.Hashlock) && isInTime && event.PreviousState == pb.LegState_LEG_STATE_LOCKED,
-			"submission=%s leg_index=%d was claimed at time_ms=%d with timeout_ms=%d, secret=%x cause=%s previous_state=%s",
+		isInTime := timeMS < claimTimeoutMS ||
+			(attempt.terms.RefundGuard && event.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY)
+		v.expectCondition(HashTimeLock, bytes.Equal(hash[:], attempt.terms.Hashlock) && isInTime &&
+			event.PreviousState == pb.LegState_LEG_STATE_LOCKED,
+			"submission=%s leg_index=%d was claimed at time_ms=%d with timeout_ms=%d, "+
+				"secret=%x cause=%s previous_state=%s",
 			id, legIndex, timeMS, claimTimeoutMS, event.Secret, event.Cause, event.PreviousState)
 		v.Coverage[claimCauses[event.Cause]]++
 	case pb.LegState_LEG_STATE_REFUNDED:
 		if event.Cause == pb.ReleaseCause_RELEASE_CAUSE_TIMEOUT {
 			v.Coverage["legs: refunded by timeout"]++
 			v.expectCondition(HashTimeLock, timeMS >= refundTimeoutMS,
-				"submission=%s leg_index=%d timed out at time_ms=%d, before timeout_ms=%d", id, legIndex, timeMS, refundTimeoutMS)
+				"submission=%s leg_index=%d timed out at time_ms=%d, before timeout_ms=%d",
+				id, legIndex, timeMS, refundTimeoutMS)
 		}
 	}
 	if event.Status.State != pb.LegState_LEG_STATE_CLAIMED {
-		v.expectCondition(HashTimeLock, len(event.Secret) == 0, "submission=%s discloses its secret in state=%s", id, event.Status.State)
+		v.expectCondition(HashTimeLock, len(event.Secret) == 0, "submission=%s discloses its secret in state=%s",
+			id, event.Status.State)
 	}
 }
 
@@ -153,8 +162,10 @@ func (v *verifier) moveLegFunds(ledger *ledgerModel, event *pb.LegEvent) {
 	}
 	payer := v.changeAccount(ledger, event.Leg.Payer, change)
 	payee := v.changeAccount(ledger, event.Leg.Payee, funds{balance: event.Credited})
-	v.expectCondition(Conservation, payer.balance == event.PayerBalance && payer.reserved == event.PayerReserved && payee.balance == event.PayeeBalance,
-		"ledger=%d cursor=%d event {%v}: expected payer %+v and payee %+v", ledger.number, ledger.cursor, event, payer.funds, payee.funds)
+	v.expectCondition(Conservation, payer.balance == event.PayerBalance && payer.reserved == event.PayerReserved &&
+		payee.balance == event.PayeeBalance,
+		"ledger=%d cursor=%d event {%v}: expected payer %+v and payee %+v",
+		ledger.number, ledger.cursor, event, payer.funds, payee.funds)
 }
 
 // checkRiskControls judges a leg that begins to hold something, after its funds have moved.
@@ -183,10 +194,14 @@ func (v *verifier) checkAttempts() {
 	for _, attempt := range v.attempts {
 		claimedCount := attempt.countLegs((*leg).isClaimed)
 		v.expectCondition(Atomicity, claimedCount == 0 || claimedCount == len(attempt.legs),
-			"submission=%s has %d of %d legs claimed: %+v", attempt.terms.SubmissionId, claimedCount, len(attempt.legs), attempt.legs)
+			"submission=%s has %d of %d legs claimed: %+v",
+			attempt.terms.SubmissionId, claimedCount, len(attempt.legs), attempt.legs)
 		if claimedCount > 0 {
-			timelyCount := attempt.countLegs(func(l *leg) bool { return l.isClaimed() && l.timeMS < attempt.terms.FirstTimeoutMs })
-			v.expectCondition(HashTimeLock, timelyCount > 0, "submission=%s has no claim before first_timeout_ms=%d: %+v",
+			timelyCount := attempt.countLegs(func(l *leg) bool {
+				return l.isClaimed() && l.timeMS < attempt.terms.FirstTimeoutMs
+			})
+			v.expectCondition(HashTimeLock, timelyCount > 0,
+				"submission=%s has no claim before first_timeout_ms=%d: %+v",
 				attempt.terms.SubmissionId, attempt.terms.FirstTimeoutMs, attempt.legs)
 		}
 		for index := range attempt.legs {
@@ -228,7 +243,8 @@ func (v *verifier) checkPayer(attempt *attempt, index int) {
 	outgoing, incoming := &attempt.legs[index], &attempt.legs[incomingIndex]
 	if strings.Contains(outgoing.payer, record.ManualMarker) && v.isOfThisRun(outgoing.payer) {
 		v.expectCondition(Mandate, !outgoing.wasLocked || outgoing.isLockRequested,
-			"submission=%s locked the leg of %s, which has no mandate and sent no LockLeg", terms.SubmissionId, outgoing.payer)
+			"submission=%s locked the leg of %s, which has no mandate and sent no LockLeg",
+			terms.SubmissionId, outgoing.payer)
 	}
 	if !outgoing.isClaimed() {
 		return
@@ -236,9 +252,12 @@ func (v *verifier) checkPayer(attempt *attempt, index int) {
 	cash := terms.Amount
 	if outgoing.isSetOff {
 		cash = 0
-		v.expectCondition(SetOff, terms.Ledgers[incomingIndex] == terms.Ledgers[index] && incoming.cursor == outgoing.cursor && incoming.credited == 0,
-			"submission=%s has the set-off leg %+v, which was not claimed together with %+v", terms.SubmissionId, *outgoing, *incoming)
+		v.expectCondition(SetOff, terms.Ledgers[incomingIndex] == terms.Ledgers[index] &&
+			incoming.cursor == outgoing.cursor && incoming.credited == 0,
+			"submission=%s has the set-off leg %+v, which was not claimed together with %+v",
+			terms.SubmissionId, *outgoing, *incoming)
 	}
 	v.expectCondition(NoLoss, incoming.isClaimed() && incoming.payee == outgoing.payer && incoming.credited == cash,
-		"submission=%s: %s paid cash=%d, and its incoming leg is %+v", terms.SubmissionId, outgoing.payer, cash, *incoming)
+		"submission=%s: %s paid cash=%d, and its incoming leg is %+v",
+		terms.SubmissionId, outgoing.payer, cash, *incoming)
 }

@@ -25,7 +25,9 @@ func (v *verifier) applyObligationEvent(ledger *ledgerModel, event *pb.Obligatio
 	expected, applied := ledger.obligations[key], change{cursor: ledger.cursor, amount: actual.Amount}
 	if event.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 		v.expectCondition(Idempotency, expected == nil, "obligation %+v was posted twice", key)
-		ledger.obligations[key] = &obligation{debt: debt{amount: actual.Amount}, creditor: actual.Creditor, posting: applied}
+		ledger.obligations[key] = &obligation{
+			debt: debt{amount: actual.Amount}, creditor: actual.Creditor, posting: applied,
+		}
 		return
 	}
 	if !v.expectCondition(Obligations, expected != nil, "obligation %+v changed before it was posted", key) {
@@ -37,7 +39,8 @@ func (v *verifier) applyObligationEvent(ledger *ledgerModel, event *pb.Obligatio
 		previous = &expected.cancellation
 		expected.amount = expected.pending + expected.settled
 	}
-	v.expectCondition(Idempotency, previous.cursor == 0 || !v.isOfThisRun(key.owner), "obligation %+v has %s twice", key, event.Action)
+	v.expectCondition(Idempotency, previous.cursor == 0 || !v.isOfThisRun(key.owner), "obligation %+v has %s twice",
+		key, event.Action)
 	*previous = applied
 	v.compareDebt(key, expected, debt{actual.Amount, actual.Pending, actual.Settled})
 }
@@ -49,14 +52,17 @@ func (v *verifier) applyAllocations(ledger *ledgerModel, event *pb.LegEvent) {
 		total += allocation.Amount
 		key := requestKey{ledger.number, event.Leg.Payer, allocation.ObligationId}
 		expected := ledger.obligations[key]
-		if !v.expectCondition(Obligations, expected != nil && expected.creditor == event.Leg.Payee && index < len(event.Obligations),
-			"submission=%s pays %s for obligation %+v, which is not owed to it", event.Terms.SubmissionId, event.Leg.Payee, key) {
+		if !v.expectCondition(Obligations,
+			expected != nil && expected.creditor == event.Leg.Payee && index < len(event.Obligations),
+			"submission=%s pays %s for obligation %+v, which is not owed to it",
+			event.Terms.SubmissionId, event.Leg.Payee, key) {
 			continue
 		}
 		isCancelled := expected.cancellation.cursor != 0
 		switch state := event.Status.State; {
 		case event.PreviousState == pb.LegState_LEG_STATE_UNSPECIFIED:
-			v.expectCondition(Obligations, !isCancelled, "submission=%s holds the cancelled obligation %+v", event.Terms.SubmissionId, key)
+			v.expectCondition(Obligations, !isCancelled, "submission=%s holds the cancelled obligation %+v",
+				event.Terms.SubmissionId, key)
 			expected.pending += allocation.Amount
 		case state == pb.LegState_LEG_STATE_CLAIMED:
 			expected.pending -= allocation.Amount
@@ -75,7 +81,8 @@ func (v *verifier) applyAllocations(ledger *ledgerModel, event *pb.LegEvent) {
 }
 
 func (v *verifier) compareDebt(key requestKey, expected *obligation, actual debt) {
-	v.expectCondition(Obligations, actual == expected.debt && actual.pending >= 0 && actual.pending+actual.settled <= actual.amount,
+	v.expectCondition(Obligations,
+		actual == expected.debt && actual.pending >= 0 && actual.pending+actual.settled <= actual.amount,
 		"obligation %+v is reported as %+v; its events give %+v", key, actual, expected.debt)
 }
 
@@ -85,11 +92,13 @@ func (v *verifier) checkFinalObligations(obligations []*pb.Obligation) {
 		expected := v.getLedger(actual.Ledger).obligations[key]
 		if v.expectCondition(Obligations, expected != nil, "obligation %+v is listed, but has no event", key) {
 			v.compareDebt(key, expected, debt{actual.Amount, actual.Pending, actual.Settled})
-			v.expectCondition(Obligations, (actual.State == pb.ObligationState_OBLIGATION_STATE_OPEN) == (actual.Settled < actual.Amount),
+			v.expectCondition(Obligations,
+				(actual.State == pb.ObligationState_OBLIGATION_STATE_OPEN) == (actual.Settled < actual.Amount),
 				"obligation {%v} has the wrong state", actual)
 			writeOff := max(expected.posting.amount, expected.amendment.amount) - actual.Amount
 			isSettled := actual.State == pb.ObligationState_OBLIGATION_STATE_SETTLED
-			v.expectCondition(Obligations, !v.isOfThisRun(key.owner) || actual.Cancelled == writeOff && (!isSettled || writeOff == 0),
+			v.expectCondition(Obligations,
+				!v.isOfThisRun(key.owner) || actual.Cancelled == writeOff && (!isSettled || writeOff == 0),
 				"obligation {%v} hides a write-off of %d", actual, writeOff)
 		}
 	}

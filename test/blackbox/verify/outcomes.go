@@ -47,7 +47,8 @@ func isFinalStatus(status pb.CycleStatus) bool {
 }
 
 func (v *verifier) getOutcomeBoundMS(hopCount int, staggerMS int64) int64 {
-	return v.network.FirstTimeoutMs + int64(hopCount-1)*max(staggerMS, v.network.MinStaggerMs) + releaseBoundMS + gatewayAllowanceMS
+	return v.network.FirstTimeoutMs + int64(hopCount-1)*max(staggerMS, v.network.MinStaggerMs) + releaseBoundMS +
+		gatewayAllowanceMS
 }
 
 func (v *verifier) checkSubmitReply(entry *record.Entry) {
@@ -55,30 +56,35 @@ func (v *verifier) checkSubmitReply(entry *record.Entry) {
 	submission := v.getSubmission(request.SubmissionId)
 	submission.isRequested = true
 	cycle, _ := entry.Response.(*pb.Cycle)
-	elapsedMS, boundMS := (entry.End - entry.Start).Milliseconds(), v.getOutcomeBoundMS(len(request.Legs), cycle.GetStaggerMs())
+	elapsedMS := (entry.End - entry.Start).Milliseconds()
+	boundMS := v.getOutcomeBoundMS(len(request.Legs), cycle.GetStaggerMs())
 	isInTime := isFinalStatus(cycle.GetStatus()) && elapsedMS <= boundMS
 	isExcepted := !isInTime && cycle != nil && slices.ContainsFunc(request.Legs, func(leg *pb.Leg) bool {
-		return isExplainedByOutage(v.getLedger(leg.Ledger).clientOutages, entry.Start.Milliseconds()+boundMS, entry.End.Milliseconds())
+		return isExplainedByOutage(v.getLedger(leg.Ledger).clientOutages, entry.Start.Milliseconds()+boundMS,
+			entry.End.Milliseconds())
 	}) && (cycle.Status == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT || isFinalStatus(cycle.Status))
 	if isExcepted {
 		v.Coverage["exception: outcomes late or IN_DOUBT during a whole-ledger outage"]++
 	}
 	v.recordMaximum("slowest reply to a submission, ms", elapsedMS)
-	v.expectCondition(OutcomeBound, isInTime || isExcepted, "submission=%s sent at %s has status=%s error=%v after %d ms; the bound is %d ms",
+	v.expectCondition(OutcomeBound, isInTime || isExcepted,
+		"submission=%s sent at %s has status=%s error=%v after %d ms; the bound is %d ms",
 		request.SubmissionId, entry.Start, cycle.GetStatus(), entry.Error, elapsedMS, boundMS)
 	if cycle == nil {
 		return
 	}
 	v.checkReportedCycle(entry, cycle)
 	if attempt := submission.findClaimedAttempt(); attempt != nil {
-		v.expectCondition(RequestedEffects, matchesRequest(attempt, request), "submission {%v} was settled as %+v", request, attempt.legs)
+		v.expectCondition(RequestedEffects, matchesRequest(attempt, request), "submission {%v} was settled as %+v",
+			request, attempt.legs)
 	}
 }
 
 func matchesRequest(attempt *attempt, request *pb.CycleSubmission) bool {
 	for index, actual := range attempt.legs {
 		if !slices.ContainsFunc(request.Legs, func(expected *pb.Leg) bool {
-			return expected.Payer == actual.payer && expected.Payee == actual.payee && expected.Ledger == attempt.terms.Ledgers[index]
+			return expected.Payer == actual.payer && expected.Payee == actual.payee &&
+				expected.Ledger == attempt.terms.Ledgers[index]
 		}) {
 			return false
 		}
@@ -98,7 +104,8 @@ func (v *verifier) checkReportedCycle(entry *record.Entry, cycle *pb.Cycle) {
 	if entry.Method == "GetCycle" && submission.polledAt == 0 {
 		submission.polledAt = entry.End
 	}
-	v.expectCondition(OutcomeStability, cycle.Status == submission.outcome, "submission=%s was %s (%s), but %s reports %s (%s) at %s",
+	v.expectCondition(OutcomeStability, cycle.Status == submission.outcome,
+		"submission=%s was %s (%s), but %s reports %s (%s) at %s",
 		cycle.SubmissionId, submission.outcome, submission.reason, entry.Method, cycle.Status, cycle.Reason, entry.End)
 	claimed := submission.findClaimedAttempt()
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_SETTLED {
@@ -108,22 +115,28 @@ func (v *verifier) checkReportedCycle(entry *record.Entry, cycle *pb.Cycle) {
 	isConsistent := claimed == nil && cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUSED
 	if cycle.Status == pb.CycleStatus_CYCLE_STATUS_REFUNDED {
 		isConsistent = claimed == nil && slices.ContainsFunc(submission.attempts, func(attempt *attempt) bool {
-			return attempt.countLegs(func(l *leg) bool { return l.state == pb.LegState_LEG_STATE_REFUNDED }) == len(attempt.legs)
+			isRefunded := func(l *leg) bool { return l.state == pb.LegState_LEG_STATE_REFUNDED }
+			return attempt.countLegs(isRefunded) == len(attempt.legs)
 		})
 	}
-	v.expectCondition(OutcomeStability, isConsistent, "%s reports submission=%s as %s (%s) at %s, which its legs contradict",
+	v.expectCondition(OutcomeStability, isConsistent,
+		"%s reports submission=%s as %s (%s) at %s, which its legs contradict",
 		entry.Method, cycle.SubmissionId, cycle.Status, cycle.Reason, entry.End)
 }
 
 func (v *verifier) checkSettledCycle(entry *record.Entry, cycle *pb.Cycle, claimed *attempt) {
-	if !v.expectCondition(SettledDurability, claimed != nil && hex.EncodeToString(claimed.terms.Hashlock) == cycle.CycleId && claimed.terms.Amount == cycle.Amount,
-		"%s reports submission=%s as SETTLED with cycle_id=%s amount=%d, which no ledger has claimed", entry.Method, cycle.SubmissionId, cycle.CycleId, cycle.Amount) {
+	if !v.expectCondition(SettledDurability, claimed != nil &&
+		hex.EncodeToString(claimed.terms.Hashlock) == cycle.CycleId && claimed.terms.Amount == cycle.Amount,
+		"%s reports submission=%s as SETTLED with cycle_id=%s amount=%d, which no ledger has claimed",
+		entry.Method, cycle.SubmissionId, cycle.CycleId, cycle.Amount) {
 		return
 	}
 	for index := range claimed.legs {
-		leg, futureCursor := &claimed.legs[index], v.getLedger(claimed.terms.Ledgers[index]).timeline.getFutureCursor(entry.End)
+		leg := &claimed.legs[index]
+		futureCursor := v.getLedger(claimed.terms.Ledgers[index]).timeline.getFutureCursor(entry.End)
 		v.expectCondition(SettledDurability, leg.isClaimed() && leg.cursor < futureCursor,
-			"%s reports submission=%s as SETTLED at %s, before cursor=%d, but a leg is %+v", entry.Method, cycle.SubmissionId, entry.End, futureCursor, *leg)
+			"%s reports submission=%s as SETTLED at %s, before cursor=%d, but a leg is %+v",
+			entry.Method, cycle.SubmissionId, entry.End, futureCursor, *leg)
 	}
 }
 
@@ -137,11 +150,13 @@ func (v *verifier) checkConflictingSubmit(entry *record.Entry) {
 	submission := v.getSubmission(request.SubmissionId)
 	cycle, _ := entry.Response.(*pb.Cycle)
 	const unavailable = pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE
-	isRefusedAgain := cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUSED && submission.outcome == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
+	isRefusedAgain := cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
+		submission.outcome == pb.CycleStatus_CYCLE_STATUS_REFUSED &&
 		(cycle.Reason == unavailable || submission.reason == unavailable)
 	v.expectCondition(Idempotency, entry.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT || isRefusedAgain,
 		"submission=%s was %s (%s); reused with amount=%d from %s to %s it got {%v} error=%v, expected ID_CONFLICT",
-		request.SubmissionId, submission.outcome, submission.reason, request.Amount, entry.Start, entry.End, cycle, entry.Error)
+		request.SubmissionId, submission.outcome, submission.reason, request.Amount, entry.Start,
+		entry.End, cycle, entry.Error)
 }
 
 func (v *verifier) checkCycleStream(entry *record.Entry) {
@@ -169,9 +184,11 @@ func (v *verifier) checkSubmissions() {
 		origin := "submitted"
 		if strings.HasPrefix(id, finderPrefix) {
 			origin = "finder"
-			v.expectCondition(FinderCycles, submission.isStreamed, "submission=%s has legs, but its shard streamed no outcome", id)
+			v.expectCondition(FinderCycles, submission.isStreamed,
+				"submission=%s has legs, but its shard streamed no outcome", id)
 		} else if v.isOfThisRun(id) {
-			v.expectCondition(RequestedEffects, submission.isRequested, "submission=%s exists, but no permitted call submitted it", id)
+			v.expectCondition(RequestedEffects, submission.isRequested,
+				"submission=%s exists, but no permitted call submitted it", id)
 		}
 		claimedCount := 0
 		for _, attempt := range submission.attempts {
@@ -179,6 +196,7 @@ func (v *verifier) checkSubmissions() {
 		}
 		v.expectCondition(Idempotency, claimedCount <= 1, "submission=%s was settled %d times", id, claimedCount)
 		reason := strings.TrimSuffix(strings.TrimPrefix(submission.reason.String(), "REFUSAL_REASON_"), "UNSPECIFIED")
-		v.Coverage[fmt.Sprintf("cycles: %s %s %s", origin, strings.TrimPrefix(submission.outcome.String(), "CYCLE_STATUS_"), reason)]++
+		outcome := strings.TrimPrefix(submission.outcome.String(), "CYCLE_STATUS_")
+		v.Coverage[fmt.Sprintf("cycles: %s %s %s", origin, outcome, reason)]++
 	}
 }

@@ -17,17 +17,19 @@ func (v *verifier) checkAccountReads() {
 	for _, entry := range v.reads {
 		actual := entry.Response.(*pb.Account)
 		ledger := v.getLedger(actual.Ledger)
-		concurrentReads[ledger.number] = slices.DeleteFunc(concurrentReads[ledger.number], func(read cursorSample) bool {
-			if read.time < entry.Start {
-				readCursors[ledger.number] = max(readCursors[ledger.number], read.cursor)
-			}
-			return read.time < entry.Start
-		})
+		concurrentReads[ledger.number] = slices.DeleteFunc(concurrentReads[ledger.number],
+			func(read cursorSample) bool {
+				if read.time < entry.Start {
+					readCursors[ledger.number] = max(readCursors[ledger.number], read.cursor)
+				}
+				return read.time < entry.Start
+			})
 		firstCursor := max(readCursors[ledger.number], ledger.timeline.getAppliedCursor(entry.Start))
 		futureCursor := ledger.timeline.getFutureCursor(entry.End)
 		cursor, found := ledger.getAccount(actual.Participant).findVersion(getFunds(actual), firstCursor)
 		if v.expectCondition(LinearizableReads, found && cursor < futureCursor,
-			"a read from %s to %s returned {%v}, which held at no cursor from %d to before %d", entry.Start, entry.End, actual, firstCursor, futureCursor) {
+			"a read from %s to %s returned {%v}, which held at no cursor from %d to before %d",
+			entry.Start, entry.End, actual, firstCursor, futureCursor) {
 			concurrentReads[ledger.number] = append(concurrentReads[ledger.number], cursorSample{entry.End, cursor})
 		}
 	}
@@ -52,7 +54,8 @@ func (a *account) countVersions(cursor uint64) int {
 
 // getVersionBefore returns the state that precedes the ledger time timeMS.
 func (a *account) getVersionBefore(timeMS int64) accountVersion {
-	return a.versions[max(sort.Search(len(a.versions), func(i int) bool { return a.versions[i].timeMS >= timeMS })-1, 0)]
+	next := sort.Search(len(a.versions), func(i int) bool { return a.versions[i].timeMS >= timeMS })
+	return a.versions[max(next-1, 0)]
 }
 
 // statementProgress carries a statement from one page to the next.
@@ -68,7 +71,9 @@ func (v *verifier) checkStatementPage(request *pb.GetStatementRequest, response 
 	if request.PageToken == "" {
 		account := v.getLedger(key.ledger).getAccount(key.participant)
 		start := account.getVersionBefore(request.FromMs)
-		v.statements[key] = &statementProgress{start.balance, start.creditTotal, account.getVersionBefore(request.UntilMs)}
+		v.statements[key] = &statementProgress{
+			start.balance, start.creditTotal, account.getVersionBefore(request.UntilMs),
+		}
 	}
 	progress := v.statements[key]
 	v.expectCondition(Statements, statement.OpeningBalance == progress.balance,
@@ -80,16 +85,22 @@ func (v *verifier) checkStatementPage(request *pb.GetStatementRequest, response 
 		if line.Kind >= pb.EntryKind_ENTRY_KIND_ESCROW_LOCKED {
 			hasReference = line.CycleId != "" && v.findObligation(key, line) != nil
 		}
-		v.expectCondition(Statements, line.Balance == progress.balance && hasReference && line.TimeMs >= request.FromMs && line.TimeMs < request.UntilMs,
-			"statement {%v} has the entry {%v}; expected balance=%d, a time in the period and a known reference", request, line, progress.balance)
+		v.expectCondition(Statements, line.Balance == progress.balance && hasReference &&
+			line.TimeMs >= request.FromMs && line.TimeMs < request.UntilMs,
+			"statement {%v} has the entry {%v}; expected balance=%d, a time in the period and a known reference",
+			request, line, progress.balance)
 	}
-	isComplete := progress.balance == progress.expectedEnd.balance && progress.creditTotal == progress.expectedEnd.creditTotal
-	v.expectCondition(Statements, statement.ClosingBalance == progress.balance && (response.NextPageToken != "" || isComplete),
-		"statement {%v} has closing_balance=%d; its entries and the ledger's events give %+v", request, statement.ClosingBalance, *progress)
+	isComplete := progress.balance == progress.expectedEnd.balance &&
+		progress.creditTotal == progress.expectedEnd.creditTotal
+	v.expectCondition(Statements,
+		statement.ClosingBalance == progress.balance && (response.NextPageToken != "" || isComplete),
+		"statement {%v} has closing_balance=%d; its entries and the ledger's events give %+v",
+		request, statement.ClosingBalance, *progress)
 }
 
 // findObligation returns the obligation of a statement's entry, which either party may owe.
 func (v *verifier) findObligation(key accountKey, line *pb.StatementEntry) *obligation {
 	obligations := v.getLedger(key.ledger).obligations
-	return cmp.Or(obligations[requestKey{key.ledger, key.participant, line.ObligationId}], obligations[requestKey{key.ledger, line.Counterparty, line.ObligationId}])
+	return cmp.Or(obligations[requestKey{key.ledger, key.participant, line.ObligationId}],
+		obligations[requestKey{key.ledger, line.Counterparty, line.ObligationId}])
 }

@@ -31,7 +31,8 @@ func (v *verifier) checkParticipantBatch(entry *record.Entry) {
 	account := v.getLedger(batch.Ledger).getAccount(entry.Caller)
 	expectedCount := max(account.countVersions(batch.Cursor)-account.countVersions(cursor), 0)
 	if expectedCount > 0 || len(batch.Events) > 0 {
-		v.expectCondition(Streams, len(batch.Events) == expectedCount, "the stream of %+v has %d events from cursor=%d to cursor=%d, expected %d",
+		v.expectCondition(Streams, len(batch.Events) == expectedCount,
+			"the stream of %+v has %d events from cursor=%d to cursor=%d, expected %d",
 			key, len(batch.Events), cursor, batch.Cursor, expectedCount)
 	}
 	v.subscriberCursors[key] = max(cursor, batch.Cursor)

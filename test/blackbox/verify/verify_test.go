@@ -19,12 +19,13 @@ const droppedLabel record.Label = "dropped"
 func verifyCorrupted(t *testing.T, corrupt corruption) (report *Report, corruptedCount int) {
 	t.Helper()
 	var entries []*record.Entry
-	err := record.NewFileSource("testdata/passing.record")(func(record.Label) bool { return true }, func(entry *record.Entry) {
-		if corrupt(entry) {
-			corruptedCount++
-		}
-		entries = append(entries, entry)
-	})
+	err := record.NewFileSource("testdata/passing.record")(func(record.Label) bool { return true },
+		func(entry *record.Entry) {
+			if corrupt(entry) {
+				corruptedCount++
+			}
+			entries = append(entries, entry)
+		})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,10 +114,17 @@ var corruptionCases = []struct {
 	expectedPromise Promise
 	corrupt         corruption
 }{
-	{"claim credits too much", Conservation, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Credited++ })},
-	{"final balance differs", Conservation, corruptResponses(record.FinalRead, func(_ *record.Entry, r *pb.ListAccountsResponse) { r.Accounts[0].Balance++ })},
-	{"ledger total differs", Conservation, corruptResponses(record.Call, func(_ *record.Entry, r *pb.ClusterStatus) { r.Ledgers[0].Status.EscrowTotal++ })},
-	{"deposits do not cover the locks", Solvency, corruptResponses(record.LedgerStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) {
+	{"claim credits too much", Conservation, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Credited++
+	})},
+	{"final balance differs", Conservation, corruptResponses(record.FinalRead,
+		func(_ *record.Entry, r *pb.ListAccountsResponse) { r.Accounts[0].Balance++ })},
+	{"ledger total differs", Conservation, corruptResponses(record.Call, func(_ *record.Entry, r *pb.ClusterStatus) {
+		r.Ledgers[0].Status.EscrowTotal++
+	})},
+	{"deposits do not cover the locks", Solvency, corruptResponses(record.LedgerStream, func(
+		_ *record.Entry, batch *pb.LedgerEventBatch,
+	) {
 		for _, event := range batch.Events {
 			if transfer := event.GetTransfer(); transfer.GetPayer() == issuer {
 				transfer.Amount = 1
@@ -125,58 +133,99 @@ var corruptionCases = []struct {
 	})},
 	{"one leg is refunded", Atomicity, corruptLegs(claimed, refundLeg)},
 	{"payer is not paid", NoLoss, corruptLegs(claimed, refundLeg)},
-	{"escrow stays locked", ReleaseBound, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Status.State = locked })},
-	{"release is late", ReleaseBound, corruptLegs(claimed, func(event *pb.LedgerEvent, _ *pb.LegEvent) { event.TimeMs += 60_000 })},
+	{"escrow stays locked", ReleaseBound, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Status.State = locked
+	})},
+	{"release is late", ReleaseBound, corruptLegs(claimed, func(event *pb.LedgerEvent, _ *pb.LegEvent) {
+		event.TimeMs += 60_000
+	})},
 	{"SETTLED has a refunded leg", SettledDurability, corruptLegs(claimed, refundLeg)},
-	{"SETTLED precedes the claims", SettledDurability, corruptResponses(record.Submit, func(entry *record.Entry, _ *pb.Cycle) { entry.End = entry.Start })},
-	{"restart changes the history", SettledDurability, corruptResponses(record.LedgerReread, func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.EscrowTotal++ })},
-	{"outcome is late", OutcomeBound, corruptResponses(record.Submit, func(entry *record.Entry, _ *pb.Cycle) { entry.End += time.Minute })},
-	{"IN_DOUBT without an outage", OutcomeBound, corruptResponses(record.Submit, setStatus(pb.CycleStatus_CYCLE_STATUS_IN_DOUBT))},
-	{"settled cycle is reported as refused", OutcomeStability, corruptResponses(record.Submit, setStatus(pb.CycleStatus_CYCLE_STATUS_REFUSED))},
-	{"outcome changes", OutcomeStability, corruptResponses(record.Call, setStatus(pb.CycleStatus_CYCLE_STATUS_REFUNDED))},
-	{"claim has a wrong secret", HashTimeLock, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Secret[0]++ })},
-	{"claim follows the timeout", HashTimeLock, corruptLegs(claimed, func(event *pb.LedgerEvent, _ *pb.LegEvent) { event.TimeMs += 20_000 })},
+	{"SETTLED precedes the claims", SettledDurability, corruptResponses(record.Submit,
+		func(entry *record.Entry, _ *pb.Cycle) { entry.End = entry.Start })},
+	{"restart changes the history", SettledDurability, corruptResponses(record.LedgerReread,
+		func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.EscrowTotal++ })},
+	{"outcome is late", OutcomeBound, corruptResponses(record.Submit, func(entry *record.Entry, _ *pb.Cycle) {
+		entry.End += time.Minute
+	})},
+	{"IN_DOUBT without an outage", OutcomeBound, corruptResponses(record.Submit,
+		setStatus(pb.CycleStatus_CYCLE_STATUS_IN_DOUBT))},
+	{"settled cycle is reported as refused", OutcomeStability, corruptResponses(record.Submit,
+		setStatus(pb.CycleStatus_CYCLE_STATUS_REFUSED))},
+	{"outcome changes", OutcomeStability, corruptResponses(record.Call,
+		setStatus(pb.CycleStatus_CYCLE_STATUS_REFUNDED))},
+	{"claim has a wrong secret", HashTimeLock, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Secret[0]++
+	})},
+	{"claim follows the timeout", HashTimeLock, corruptLegs(claimed, func(event *pb.LedgerEvent, _ *pb.LegEvent) {
+		event.TimeMs += 20_000
+	})},
 	{"wrong secret is accepted", HashTimeLock, replaceErrors(record.WrongSecret, nil)},
-	{"debt is paid twice", Obligations, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Obligations[0].Settled *= 2 })},
-	{"leg pays an unknown debt", Obligations, corruptLegs(locked, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Leg.Allocations[0].ObligationId = "unknown" })},
-	{"set-off leg has no funding leg", SetOff, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) { leg.Leg.SetOff = true })},
+	{"debt is paid twice", Obligations, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Obligations[0].Settled *= 2
+	})},
+	{"leg pays an unknown debt", Obligations, corruptLegs(locked, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Leg.Allocations[0].ObligationId = "unknown"
+	})},
+	{"set-off leg has no funding leg", SetOff, corruptLegs(claimed, func(_ *pb.LedgerEvent, leg *pb.LegEvent) {
+		leg.Leg.SetOff = true
+	})},
 	{"leg is locked without its payer", Mandate, dropEntries(record.Call, "LockLeg")},
-	{"paused ledger admits a leg", RiskControls, corruptResponses(record.LedgerStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) {
+	{"paused ledger admits a leg", RiskControls, corruptResponses(record.LedgerStream, func(
+		_ *record.Entry, batch *pb.LedgerEventBatch,
+	) {
 		batch.Events = append(batch.Events, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Paused{Paused: true}})
 	})},
 	{"suspended payer locks", RiskControls, corruptSettings(func(account *pb.Account) { account.Suspended = true })},
 	{"escrow exceeds its cap", RiskControls, corruptSettings(func(account *pb.Account) { account.EscrowCap = 1 })},
 	{"finder cycle has no outcome", FinderCycles, dropEntries(record.CycleStream, "StreamCycles")},
-	{"finder cycle is not closed", FinderCycles, corruptResponses(record.CycleStream, func(_ *record.Entry, r *pb.StreamCyclesResponse) {
+	{"finder cycle is not closed", FinderCycles, corruptResponses(record.CycleStream, func(
+		_ *record.Entry, r *pb.StreamCyclesResponse,
+	) {
 		for _, cycle := range r.Cycles {
 			cycle.Legs[0].Payee = "unknown"
 		}
 	})},
-	{"acknowledged write is lost", WriteDurability, corruptResponses(record.LedgerStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) {
-		batch.Events = slices.DeleteFunc(batch.Events, func(event *pb.LedgerEvent) bool { return event.GetObligation() != nil })
+	{"acknowledged write is lost", WriteDurability, corruptResponses(record.LedgerStream, func(
+		_ *record.Entry, batch *pb.LedgerEventBatch,
+	) {
+		batch.Events = slices.DeleteFunc(batch.Events, func(event *pb.LedgerEvent) bool {
+			return event.GetObligation() != nil
+		})
 	})},
-	{"rejected write is applied", WriteDurability, replaceErrors(record.Write, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS})},
-	{"write is applied twice", Idempotency, corruptResponses(record.LedgerStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) {
+	{"rejected write is applied", WriteDurability, replaceErrors(record.Write,
+		&pb.Error{Code: pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS})},
+	{"write is applied twice", Idempotency, corruptResponses(record.LedgerStream, func(
+		_ *record.Entry, batch *pb.LedgerEventBatch,
+	) {
 		batch.Events = slices.Repeat(batch.Events, 2)
 	})},
-	{"retry is not a duplicate", Idempotency, corruptResponses(record.Write, func(_ *record.Entry, result *pb.WriteResult) { result.Duplicate = false })},
+	{"retry is not a duplicate", Idempotency, corruptResponses(record.Write,
+		func(_ *record.Entry, result *pb.WriteResult) { result.Duplicate = false })},
 	{"reused ID is accepted", Idempotency, replaceErrors(record.ConflictingWrite, nil)},
-	{"reused submission ID is accepted", Idempotency, corruptResponses(record.Submit, func(entry *record.Entry, _ *pb.Cycle) { entry.Label = record.ConflictingSubmit })},
+	{"reused submission ID is accepted", Idempotency, corruptResponses(record.Submit,
+		func(entry *record.Entry, _ *pb.Cycle) { entry.Label = record.ConflictingSubmit })},
 	{"transfer has no request", RequestedEffects, dropEntries(record.Write, "Write")},
 	{"cycle has no request", RequestedEffects, dropEntries(record.Submit, "SubmitCycleStream")},
 	{"read is stale", LinearizableReads, corruptResponses(record.Call, delayEntry[*pb.Account])},
 	{"read precedes its write", LinearizableReads, corruptResponses(record.Write, delayEntry[*pb.WriteResult])},
-	{"ledger stream skips a batch", Streams, corruptResponses(record.LedgerStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.PreviousCursor++ })},
+	{"ledger stream skips a batch", Streams, corruptResponses(record.LedgerStream,
+		func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.PreviousCursor++ })},
 	{"history is missing after the restart", Streams, dropEntries(record.LedgerReread, "")},
-	{"participant stream loses events", Streams, corruptResponses(record.ParticipantStream, func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.Events = nil })},
-	{"cycle stream repeats", Streams, corruptResponses(record.CycleStream, func(_ *record.Entry, r *pb.StreamCyclesResponse) { r.Cycles = slices.Repeat(r.Cycles, 2) })},
-	{"statement omits its entries", Statements, corruptResponses(record.FinalRead, func(_ *record.Entry, r *pb.GetStatementResponse) { r.Statement.Entries = nil })},
+	{"participant stream loses events", Streams, corruptResponses(record.ParticipantStream,
+		func(_ *record.Entry, batch *pb.LedgerEventBatch) { batch.Events = nil })},
+	{"cycle stream repeats", Streams, corruptResponses(record.CycleStream,
+		func(_ *record.Entry, r *pb.StreamCyclesResponse) { r.Cycles = slices.Repeat(r.Cycles, 2) })},
+	{"statement omits its entries", Statements, corruptResponses(record.FinalRead,
+		func(_ *record.Entry, r *pb.GetStatementResponse) { r.Statement.Entries = nil })},
 	{"forbidden call succeeds", AccessControl, replaceErrors(record.Forbidden, nil)},
-	{"reply has another's account", AccessControl, corruptResponses(record.Call, func(entry *record.Entry, _ *pb.ListAccountsResponse) { entry.Caller = "other" })},
-	{"stream has another's events", AccessControl, corruptResponses(record.ParticipantStream, func(entry *record.Entry, _ *pb.LedgerEventBatch) { entry.Caller = "other" })},
+	{"reply has another's account", AccessControl, corruptResponses(record.Call,
+		func(entry *record.Entry, _ *pb.ListAccountsResponse) { entry.Caller = "other" })},
+	{"stream has another's events", AccessControl, corruptResponses(record.ParticipantStream,
+		func(entry *record.Entry, _ *pb.LedgerEventBatch) { entry.Caller = "other" })},
 	{"invalid token is accepted", Tokens, replaceErrors(record.InvalidToken, nil)},
 	{"malformed request is accepted", InputValidation, replaceErrors(record.InvalidInput, nil)},
-	{"cluster does not recover", Recovery, replaceErrors(record.Recovery, &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE})},
+	{"cluster does not recover", Recovery, replaceErrors(record.Recovery,
+		&pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE})},
 }
 
 func TestVerifyRecordPassesUnchangedRecord(t *testing.T) {
@@ -191,11 +240,14 @@ func TestVerifyRecordPassesUnchangedRecord(t *testing.T) {
 func TestVerifyRecordDetectsCorruption(t *testing.T) {
 	untestedPromises := slices.Clone(allPromises)
 	for _, testCase := range corruptionCases {
-		untestedPromises = slices.DeleteFunc(untestedPromises, func(promise Promise) bool { return promise == testCase.expectedPromise })
+		untestedPromises = slices.DeleteFunc(untestedPromises, func(promise Promise) bool {
+			return promise == testCase.expectedPromise
+		})
 		t.Run(testCase.name, func(t *testing.T) {
 			report, corruptedCount := verifyCorrupted(t, testCase.corrupt)
 			if report.Verdicts[testCase.expectedPromise].ViolationCount == 0 {
-				t.Errorf("promise=%s has no violation with corrupted_count=%d", testCase.expectedPromise, corruptedCount)
+				t.Errorf("promise=%s has no violation with corrupted_count=%d",
+					testCase.expectedPromise, corruptedCount)
 			}
 		})
 	}

@@ -68,7 +68,8 @@ func (v *verifier) markEffect(write *pb.Write, fields writeFields) uint64 {
 		effect = &obligation.cancellation
 	case write.GetAmend() != nil && obligation.amendment.amount == fields.amount:
 		effect = &obligation.amendment
-	case write.GetPost() != nil && obligation.posting.amount == fields.amount && obligation.creditor == fields.counterparty:
+	case write.GetPost() != nil && obligation.posting.amount == fields.amount &&
+		obligation.creditor == fields.counterparty:
 		effect = &obligation.posting
 	default:
 		return 0
@@ -90,20 +91,25 @@ func (v *verifier) checkWrite(entry *record.Entry) {
 		answer = &writeAnswer{code: entry.Error.GetCode()}
 		v.answers[fields.key] = answer
 	} else {
-		v.expectCondition(Idempotency, answer.code == entry.Error.GetCode(), "write {%v} got %s, and then %v", write, answer.code, entry.Error)
+		v.expectCondition(Idempotency, answer.code == entry.Error.GetCode(), "write {%v} got %s, and then %v",
+			write, answer.code, entry.Error)
 	}
 	if entry.Error != nil {
 		v.Coverage["writes: "+entry.Error.Code.String()]++
-		v.expectCondition(WriteDurability, effectCursor == 0, "write {%v} was rejected with %v, but applied at cursor=%d", write, entry.Error, effectCursor)
+		v.expectCondition(WriteDurability, effectCursor == 0,
+			"write {%v} was rejected with %v, but applied at cursor=%d", write, entry.Error, effectCursor)
 		return
 	}
 	v.Coverage["writes: acknowledged"]++
 	result := entry.Response.(*pb.WriteResult)
-	v.expectCondition(WriteDurability, effectCursor != 0 && (effectCursor == result.Cursor || (result.Duplicate && effectCursor < result.Cursor)),
-		"write {%v} was acknowledged at %s with {%v}, but its event has cursor=%d", write, entry.End, result, effectCursor)
+	v.expectCondition(WriteDurability,
+		effectCursor != 0 && (effectCursor == result.Cursor || (result.Duplicate && effectCursor < result.Cursor)),
+		"write {%v} was acknowledged at %s with {%v}, but its event has cursor=%d",
+		write, entry.End, result, effectCursor)
 	if !result.Duplicate {
 		answer.originalCount++
-		v.expectCondition(Idempotency, answer.originalCount == 1, "write {%v} has %d results with duplicate=false", write, answer.originalCount)
+		v.expectCondition(Idempotency, answer.originalCount == 1, "write {%v} has %d results with duplicate=false",
+			write, answer.originalCount)
 	}
 }
 
@@ -113,13 +119,15 @@ func (v *verifier) checkRequestedEffects() {
 	for _, ledger := range v.ledgers {
 		for key, transfer := range ledger.transfers {
 			if v.isOfThisRun(key.owner) || v.isOfThisRun(transfer.payee) {
-				v.expectCondition(RequestedEffects, transfer.isRequested, "no permitted call requested transfer %+v: %+v", key, *transfer)
+				v.expectCondition(RequestedEffects, transfer.isRequested,
+					"no permitted call requested transfer %+v: %+v", key, *transfer)
 			}
 		}
 		for key, obligation := range ledger.obligations {
 			for _, effect := range []change{obligation.posting, obligation.amendment, obligation.cancellation} {
 				if effect.cursor != 0 && v.isOfThisRun(key.owner) {
-					v.expectCondition(RequestedEffects, effect.isRequested, "no permitted call requested %+v of obligation %+v", effect, key)
+					v.expectCondition(RequestedEffects, effect.isRequested,
+						"no permitted call requested %+v of obligation %+v", effect, key)
 				}
 			}
 		}

@@ -33,7 +33,10 @@ const (
 
 // ShortTimeouts are the settings of a chaos run. With the standard timeouts, no
 // fault of a short run would let an escrow expire.
-var ShortTimeouts = []string{"first_timeout=8s", "stagger=2s", "max_stagger=10s", "reveal_margin=1s", "lock_timeout=1s", "reservation_timeout=3s"}
+var ShortTimeouts = []string{
+	"first_timeout=8s", "stagger=2s", "max_stagger=10s", "reveal_margin=1s", "lock_timeout=1s",
+	"reservation_timeout=3s",
+}
 
 // diskActions destroy data. They hit one replica at a time, and a group only
 // once: the loss of acknowledged data on a majority is outside the fault model.
@@ -81,7 +84,8 @@ func NewDay(parameters workload.Parameters, settings config.Settings, meanGap ti
 		lengthMS: parameters.Duration.Milliseconds(), damagedGroups: map[string]bool{},
 	}
 	day := replay.NewGeneratedDay(generator)
-	for atMS := int64(firstFaultMS); atMS < draws.lengthMS; atMS += int64(draws.random.ExpFloat64() * float64(meanGap.Milliseconds())) {
+	drawGapMS := func() int64 { return int64(draws.random.ExpFloat64() * float64(meanGap.Milliseconds())) }
+	for atMS := int64(firstFaultMS); atMS < draws.lengthMS; atMS += drawGapMS() {
 		day.Faults = append(day.Faults, draws.drawFault(atMS))
 	}
 	var absences []dayfile.Event
@@ -136,7 +140,8 @@ func (s *scheduler) drawTargetAndAction() (string, fault.Action) {
 	group := fmt.Sprintf("ledger/%d", 1+s.random.IntN(s.settings.LedgerCount))
 	switch kind := s.random.IntN(20); {
 	case kind < 1:
-		return "all", drawElement(s.random, fault.ActionKill, fault.ActionKill, fault.ActionPause, fault.ActionPartition)
+		return "all", drawElement(s.random, fault.ActionKill, fault.ActionKill, fault.ActionPause,
+			fault.ActionPartition)
 	case kind < 3:
 		return "gateway", drawElement(s.random, processActions...)
 	case kind < 5 && s.settings.FinderCount > 0:
@@ -161,7 +166,9 @@ func (s *scheduler) drawAbsences(participant string) (absences []dayfile.Event) 
 	for atMS := s.random.Int64N(s.lengthMS); atMS < s.lengthMS; atMS += s.random.Int64N(s.lengthMS) {
 		absences = append(absences, dayfile.Event{AtMS: atMS, Action: dayfile.ActionVanish, Participant: participant})
 		if atMS += s.drawDurationMS(); atMS < s.lengthMS {
-			absences = append(absences, dayfile.Event{AtMS: atMS, Action: dayfile.ActionReturn, Participant: participant})
+			absences = append(absences, dayfile.Event{
+				AtMS: atMS, Action: dayfile.ActionReturn, Participant: participant,
+			})
 		}
 	}
 	return absences

@@ -35,7 +35,9 @@ func TestScenariosPassOnASmallCluster(t *testing.T) {
 		t.Run(listed.Name, func(t *testing.T) {
 			t.Parallel()
 			result, err := listed.BuildCase(scenario.Options{Seed: 1, Scale: 0.02}).Run(t.Context(), cases.Options{
-				Cluster: cluster.Options{Directory: t.TempDir(), Overrides: []string{"ledger_count=4", "replica_count=1"}},
+				Cluster: cluster.Options{
+					Directory: t.TempDir(), Overrides: []string{"ledger_count=4", "replica_count=1"},
+				},
 			})
 			// Whether a run hits the moment before the first timeout depends on the
 			// machine's speed. The promises must hold either way.
@@ -54,7 +56,9 @@ var shortTimeouts = []string{"first_timeout=3s", "stagger=1s", "max_stagger=3s",
 
 // replayWithFaults sends generated traffic for length, and requires a clean audit. With
 // faults, the audit reads each event stream twice, so it also compares successive leaders.
-func replayWithFaults(t *testing.T, started *clustertest.Cluster, length time.Duration, faults ...fault.Fault) *replay.Report {
+func replayWithFaults(
+	t *testing.T, started *clustertest.Cluster, length time.Duration, faults ...fault.Fault,
+) *replay.Report {
 	t.Helper()
 	parameters := workload.NewDefaultParameters()
 	parameters.LedgerCount, parameters.ParticipantCount = started.Config.Settings.LedgerCount, 500
@@ -76,11 +80,14 @@ func replayWithFaults(t *testing.T, started *clustertest.Cluster, length time.Du
 }
 
 func buildFault(action fault.Action, target string, at, duration time.Duration) fault.Fault {
-	return fault.Fault{Action: action, Target: target, AtMS: at.Milliseconds(), DurationMS: new(duration.Milliseconds())}
+	return fault.Fault{
+		Action: action, Target: target, AtMS: at.Milliseconds(), DurationMS: new(duration.Milliseconds()),
+	}
 }
 
 func TestSettledCyclesSurviveKillingEveryNode(t *testing.T) {
-	replayWithFaults(t, clustertest.Start(t, shortTimeouts...), 4*time.Second, buildFault(fault.ActionKill, "all", 2*time.Second, time.Second))
+	replayWithFaults(t, clustertest.Start(t, shortTimeouts...), 4*time.Second,
+		buildFault(fault.ActionKill, "all", 2*time.Second, time.Second))
 }
 
 func TestLeadersPausedPastEveryDeadlineChangeNothing(t *testing.T) {
@@ -91,7 +98,8 @@ func TestLeadersPausedPastEveryDeadlineChangeNothing(t *testing.T) {
 
 func TestIsolatedLeaderCatchesUpFromASnapshotAndLeadsAgain(t *testing.T) {
 	started := clustertest.Start(t, append([]string{"snapshot_bytes=8192"}, shortTimeouts...)...)
-	report := replayWithFaults(t, started, 10*time.Second, buildFault(fault.ActionPartition, "ledger/2/leader", time.Second, 6*time.Second))
+	report := replayWithFaults(t, started, 10*time.Second,
+		buildFault(fault.ActionPartition, "ledger/2/leader", time.Second, 6*time.Second))
 	isolated, group := report.Faults[0].Nodes[0], started.NewGroupClient(config.RoleLedger, 2)
 	defer group.Close()
 	expected := readOpenState(t, group)
@@ -102,7 +110,8 @@ func TestIsolatedLeaderCatchesUpFromASnapshotAndLeadsAgain(t *testing.T) {
 		member.Member = (isolated.Member-1+offset)%groupSize + 1
 		electMember(t, started, group, member)
 		if actual := readOpenState(t, group); !proto.Equal(actual, expected) {
-			t.Errorf("node %s has status=%v, expected the accounts, the obligations and status=%v", member, actual.Status, expected.Status)
+			t.Errorf("node %s has status=%v, expected the accounts, the obligations and status=%v",
+				member, actual.Status, expected.Status)
 		}
 	}
 }
@@ -117,7 +126,9 @@ func electMember(t *testing.T, started *clustertest.Cluster, group *replica.Clie
 	clustertest.WaitUntil(t, func() error {
 		started.RequireReady()
 		statuses := group.GetStatus(t.Context())
-		leaderIndex := slices.IndexFunc(statuses, func(status *pb.MemberStatus) bool { return status.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER })
+		leaderIndex := slices.IndexFunc(statuses, func(status *pb.MemberStatus) bool {
+			return status.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER
+		})
 		leader, rival := elected, elected
 		switch leader.Member = uint32(leaderIndex + 1); leader.Member {
 		case elected.Member:
@@ -131,7 +142,8 @@ func electMember(t *testing.T, started *clustertest.Cluster, group *replica.Clie
 		partitionIndex := getLastIndex()
 		clustertest.WaitUntil(t, func() error {
 			if lastIndex := getLastIndex(); lastIndex < partitionIndex+3 {
-				return fmt.Errorf("node %s has last_index=%d, expected 3 entries after %d", elected, lastIndex, partitionIndex)
+				return fmt.Errorf("node %s has last_index=%d, expected 3 entries after %d",
+					elected, lastIndex, partitionIndex)
 			}
 			return nil
 		})

@@ -30,8 +30,9 @@ const (
 func listContentionScenarios() (scenarios []Scenario) {
 	for _, funding := range []Funding{FundingScarce, FundingCapped, FundingAmple} {
 		scenarios = append(scenarios, Scenario{
-			Name:           "contention-" + string(funding),
-			Summary:        fmt.Sprintf("20,000 concurrent submitted cycles on %s balances, with one participant in a third of them", funding),
+			Name: "contention-" + string(funding),
+			Summary: fmt.Sprintf(
+				"20,000 concurrent submitted cycles on %s balances, with one participant in a third of them", funding),
 			HasConcurrency: true,
 			overrides:      []string{"finder_count=0"},
 			execute:        func(ctx context.Context, s *session) error { return executeContention(ctx, s, funding) },
@@ -80,7 +81,9 @@ func setEscrowCaps(ctx context.Context, access *cluster.Access, caps map[string]
 	group.SetLimit(maxConfigureCalls)
 	for participant, escrowCap := range caps {
 		group.Go(func() error {
-			request := &pb.ConfigureParticipantRequest{RequestId: "escrow-cap", Participant: participant, EscrowCap: &escrowCap}
+			request := &pb.ConfigureParticipantRequest{
+				RequestId: "escrow-cap", Participant: participant, EscrowCap: &escrowCap,
+			}
 			_, err := operator.ConfigureParticipant(ctx, request)
 			return err
 		})
@@ -94,7 +97,8 @@ func executeContention(ctx context.Context, s *session, funding Funding) error {
 		return err
 	}
 	outcomes := &contentionCounts{byParticipant: map[string]participation{}}
-	day := replay.NewSubmissionDay(load.Pool, cmp.Or(s.Concurrency, s.scaleCount(contentionConcurrency)), contentionLength)
+	day := replay.NewSubmissionDay(load.Pool,
+		cmp.Or(s.Concurrency, s.scaleCount(contentionConcurrency)), contentionLength)
 	report, err := s.Replay(ctx, "", day, replay.Options{
 		Before: func(ctx context.Context, local *cluster.Local) error {
 			return setEscrowCaps(ctx, local.Access, load.EscrowCaps)
@@ -107,7 +111,8 @@ func executeContention(ctx context.Context, s *session, funding Funding) error {
 	stall := findLongestStall(report.Series)
 	s.AddCheck(stall < progressWindow, "no deadlock or livelock: cycles settle throughout",
 		"%d settled, at most %s without a settlement", report.Outcomes["SETTLED"], stall)
-	s.AddCheck(outcomes.maxDurationMS < s.Settings.FirstTimeout.Milliseconds(), "every cycle has its outcome before its first timeout",
+	s.AddCheck(outcomes.maxDurationMS < s.Settings.FirstTimeout.Milliseconds(),
+		"every cycle has its outcome before its first timeout",
 		"the slowest took %d ms", outcomes.maxDurationMS)
 
 	starvedCount := 0

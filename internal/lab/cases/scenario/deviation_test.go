@@ -16,7 +16,8 @@ func TestClaimWithoutTheSecretChangesNothing(t *testing.T) {
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, bob *agent) {
 		hashlock := cluster.Shard.GetRecord(triangleID).GetTerms().GetHashlock()
 		for _, ledger := range cluster.GetLedgers() {
-			requireCode(t, ledger, buildClaim(bytes.Repeat([]byte{7}, swap.SecretSize), 0), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+			requireCode(t, ledger, buildClaim(bytes.Repeat([]byte{7}, swap.SecretSize), 0),
+				pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 			requireCode(t, ledger, buildClaim([]byte("short"), 0), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 			if hashlock != nil {
 				requireCode(t, ledger, buildClaim(hashlock, 0), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
@@ -65,10 +66,12 @@ func TestHeldFundsAndDebtsCannotBeWithdrawn(t *testing.T) {
 			requireCode(t, ledger, cluster.BuildTransfer("bob", payee, 1), pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
 		}
 		amend := &pb.AmendCommand{RequestId: "amend", Debtor: "bob", Id: triangleID, Amount: 1}
-		requireCode(t, ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{Amend: amend}}, pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED)
+		requireCode(t, ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Amend{Amend: amend}},
+			pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED)
 		// A cancellation is accepted, and spares the part that the cycle holds.
 		cancel := &pb.CancelObligationCommand{RequestId: "cancel", Debtor: "bob", Id: triangleID}
-		requireCode(t, ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: cancel}}, noError)
+		requireCode(t, ledger, &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{CancelObligation: cancel}},
+			noError)
 		cluster.WithdrawMandate(sim.NewTriangle()[1])
 		cluster.RequireOutcome(triangleID, 2*time.Second, settled)
 		requireTriangleResult(t, cluster, settled)

@@ -112,10 +112,12 @@ func requireTriangleResult(t *testing.T, cluster *sim.Cluster, expected pb.Cycle
 		ledger := cluster.GetLedger(hop.Ledger)
 		payer, payee := ledger.GetAccount(hop.Payer), ledger.GetAccount(hops[(index+1)%len(hops)].Payer)
 		query := &pb.ObligationsQuery{Debtor: hop.Payer, Id: triangleID}
-		obligation := ledger.Query(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}}).Obligations[0]
+		result := ledger.Query(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
+		obligation := result.Obligations[0]
 		if payer.Balance != triangleAmount-paid || payer.Reserved+payer.Escrowed != 0 || payee.Balance != paid ||
 			obligation.Settled != paid || obligation.Pending != 0 {
-			t.Errorf("payer=%v, payee=%v and obligation=%v, expected %d paid and nothing held", payer, payee, obligation, paid)
+			t.Errorf("payer=%v, payee=%v and obligation=%v, expected %d paid and nothing held",
+				payer, payee, obligation, paid)
 		}
 	}
 	return cluster.RequireCleanAudit()

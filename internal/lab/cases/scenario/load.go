@@ -50,7 +50,9 @@ func NewContendedLoad(parameters workload.Parameters, scale float64, funding Fun
 		return nil, err
 	}
 	chainCount := int(contendedChainCount * scale)
-	load := &ContendedLoad{Pool: generator.NewCyclePool(chainCount, chainCount*contendedInstalmentCount), Hub: generator.GetParticipant(0)}
+	load := &ContendedLoad{
+		Pool: generator.NewCyclePool(chainCount, chainCount*contendedInstalmentCount), Hub: generator.GetParticipant(0),
+	}
 	if funding == FundingCapped {
 		load.EscrowCaps = map[string]int64{}
 		for account := range load.Pool.GenerateAccounts() {

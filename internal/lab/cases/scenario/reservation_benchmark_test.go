@@ -17,9 +17,11 @@ import (
 )
 
 var (
-	benchmarkSeed      = flag.Uint64("seed", 1, "seed of BenchmarkReservation's traffic")
-	benchmarkScale     = flag.Float64("scale", 1, "factor on the 2,000 participants of BenchmarkReservation; less gives more contention")
-	benchmarkOverrides = flag.String("set", "reservation=optimistic", "comma-separated KEY=VALUE settings of BenchmarkReservation")
+	benchmarkSeed  = flag.Uint64("seed", 1, "seed of BenchmarkReservation's traffic")
+	benchmarkScale = flag.Float64("scale", 1,
+		"factor on the 2,000 participants of BenchmarkReservation; less gives more contention")
+	benchmarkOverrides = flag.String("set", "reservation=optimistic",
+		"comma-separated KEY=VALUE settings of BenchmarkReservation")
 )
 
 // BenchmarkReservation keeps a fixed number of cycles in flight on the standard
@@ -62,18 +64,28 @@ func newClosedLoop(b *testing.B, funding scenario.Funding) *closedLoop {
 	}
 	commands := map[uint32][]*pb.LedgerCommand{}
 	for account := range load.Pool.GenerateAccounts() {
-		commands[account.Ledger] = append(commands[account.Ledger], cluster.BuildTransfer(swap.Issuer, account.Participant, account.Balance))
-		configure := &pb.ConfigureAccountCommand{RequestId: "cap", Participant: account.Participant, EscrowCap: new(load.EscrowCaps[account.Participant])}
-		commands[account.Ledger] = append(commands[account.Ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
+		commands[account.Ledger] = append(commands[account.Ledger],
+			cluster.BuildTransfer(swap.Issuer, account.Participant, account.Balance))
+		configure := &pb.ConfigureAccountCommand{
+			RequestId: "cap", Participant: account.Participant, EscrowCap: new(load.EscrowCaps[account.Participant]),
+		}
+		commands[account.Ledger] = append(commands[account.Ledger],
+			&pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfigureAccount{ConfigureAccount: configure}})
 	}
 	for event := range load.Pool.GenerateBacklog() {
-		post := &pb.PostCommand{Debtor: event.Participant, Id: event.ID, Creditor: event.Counterparty, Amount: event.Amount}
-		commands[event.Ledger] = append(commands[event.Ledger], &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
+		post := &pb.PostCommand{
+			Debtor: event.Participant, Id: event.ID, Creditor: event.Counterparty, Amount: event.Amount,
+		}
+		commands[event.Ledger] = append(commands[event.Ledger],
+			&pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}})
 	}
 	for _, ledger := range cluster.GetLedgers() {
 		ledger.Execute(machine.RoleGateway, commands[ledger.ID]...)
 	}
-	loop := &closedLoop{cluster: cluster, pool: load.Pool, startMS: cluster.GetNowMS(), warmUp: 2 * time.Second, length: 5 * time.Second}
+	loop := &closedLoop{
+		cluster: cluster, pool: load.Pool, startMS: cluster.GetNowMS(), warmUp: 2 * time.Second,
+		length: 5 * time.Second,
+	}
 	if funding == scenario.FundingCapped {
 		// Queues and deadlocks take longer to build up, and to time out.
 		loop.warmUp, loop.length = 10*time.Second, 30*time.Second

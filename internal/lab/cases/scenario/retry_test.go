@@ -25,7 +25,9 @@ func carriesSecret(message *sim.Message) bool {
 }
 
 func TestFailedClaimsAreRetriedWhileNewWorkIsRefused(t *testing.T) {
-	for name, claimant := range map[string]machine.Role{"watcher": machine.RoleSelf, "driver": machine.RoleCoordinator} {
+	for name, claimant := range map[string]machine.Role{
+		"watcher": machine.RoleSelf, "driver": machine.RoleCoordinator,
+	} {
 		runWithEachSetting(t, name, func(t *testing.T, cluster *sim.Cluster) {
 			_, release := startRevealedTriangle(cluster)
 			release()
@@ -45,17 +47,21 @@ func TestFailedClaimsAreRetriedWhileNewWorkIsRefused(t *testing.T) {
 			}
 			// 20 cycles in each step of 10 ms are the peak rate.
 			for index := 0; cluster.CountLegs(triangleID, legClaimed) < 3 && index < 10_000; index++ {
-				cluster.StartCycle(fmt.Sprint("new-", index), 1, sim.Hop{Payer: "dave", Ledger: 2}, sim.Hop{Payer: "erin", Ledger: 4})
+				cluster.StartCycle(fmt.Sprint("new-", index), 1, sim.Hop{Payer: "dave", Ledger: 2},
+					sim.Hop{Payer: "erin", Ledger: 4})
 				if index%20 == 0 {
 					cluster.Step()
 				}
 			}
 			if claimCount < 4 || refusedReservationCount == 0 {
-				t.Fatalf("claim_count=%d and refused_reservation_count=%d, expected at least 4 and 1", claimCount, refusedReservationCount)
+				t.Fatalf("claim_count=%d and refused_reservation_count=%d, expected at least 4 and 1",
+					claimCount, refusedReservationCount)
 			}
 			cluster.RequireOutcome(triangleID, 7*time.Second, settled)
 			cluster.Intercept = nil
-			cluster.RunUntil("every outcome", 10*time.Second, func() bool { return cluster.Shard.GetStatus().InFlightCount == 0 })
+			cluster.RunUntil("every outcome", 10*time.Second, func() bool {
+				return cluster.Shard.GetStatus().InFlightCount == 0
+			})
 			requireTriangleResult(t, cluster, settled)
 		})
 	}
@@ -64,10 +70,13 @@ func TestFailedClaimsAreRetriedWhileNewWorkIsRefused(t *testing.T) {
 func TestCycleIsNotSettledWhileAnyClaimIsUncommitted(t *testing.T) {
 	for _, hop := range sim.NewTriangle() {
 		runWithEachSetting(t, fmt.Sprint("ledger=", hop.Ledger), func(t *testing.T, cluster *sim.Cluster) {
-			release := cluster.HoldMessages(func(message *sim.Message) bool { return message.Ledger == hop.Ledger && carriesSecret(message) })
+			release := cluster.HoldMessages(func(message *sim.Message) bool {
+				return message.Ledger == hop.Ledger && carriesSecret(message)
+			})
 			startTriangle(cluster)
 			for range 10_000 / sim.StepMS {
-				if cluster.Step(); sim.IsFinal(cluster.Shard.GetCycle(triangleID)) || sim.IsFinal(cluster.DeriveCycle(triangleID)) {
+				if cluster.Step(); sim.IsFinal(cluster.Shard.GetCycle(triangleID)) ||
+					sim.IsFinal(cluster.DeriveCycle(triangleID)) {
 					t.Fatalf("the cycle has an outcome while the claim on ledger=%d is uncommitted", hop.Ledger)
 				}
 			}
@@ -172,7 +181,9 @@ func TestAbortOfADeposedLeaderChangesNothing(t *testing.T) {
 	runWithEachSetting(t, "stale abort", func(t *testing.T, cluster *sim.Cluster) {
 		record, release := startRevealedTriangle(cluster)
 		abort := &pb.CoordinatorRequest{DriverUpdate: &pb.DriverUpdate{
-			Aborts:   []*pb.AbortDecision{{Sequence: record.Sequence, Reason: pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED}},
+			Aborts: []*pb.AbortDecision{
+				{Sequence: record.Sequence, Reason: pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED},
+			},
 			Outcomes: []*pb.OutcomeDecision{{Sequence: record.Sequence, Status: refused}},
 		}}
 		cluster.Shard.Execute(machine.RoleSelf, abort)

@@ -25,7 +25,8 @@ func TestLedgerRefusesReversedAndEqualTimeouts(t *testing.T) {
 			Ledgers: []uint32{3, 2, 1}, FirstTimeoutMs: timeoutMS, LeaseUntilMs: timeoutMS, StaggerMs: staggerMS,
 		})
 		result, _ := cluster.GetLedger(2).ExecuteSwapCommand(&wire.Command{
-			Kind: wire.CommandReserve, Terms: terms, LegIndex: 1, Payer: legs[1].Payer, Payee: legs[1].Payee, Lock: true,
+			Kind: wire.CommandReserve, Terms: terms, LegIndex: 1, Payer: legs[1].Payer,
+			Payee: legs[1].Payee, Lock: true,
 			Allocations: wire.AppendAllocationMessages(nil, legs[1].Allocations),
 		})
 		if result.ErrorCode != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || cluster.CountOpenLegs() != 0 {
@@ -82,7 +83,8 @@ func TestOneTimestampDecidesBetweenClaimAndRefund(t *testing.T) {
 			runUntilLedgerTime(cluster, 1, timeoutMS-1_000)
 			ledger.IsDown = true
 			runUntilLedgerTime(cluster, 1, timeoutMS+sim.StepMS)
-			result := ledger.ExecuteAt(timeoutMS+offsetMS, machine.RoleCoordinator, buildClaim(record.Secret, timeoutMS))[0]
+			claim := buildClaim(record.Secret, timeoutMS)
+			result := ledger.ExecuteAt(timeoutMS+offsetMS, machine.RoleCoordinator, claim)[0]
 			if (result.Error == nil) != (expected == settled) || bytes.Contains(pb.Encode(result), record.Secret) {
 				t.Fatalf("result=%v, expected success only before the timeout, and never the secret (S4)", result)
 			}

@@ -83,11 +83,14 @@ func TestParticipantVanishesAtEveryStep(t *testing.T) {
 	t.Parallel()
 	outcomeCounts := map[pb.CycleStatus]int{}
 	runAtEveryStep(t, func(t *testing.T, cluster *sim.Cluster, _ *agent) {
-		cluster.RunUntil("an outcome", 5*time.Second, func() bool { return sim.IsFinal(cluster.Shard.GetCycle(triangleID)) })
+		cluster.RunUntil("an outcome", 5*time.Second, func() bool {
+			return sim.IsFinal(cluster.Shard.GetCycle(triangleID))
+		})
 		cycle := cluster.Shard.GetCycle(triangleID)
 		outcomeCounts[cycle.Status]++
 		if cycle.Status != settled &&
-			(cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT || cycle.Legs[cycle.GetBlockingLegIndex()].Payer != "bob") {
+			(cycle.Reason != pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT ||
+				cycle.Legs[cycle.GetBlockingLegIndex()].Payer != "bob") {
 			t.Errorf("cycle=%v, expected SETTLED or a PARTICIPANT_TIMEOUT of bob", cycle)
 		}
 		cluster.RunFor(time.Second)
@@ -121,7 +124,9 @@ func TestEveryCoordinatorAndParticipantVanishesAtEveryStep(t *testing.T) {
 		}
 		// A gateway does this for a submission that it accepted and that no ledger has seen.
 		if cluster.DeriveCycle(triangleID) == nil {
-			abandon := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: &pb.AbandonCommand{SubmissionId: triangleID}}}
+			abandon := &pb.LedgerCommand{
+				Kind: &pb.LedgerCommand_Abandon{Abandon: &pb.AbandonCommand{SubmissionId: triangleID}},
+			}
 			cluster.GetLedger(1).Execute(machine.RoleGateway, abandon)
 		}
 		status := cluster.DeriveCycle(triangleID).GetStatus()
@@ -131,7 +136,8 @@ func TestEveryCoordinatorAndParticipantVanishesAtEveryStep(t *testing.T) {
 		cluster.RequireOutcome(triangleID, 3*time.Second, status)
 		requireTriangleResult(t, cluster, status)
 	})
-	if len(outcomeCounts) != 3 || outcomeCounts[settled] == 0 || outcomeCounts[refused] == 0 || outcomeCounts[refunded] == 0 {
+	if len(outcomeCounts) != 3 || outcomeCounts[settled] == 0 || outcomeCounts[refused] == 0 ||
+		outcomeCounts[refunded] == 0 {
 		t.Errorf("outcome_counts=%v, expected SETTLED, REFUSED and REFUNDED", outcomeCounts)
 	}
 }

@@ -21,7 +21,8 @@ import (
 // just before the first timeout. The coordinators die in between, so that only
 // the watchers can claim the other legs.
 var lateRevealOverrides = []string{
-	"finder_count=0", "reservation=optimistic", "min_commit_delay=2s", "max_commit_delay=2s", "first_timeout=5s", "reveal_margin=2s",
+	"finder_count=0", "reservation=optimistic", "min_commit_delay=2s", "max_commit_delay=2s",
+	"first_timeout=5s", "reveal_margin=2s",
 }
 
 const (
@@ -53,8 +54,14 @@ func listWatcherLagScenarios() (scenarios []Scenario) {
 		{name: "60s", summary: "60 s of lag", hasGuard: true, lag: time.Minute},
 		{name: "10m", summary: "10 minutes of lag", hasGuard: true, lag: 10 * time.Minute},
 		{name: "unguarded", summary: "20 s of lag without the refund guard", lag: 20 * time.Second},
-		{name: "measured", summary: "40 s of lag without the guard, which the stagger has adapted to", lag: 40 * time.Second, isMeasured: true},
-		{name: "control", summary: "40 s of sudden lag without the guard: the audit must catch a loss", lag: 40 * time.Second, expectsLoss: true},
+		{
+			name: "measured", summary: "40 s of lag without the guard, which the stagger has adapted to",
+			lag: 40 * time.Second, isMeasured: true,
+		},
+		{
+			name: "control", summary: "40 s of sudden lag without the guard: the audit must catch a loss",
+			lag: 40 * time.Second, expectsLoss: true,
+		},
 	} {
 		scenarios = append(scenarios, Scenario{
 			Name:      "watcher-lag-" + lagged.name,
@@ -91,11 +98,14 @@ type claimSummary struct {
 func (l *claimLog) summarizeClaims() claimSummary {
 	summary := claimSummary{minMarginMS: math.MaxInt64, minStaggerMS: math.MaxInt64}
 	for _, rows := range l.byCycle {
-		reveal := slices.MaxFunc(rows, func(left, right audit.LegRow) int { return cmp.Compare(left.LegIndex, right.LegIndex) })
+		reveal := slices.MaxFunc(rows, func(left, right audit.LegRow) int {
+			return cmp.Compare(left.LegIndex, right.LegIndex)
+		})
 		for _, row := range rows {
 			if row.Ledger != reveal.Ledger {
 				summary.minMarginMS = min(summary.minMarginMS, reveal.TimeoutMS-reveal.ReleasedAtMS)
-				summary.minStaggerMS = min(summary.minStaggerMS, (reveal.FinalTimeoutMS-reveal.TimeoutMS)/int64(reveal.LegIndex))
+				summary.minStaggerMS = min(summary.minStaggerMS,
+					(reveal.FinalTimeoutMS-reveal.TimeoutMS)/int64(reveal.LegIndex))
 				summary.maxDelayMS = max(summary.maxDelayMS, row.ReleasedAtMS-reveal.ReleasedAtMS)
 			}
 		}
@@ -112,7 +122,8 @@ func (c lagCase) buildDay(s *session) (*replay.Day, error) {
 	if c.isMeasured {
 		burstOffset, lagOffset = c.lag, 0
 	}
-	day := replay.NewSubmissionDay(generator.NewCyclePool(cycleCount, cycleCount), cycleCount, burstOffset+unmeasuredLagOffset)
+	day := replay.NewSubmissionDay(generator.NewCyclePool(cycleCount, cycleCount), cycleCount,
+		burstOffset+unmeasuredLagOffset)
 	day.SubmitFrom = burstOffset
 	day.Faults = []fault.Fault{
 		{
@@ -135,15 +146,19 @@ func (c lagCase) executeCase(ctx context.Context, s *session) error {
 		return err
 	}
 	summary := claims.summarizeClaims()
-	s.AddCheck(summary.minMarginMS < lateRevealMarginMS, "a secret is revealed just before its first timeout", "%d ms before", summary.minMarginMS)
-	s.AddCheck(summary.maxDelayMS >= c.lag.Milliseconds(), "the other legs wait for the lagging watchers", "up to %d ms", summary.maxDelayMS)
+	s.AddCheck(summary.minMarginMS < lateRevealMarginMS, "a secret is revealed just before its first timeout",
+		"%d ms before", summary.minMarginMS)
+	s.AddCheck(summary.maxDelayMS >= c.lag.Milliseconds(), "the other legs wait for the lagging watchers",
+		"up to %d ms", summary.maxDelayMS)
 	if c.isMeasured {
-		s.AddCheck(summary.minStaggerMS >= 2*c.lag.Milliseconds(), "the stagger has grown to twice the lag", "at least %d ms", summary.minStaggerMS)
+		s.AddCheck(summary.minStaggerMS >= 2*c.lag.Milliseconds(), "the stagger has grown to twice the lag",
+			"at least %d ms", summary.minStaggerMS)
 	}
 	counts := report.Audit.Counts
 	if !c.expectsLoss {
 		s.AddCheck(counts.ClaimedLegs > 0 && report.Outcomes["PARTIAL"] == 0, "no cycle is split",
-			"%d settled, %d partial, %d escrows overdue", report.Outcomes["SETTLED"], report.Outcomes["PARTIAL"], len(report.Audit.Overdue))
+			"%d settled, %d partial, %d escrows overdue",
+			report.Outcomes["SETTLED"], report.Outcomes["PARTIAL"], len(report.Audit.Overdue))
 		return err
 	}
 	failed := listFailedPromises(report.Audit)

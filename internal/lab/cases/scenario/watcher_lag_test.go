@@ -27,7 +27,9 @@ func setWatcherLag(cluster *sim.Cluster, lag time.Duration) {
 	for _, ledger := range cluster.GetLedgers() {
 		ledger.WatcherLag = lag
 	}
-	cluster.Auditor.ObserveOutage(audit.Outage{Kind: audit.OutageLag, StartMS: cluster.GetNowMS(), LagMS: lag.Milliseconds()})
+	cluster.Auditor.ObserveOutage(audit.Outage{
+		Kind: audit.OutageLag, StartMS: cluster.GetNowMS(), LagMS: lag.Milliseconds(),
+	})
 }
 
 func TestLateRevealUnderWatcherLagLosesNothing(t *testing.T) {
@@ -55,11 +57,13 @@ func TestLateRevealUnderWatcherLagLosesNothing(t *testing.T) {
 			setWatcherLag(cluster, testCase.lag)
 			cluster.RunFor(testCase.lag - time.Second)
 			requireLegCount(t, cluster, legClaimed, 1)
-			if status := cluster.DeriveCycle(triangleID).Status; (status == inDoubt) != (testCase.expectedOverdueCount > 0) {
+			status := cluster.DeriveCycle(triangleID).Status
+			if (status == inDoubt) != (testCase.expectedOverdueCount > 0) {
 				t.Errorf("status=%s during the lag, expected IN_DOUBT only with an overdue escrow", status)
 			}
 			cluster.RunFor(2 * time.Second)
-			if report := requireTriangleResult(t, cluster, settled); len(report.Overdue) != testCase.expectedOverdueCount {
+			report := requireTriangleResult(t, cluster, settled)
+			if len(report.Overdue) != testCase.expectedOverdueCount {
 				t.Errorf("overdue=%+v, expected %d escrows", report.Overdue, testCase.expectedOverdueCount)
 			}
 		})
@@ -92,7 +96,8 @@ func TestShardNamesTheLedgersThatAnOverdueCycleAwaits(t *testing.T) {
 	runUntilReleaseBound(cluster, record.Terms)
 	release()
 	cluster.RunFor(10 * time.Second)
-	if cycle := cluster.Shard.GetCycle(triangleID); cycle.Status != inDoubt || !slices.Equal(cycle.AwaitedLedgers, []uint32{1, 2, 3}) ||
+	cycle := cluster.Shard.GetCycle(triangleID)
+	if cycle.Status != inDoubt || !slices.Equal(cycle.AwaitedLedgers, []uint32{1, 2, 3}) ||
 		cluster.Shard.GetStatus().InDoubtCount != 1 {
 		t.Fatalf("cycle=%v, expected IN_DOUBT on ledgers 1, 2 and 3", cycle)
 	}
@@ -106,15 +111,19 @@ func TestPausedWatcherCatchesUpWithABurstOfClaims(t *testing.T) {
 	cluster := sim.NewCluster(t, "refund_guard=false", "reservation=optimistic")
 	hops, lagging := []sim.Hop{{Payer: "alice", Ledger: 2}, {Payer: "bob", Ledger: 1}}, cluster.GetLedger(2)
 	lagging.IsWatcherPaused = true
-	cluster.Intercept = func(message *sim.Message) { message.IsLost = message.Ledger == 2 && isCoordinatorClaim(message) }
+	cluster.Intercept = func(message *sim.Message) {
+		message.IsLost = message.Ledger == 2 && isCoordinatorClaim(message)
+	}
 	for index := range cycleCount {
 		cluster.StartCycle(fmt.Sprint("burst-", index), 1, hops...)
 	}
 	cluster.RunFor(20 * time.Second)
-	if revealed, relayed := cluster.GetLedger(1).GetStatus().ClaimedLegCount, lagging.GetStatus().ClaimedLegCount; revealed != cycleCount || relayed != 0 {
+	revealed, relayed := cluster.GetLedger(1).GetStatus().ClaimedLegCount, lagging.GetStatus().ClaimedLegCount
+	if revealed != cycleCount || relayed != 0 {
 		t.Fatalf("ledgers 1 and 2 have %d and %d claimed legs, expected %d and 0", revealed, relayed, cycleCount)
 	}
-	if result := cluster.Submit(cluster.PostCycle("slowed", 1, hops...))[0]; result.Cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
+	result := cluster.Submit(cluster.PostCycle("slowed", 1, hops...))[0]
+	if result.Cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_OVERLOAD {
 		t.Errorf("a cycle on the lagging ledger has result=%v, expected OVERLOAD", result)
 	}
 	cluster.StartCycle("unaffected", 1, sim.Hop{Payer: "carol", Ledger: 3}, sim.Hop{Payer: "dave", Ledger: 4})
@@ -126,7 +135,9 @@ func TestPausedWatcherCatchesUpWithABurstOfClaims(t *testing.T) {
 	cluster.GetLedger(1).Restart()
 	lagging.Restart()
 	lagging.IsWatcherPaused = false
-	cluster.RunUntil("every relay", time.Second, func() bool { return lagging.GetStatus().ClaimedLegCount == cycleCount })
+	cluster.RunUntil("every relay", time.Second, func() bool {
+		return lagging.GetStatus().ClaimedLegCount == cycleCount
+	})
 	cluster.RequireCleanAudit()
 }
 
@@ -140,7 +151,9 @@ func TestReleaseBoundHoldsThroughTheDocumentedOutage(t *testing.T) {
 		cluster.RunUntilLegs("pair", 2, legLocked, time.Second)
 		cluster.Shard.Kill()
 		runUntilLedgerTime(cluster, 1, cluster.Shard.GetRecord("pair").Terms.FirstTimeoutMs-1)
-		cluster.Auditor.ObserveOutage(audit.Outage{Ledger: 1, StartMS: cluster.GetNowMS(), EndMS: cluster.GetNowMS() + outage.Milliseconds()})
+		cluster.Auditor.ObserveOutage(audit.Outage{
+			Ledger: 1, StartMS: cluster.GetNowMS(), EndMS: cluster.GetNowMS() + outage.Milliseconds(),
+		})
 		cluster.GetLedger(1).IsDown = true
 		cluster.RunFor(outage)
 		cluster.GetLedger(1).IsDown = false

@@ -70,7 +70,8 @@ func (v *dayVerifier) compareDay(
 		comparisons.Go(func() error {
 			archived := v.previous[ledger.Ledger].payments
 			switch err := events(ctx, request, collector.collectBatch); {
-			case errors.Is(err, errBeforePeriod) || client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED:
+			case errors.Is(err, errBeforePeriod) ||
+				client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED:
 				isSkipped[index] = true
 			case !errors.Is(err, errEndOfDay):
 				return fmt.Errorf("read the events of ledger=%d: %w", ledger.Ledger, err)

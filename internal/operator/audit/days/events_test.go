@@ -33,7 +33,10 @@ func TestAuditComparesStatementsWithEvents(t *testing.T) {
 		expectedComparedCount int
 	}{
 		{name: "equal", batches: batches{archived}, expectedComparedCount: 1},
-		{name: "later day", batches: batches{archived, newClaim(20_823), newDeposit(6, "bob", 1)}, expectedComparedCount: 1},
+		{
+			name: "later day", batches: batches{archived, newClaim(20_823), newDeposit(6, "bob", 1)},
+			expectedComparedCount: 1,
+		},
 		{name: "before the period", batches: batches{newDeposit(1, "bob", 1)}},
 		{name: "other amount", batches: batches{newDeposit(3, "alice", 11)}, expectedError: "events' 1"},
 		{name: "other payee", batches: batches{newDeposit(3, "bob", 10)}, expectedError: "events' 1"},
@@ -50,7 +53,9 @@ func TestAuditComparesStatementsWithEvents(t *testing.T) {
 	}}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			events := func(_ context.Context, _ *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error) error {
+			events := func(
+				_ context.Context, _ *pb.StreamLedgerEventsRequest, handle func(*pb.LedgerEventBatch) error,
+			) error {
 				for _, batch := range testCase.batches {
 					if err := handle(batch); err != nil {
 						return err

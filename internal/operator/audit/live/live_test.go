@@ -34,7 +34,9 @@ func settleRing(t *testing.T, api *client.Client, auditor *audit.Auditor, name s
 			t.Fatal(err)
 		}
 		auditor.ObserveTransfer(ledger, id, "$issuer", payer, amount)
-		if _, err := api.PostObligation(t.Context(), &pb.PostObligationRequest{Ledger: ledger, Debtor: payer, Id: id, Creditor: payee, Amount: amount}); err != nil {
+		if _, err := api.PostObligation(t.Context(), &pb.PostObligationRequest{
+			Ledger: ledger, Debtor: payer, Id: id, Creditor: payee, Amount: amount,
+		}); err != nil {
 			t.Fatal(err)
 		}
 		auditor.ObservePost(ledger, payer, id, payee, amount)

@@ -27,7 +27,9 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 	for streamID := range machine.StreamCount {
 		_ = h.writeRecordBlock(&h.writers[streamID], &h.streams[streamID]) // finish reports the failure.
 		source := &h.streams[streamID]
-		checkpoint.streams[streamID] = stream{deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments)}
+		checkpoint.streams[streamID] = stream{
+			deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments),
+		}
 	}
 	disk.RetainAll(checkpoint.ListFiles())
 	started, startedIDs := h.startFlush(checkpoint), h.startIDFlush(checkpoint)
@@ -57,7 +59,8 @@ func (h *History) Restore(checkpoint *Checkpoint) {
 	h.mutex.Lock()
 	replaced := &Checkpoint{tables: h.tables, streams: h.streams, idRuns: h.ids.runs}
 	h.ids = idStore{
-		memtables: []*idMemtable{{}}, runs: slices.Clone(checkpoint.idRuns), runHorizonMS: checkpoint.position.idHorizonMS,
+		memtables: []*idMemtable{{}}, runs: slices.Clone(checkpoint.idRuns),
+		runHorizonMS: checkpoint.position.idHorizonMS,
 	}
 	h.memtables = []*memtable{newMemtable(0)}
 	h.tables, h.tableHorizonMS = slices.Clone(checkpoint.tables), checkpoint.position.horizonMS
@@ -108,7 +111,8 @@ func ListStoredFiles(stored *pb.StoredHistory) (files []*pb.StoredFile) {
 // Describe returns the manifest from which LoadCheckpoint restores c.
 func (c *Checkpoint) Describe() *pb.StoredHistory {
 	stored := &pb.StoredHistory{
-		Index: c.position.index, TimeMs: c.position.timeMS, HorizonMs: c.position.horizonMS, Restores: c.position.restores,
+		Index: c.position.index, TimeMs: c.position.timeMS, HorizonMs: c.position.horizonMS,
+		Restores: c.position.restores,
 	}
 	for _, described := range c.tables {
 		stored.Tables = append(stored.Tables, described.stored)
@@ -178,10 +182,15 @@ func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, 
 // loadSegment checks a segment whose records must follow previousCursor.
 func loadSegment(file *disk.File, stored *pb.StoredSegment, previousCursor uint64) (segment, error) {
 	cursors := stored.LastCursors
-	if len(cursors) == 0 || len(cursors) != len(stored.Offsets) || cursors[0] <= previousCursor || !slices.IsSorted(cursors) {
-		return segment{}, disk.NewCorruptionError("%s has an invalid cursor index after cursor=%d", file.GetPath(), previousCursor)
+	if len(cursors) == 0 || len(cursors) != len(stored.Offsets) || cursors[0] <= previousCursor ||
+		!slices.IsSorted(cursors) {
+		return segment{}, disk.NewCorruptionError("%s has an invalid cursor index after cursor=%d",
+			file.GetPath(), previousCursor)
 	}
-	loaded := segment{file: file, size: file.GetSize(), lastCursors: cursors, offsets: stored.Offsets, newestTimeMS: stored.NewestTimeMs}
+	loaded := segment{
+		file: file, size: file.GetSize(), lastCursors: cursors, offsets: stored.Offsets,
+		newestTimeMS: stored.NewestTimeMs,
+	}
 	err := file.CheckFormat(segmentFormat)
 	if errors.Is(err, disk.ErrUnsupportedVersion) {
 		loaded.isColumnar, err = true, file.CheckFormat(columnarSegmentFormat)

@@ -46,7 +46,9 @@ func (h *History) runFlush(previous *worker, write func() error) *worker {
 func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Checkpoint) error {
 	var written []*table
 	if len(frozen.slots) > 0 {
-		job := tableJob{source: newMemtableIterator(frozen, nil, nil), maxKeyCount: len(frozen.slots), horizonMS: horizonMS}
+		job := tableJob{
+			source: newMemtableIterator(frozen, nil, nil), maxKeyCount: len(frozen.slots), horizonMS: horizonMS,
+		}
 		flushed, err := writeTable(h.files, job)
 		if err != nil {
 			return err

@@ -52,7 +52,8 @@ func TestValueExpiresAtHorizon(t *testing.T) {
 		requireNoError(t, history.EndEntry())
 		err := history.GetReader().ReadRecords(machine.StreamEvents, 0, func(uint64, []byte) bool { return true })
 		if string(actual) != step.expected || !errors.Is(err, step.expectedError) {
-			t.Errorf("horizon_ms=%d: Get = %q and ReadRecords = %v, expected %q and %v", step.horizonMS, actual, err, step.expected, step.expectedError)
+			t.Errorf("horizon_ms=%d: Get = %q and ReadRecords = %v, expected %q and %v",
+				step.horizonMS, actual, err, step.expected, step.expectedError)
 		}
 	}
 }
@@ -152,7 +153,9 @@ func TestCorruptBlockStopsTheEntry(t *testing.T) {
 	history.Put([]byte("key"), []byte("derived from a wrong answer"))
 	_, readError := history.GetReader().Get([]byte("key"))
 	_, checkpointError := history.BeginCheckpoint()()
-	for operation, err := range map[string]error{"EndEntry": history.EndEntry(), "Get": readError, "checkpoint": checkpointError} {
+	for operation, err := range map[string]error{
+		"EndEntry": history.EndEntry(), "Get": readError, "checkpoint": checkpointError,
+	} {
 		if !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("%s returned %v, expected ErrCorrupt", operation, err)
 		}
@@ -172,7 +175,8 @@ func TestFilterHasFewFalsePositives(t *testing.T) {
 		}
 	}
 	if matchCounts[0] != keyCount || matchCounts[1] > keyCount*15/10_000 {
-		t.Errorf("matched %d added and %d other keys of %d each, expected all and at most 0.15%%", matchCounts[0], matchCounts[1], keyCount)
+		t.Errorf("matched %d added and %d other keys of %d each, expected all and at most 0.15%%",
+			matchCounts[0], matchCounts[1], keyCount)
 	}
 }
 

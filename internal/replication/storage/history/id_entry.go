@@ -56,7 +56,8 @@ func newIDEntry(key idKey, record machine.IDRecord, timeMS int64) idEntry {
 
 func (e *idEntry) getRecord() machine.IDRecord {
 	return machine.IDRecord{
-		Digest: e.digest, Cursor: e.cursorAndVerdict >> verdictBits, Detail: e.detail, Verdict: uint16(e.cursorAndVerdict),
+		Digest: e.digest, Cursor: e.cursorAndVerdict >> verdictBits, Detail: e.detail,
+		Verdict: uint16(e.cursorAndVerdict),
 	}
 }
 

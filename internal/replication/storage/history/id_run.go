@@ -52,7 +52,8 @@ func loadIDRun(file *disk.File, stored *pb.StoredIDRun) (*idRun, error) {
 		return nil, err
 	}
 	size := uint64(file.GetSize())
-	if stored.IdCount > size/idEntryBytes || stored.FilterWordCount > size/8 || stored.FilterWordCount < filterBlockWords {
+	if stored.IdCount > size/idEntryBytes || stored.FilterWordCount > size/8 ||
+		stored.FilterWordCount < filterBlockWords {
 		return nil, disk.NewCorruptionError("%s has size=%d, id_count=%d and filter_word_count=%d",
 			file.GetPath(), size, stored.IdCount, stored.FilterWordCount)
 	}
@@ -124,7 +125,8 @@ func (i *idRunIterator) readNext() (isValid bool, err error) {
 			}
 			start := i.run.getBlockOffset(i.nextBlockIndex)
 			i.nextBlockIndex += idChunkBlocks
-			if i.buffer, err = i.run.file.ReadRange(i.buffer, start, i.run.getBlockOffset(i.nextBlockIndex)); err != nil {
+			i.buffer, err = i.run.file.ReadRange(i.buffer, start, i.run.getBlockOffset(i.nextBlockIndex))
+			if err != nil {
 				return false, err
 			}
 			i.frames = i.buffer

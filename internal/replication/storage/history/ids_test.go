@@ -54,7 +54,9 @@ func getCollidingIDKey(number int) (key machine.IDKey) {
 
 func TestNewestVersionOfEachIDIsFound(t *testing.T) {
 	const keyCount, putCount = 3000, 12_000
-	for name, getKey := range map[string]func(int) machine.IDKey{"uniform": getNumberedIDKey, "colliding": getCollidingIDKey} {
+	for name, getKey := range map[string]func(int) machine.IDKey{
+		"uniform": getNumberedIDKey, "colliding": getCollidingIDKey,
+	} {
 		t.Run(name, func(t *testing.T) {
 			history, _ := openIDHistory(t, 250, false)
 			random, expected := rand.New(rand.NewPCG(1, 2)), map[int]machine.IDRecord{}
@@ -62,10 +64,12 @@ func TestNewestVersionOfEachIDIsFound(t *testing.T) {
 				number := random.IntN(keyCount)
 				expectedRecord, isExpected := expected[number]
 				if actual, isFound := history.GetID(getKey(number)); actual != expectedRecord || isFound != isExpected {
-					t.Fatalf("GetID(%d) = %+v, %t, expected %+v, %t", number, actual, isFound, expectedRecord, isExpected)
+					t.Fatalf("GetID(%d) = %+v, %t, expected %+v, %t",
+						number, actual, isFound, expectedRecord, isExpected)
 				}
 				expected[number] = machine.IDRecord{
-					Digest: random.Uint64(), Cursor: random.Uint64() >> verdictBits, Detail: random.Uint32(), Verdict: uint16(number),
+					Digest: random.Uint64(), Cursor: random.Uint64() >> verdictBits, Detail: random.Uint32(),
+					Verdict: uint16(number),
 				}
 				history.PutID(getKey(number), expected[number])
 			}
@@ -114,7 +118,8 @@ func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
 					merged.stored.IdCount += input.stored.IdCount
 				}
 				if writtenCount += merged.stored.IdCount; merged.stored.IdCount > maxIDRunMemtables*capacity {
-					t.Fatalf("%s: a merge has id_count=%d, expected at most %d", name, merged.stored.IdCount, maxIDRunMemtables*capacity)
+					t.Fatalf("%s: a merge has id_count=%d, expected at most %d",
+						name, merged.stored.IdCount, maxIDRunMemtables*capacity)
 				}
 				first := slices.Index(runs, inputs[0])
 				runs = slices.Replace(runs, first, first+len(inputs), merged)

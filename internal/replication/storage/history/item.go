@@ -30,7 +30,8 @@ func parseItem(data []byte) (parsed item, rest []byte, err error) {
 	data = data[keyWidth+valueWidth:]
 	parsed.timeMS, data = int64(binary.LittleEndian.Uint64(data)), data[8:]
 	if keySize > uint64(len(data)) || valueSize > uint64(len(data))-keySize {
-		return item{}, nil, disk.NewCorruptionError("item has key_size=%d and value_size=%d, expected at most %d together",
+		return item{}, nil, disk.NewCorruptionError(
+			"item has key_size=%d and value_size=%d, expected at most %d together",
 			keySize, valueSize, len(data))
 	}
 	end := keySize + valueSize

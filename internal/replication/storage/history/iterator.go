@@ -31,7 +31,8 @@ type mergingIterator struct {
 func newMergingIterator(start []byte, tables []*table, newer ...iterator) *mergingIterator {
 	merged := new(mergingIterator)
 	for _, source := range tables {
-		merged.inputs = append(merged.inputs, mergeInput{source: source.newIterator(start, new(blockReader)), needsAdvance: true})
+		merged.inputs = append(merged.inputs,
+			mergeInput{source: source.newIterator(start, new(blockReader)), needsAdvance: true})
 	}
 	for _, source := range newer {
 		merged.inputs = append(merged.inputs, mergeInput{source: source, needsAdvance: true})

@@ -105,7 +105,9 @@ func (r Reader) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 }
 
 // ReadRecords implements machine.HistoryReader.
-func (r Reader) ReadRecords(stream machine.Stream, afterCursor uint64, visit func(cursor uint64, record []byte) bool) error {
+func (r Reader) ReadRecords(
+	stream machine.Stream, afterCursor uint64, visit func(cursor uint64, record []byte) bool,
+) error {
 	return r.ReadTimedRecords(stream, afterCursor, func(cursor uint64, _ int64, record []byte) bool {
 		return visit(cursor, record)
 	})
@@ -113,7 +115,9 @@ func (r Reader) ReadRecords(stream machine.Stream, afterCursor uint64, visit fun
 
 // ReadTimedRecords is ReadRecords with the time of each record's entry. visit
 // may retain record.
-func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visit func(cursor uint64, timeMS int64, record []byte) bool) error {
+func (r Reader) ReadTimedRecords(
+	stream machine.Stream, afterCursor uint64, visit func(cursor uint64, timeMS int64, record []byte) bool,
+) error {
 	if stream >= machine.StreamCount {
 		return fmt.Errorf("read records: stream=%d, expected less than %d", stream, machine.StreamCount)
 	}

@@ -48,7 +48,8 @@ func (h *History) checkCursorSurvived(cursor uint64) error {
 	for _, restore := range restores {
 		if restore.BackupIndex < cursor && cursor < restore.FirstIndex {
 			rejection := pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED,
-				"cursor=%d is from before a restore, which undid every event after cursor=%d", cursor, restore.BackupIndex)
+				"cursor=%d is from before a restore, which undid every event after cursor=%d",
+				cursor, restore.BackupIndex)
 			rejection.BackupCursor = restore.BackupIndex
 			return rejection
 		}

@@ -76,7 +76,8 @@ func (h *History) Append(stream machine.Stream, data []byte) {
 func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
 	records := h.streams[stream]
 	index := sort.Search(len(records), func(index int) bool { return records[index].cursor >= cursor })
-	if index == len(records) || records[index].cursor != cursor || records[index].timeMS < stream.GetHorizonMS(h.horizonMS) {
+	if index == len(records) || records[index].cursor != cursor ||
+		records[index].timeMS < stream.GetHorizonMS(h.horizonMS) {
 		return nil
 	}
 	return records[index].data
@@ -148,14 +149,18 @@ func (r Reader) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 }
 
 // ReadRecords implements machine.HistoryReader.
-func (r Reader) ReadRecords(stream machine.Stream, afterCursor uint64, visit func(cursor uint64, record []byte) bool) error {
+func (r Reader) ReadRecords(
+	stream machine.Stream, afterCursor uint64, visit func(cursor uint64, record []byte) bool,
+) error {
 	return r.ReadTimedRecords(stream, afterCursor, func(cursor uint64, _ int64, data []byte) bool {
 		return visit(cursor, data)
 	})
 }
 
 // ReadTimedRecords is ReadRecords with the time of each record's entry.
-func (r Reader) ReadTimedRecords(stream machine.Stream, afterCursor uint64, visit func(cursor uint64, timeMS int64, record []byte) bool) error {
+func (r Reader) ReadTimedRecords(
+	stream machine.Stream, afterCursor uint64, visit func(cursor uint64, timeMS int64, record []byte) bool,
+) error {
 	records := r.history.streams[stream]
 	firstIndex := sort.Search(len(records), func(index int) bool { return records[index].cursor > afterCursor })
 	for _, stored := range records[firstIndex:] {

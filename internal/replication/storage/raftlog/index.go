@@ -68,7 +68,8 @@ func (x *entryIndex) addBatch(batch *pb.StoredLogBatch, written extent) {
 	for _, entry := range batch.Entries {
 		startBytes := x.getEndBytes()
 		endBytes := startBytes + entryOverheadBytes + int64(len(entry.Data))
-		x.locations = append(x.locations, location{term: entry.Term, batch: written, startBytes: startBytes, endBytes: endBytes})
+		x.locations = append(x.locations,
+			location{term: entry.Term, batch: written, startBytes: startBytes, endBytes: endBytes})
 	}
 	written.segment.maxIndex = max(written.segment.maxIndex, x.getLastIndex())
 }

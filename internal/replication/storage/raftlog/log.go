@@ -58,7 +58,9 @@ func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	}
 	batch := &pb.StoredLogBatch{HardState: l.hardState}
 	if !raft.IsEmptyHardState(hardState) {
-		batch.HardState = &pb.StoredHardState{Term: hardState.GetTerm(), Vote: hardState.GetVote(), Commit: hardState.GetCommit()}
+		batch.HardState = &pb.StoredHardState{
+			Term: hardState.GetTerm(), Vote: hardState.GetVote(), Commit: hardState.GetCommit(),
+		}
 	}
 	if len(entries) > 0 {
 		batch.FirstIndex = entries[0].GetIndex()
@@ -68,7 +70,8 @@ func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 		}
 	}
 	for _, entry := range entries {
-		batch.Entries = append(batch.Entries, &pb.StoredLogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
+		batch.Entries = append(batch.Entries,
+			&pb.StoredLogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
 	}
 	var written extent
 	if len(entries) > 0 || batch.HardState.Term != l.hardState.Term || batch.HardState.Vote != l.hardState.Vote {
@@ -221,7 +224,8 @@ func (l *Log) recycleSegments(segmentCount int) (surplusNames []string, err erro
 	}
 	for _, obsolete := range l.segments[:segmentCount] {
 		spareName := formatSpareName(obsolete.sequence)
-		err = errors.Join(err, obsolete.file.Close(), l.directory.Rename(formatSegmentName(obsolete.sequence), spareName))
+		err = errors.Join(err, obsolete.file.Close(),
+			l.directory.Rename(formatSegmentName(obsolete.sequence), spareName))
 		if obsolete.allocatedSize >= l.segmentBytes {
 			l.spareNames = append(l.spareNames, spareName)
 		} else {

@@ -39,7 +39,9 @@ func openLog(t failer, directory disk.Directory, snapshotIndex, snapshotTerm uin
 func createEntries(firstIndex uint64, entryCount int, term uint64, dataBytes int) (entries []*raftpb.Entry) {
 	for index := firstIndex; index < firstIndex+uint64(entryCount); index++ {
 		data := append(fmt.Appendf(nil, "entry %d/%d;", index, term), bytes.Repeat([]byte{'x'}, dataBytes)...)
-		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(term), Type: new(raftpb.EntryNormal), Data: data})
+		entries = append(entries, &raftpb.Entry{
+			Index: new(index), Term: new(term), Type: new(raftpb.EntryNormal), Data: data,
+		})
 	}
 	return entries
 }
@@ -89,7 +91,8 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			"save": func(t *rapid.T) {
 				term, vote = term+1, rapid.Uint64Range(0, 3).Draw(t, "vote")
 				entries := createEntries(drawIndexAfterSnapshot(0)+1, rapid.IntRange(0, 9).Draw(t, "count"), term, 100)
-				requireNoError(t, errors.Join(log.Save(createHardState(term, vote, snapshotIndex), entries), model.Append(entries)))
+				requireNoError(t, errors.Join(log.Save(createHardState(term, vote, snapshotIndex), entries),
+					model.Append(entries)))
 			},
 			"compact": func(t *rapid.T) {
 				if index := drawIndexAfterSnapshot(0); index > snapshotIndex {

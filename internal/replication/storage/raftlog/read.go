@@ -94,5 +94,7 @@ func (r *entryReader) readEntry(index uint64, located *location) (*raftpb.Entry,
 		return nil, disk.NewCorruptionError("log batch with first_index=%d lacks index=%d", r.batch.FirstIndex, index)
 	}
 	stored := r.batch.Entries[position]
-	return &raftpb.Entry{Index: new(index), Term: new(stored.Term), Type: new(raftpb.EntryType(stored.Type)), Data: stored.Data}, nil
+	return &raftpb.Entry{
+		Index: new(index), Term: new(stored.Term), Type: new(raftpb.EntryType(stored.Type)), Data: stored.Data,
+	}, nil
 }

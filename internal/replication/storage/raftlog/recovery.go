@@ -138,7 +138,9 @@ func (l *Log) replayBatches(replayed *segment, contents []byte) (lastBatch []byt
 		if err := disk.Unmarshal(payload, batch); err != nil {
 			return nil, err
 		}
-		written := extent{segment: replayed, offset: replayed.size + saltBytes, size: int64(disk.FrameOverhead + len(payload))}
+		written := extent{
+			segment: replayed, offset: replayed.size + saltBytes, size: int64(disk.FrameOverhead + len(payload)),
+		}
 		if err := l.replayBatch(batch, written); err != nil {
 			return nil, err
 		}
@@ -196,7 +198,8 @@ func (l *Log) joinSnapshot(index, term uint64) (isJoined bool, err error) {
 	case len(l.index.locations) == 0:
 		l.index = entryIndex{baseIndex: index, baseTerm: term}
 	case l.index.baseIndex > index:
-		return false, disk.NewCorruptionError("first_index=%d does not continue the snapshot at index=%d", l.index.baseIndex+1, index)
+		return false, disk.NewCorruptionError("first_index=%d does not continue the snapshot at index=%d",
+			l.index.baseIndex+1, index)
 	case l.index.baseIndex == index:
 		l.index.baseTerm = term
 	case l.index.getLastIndex() < index || l.index.getTerm(index) != term:

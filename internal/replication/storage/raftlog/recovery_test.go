@@ -52,7 +52,8 @@ func TestEveryFlippedByteIsDetected(t *testing.T) {
 				actual, _ = reopened.LastIndex()
 			}
 			if actual != expected {
-				t.Fatalf("segment=%d, offset=%d: last index = %d, expected %d (0 is ErrCorrupt)", damaged.sequence, offset, actual, expected)
+				t.Fatalf("segment=%d, offset=%d: last index = %d, expected %d (0 is ErrCorrupt)",
+					damaged.sequence, offset, actual, expected)
 			}
 		}
 	}
@@ -89,7 +90,9 @@ func TestWritesContinueAfterTornBatch(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	encodeBatch := func(firstIndex uint64) []byte {
 		entries := []*pb.StoredLogEntry{{Term: 1, Data: []byte("a")}, {Term: 1}}
-		return pb.Encode(&pb.StoredLogBatch{HardState: &pb.StoredHardState{Term: 1}, FirstIndex: firstIndex, Entries: entries})
+		return pb.Encode(&pb.StoredLogBatch{
+			HardState: &pb.StoredHardState{Term: 1}, FirstIndex: firstIndex, Entries: entries,
+		})
 	}
 	f.Add(encodeBatch(1), encodeBatch(2), []byte("saltsalt"), uint8(0))
 	f.Add(encodeBatch(4), encodeBatch(9), []byte{}, uint8(4))

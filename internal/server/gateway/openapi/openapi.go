@@ -86,7 +86,9 @@ func newFailureSchema() object {
 	return object{"type": "object", "properties": object{
 		"code":    object{"type": "string", "description": "The RPC status, such as invalid_argument."},
 		"message": object{"type": "string"},
-		"details": object{"type": "array", "items": object{"type": "object"}, "description": "Holds a cervane.v1.Error."},
+		"details": object{
+			"type": "array", "items": object{"type": "object"}, "description": "Holds a cervane.v1.Error.",
+		},
 	}}
 }
 
@@ -94,14 +96,16 @@ func (g *generator) describeMethod(method protoreflect.MethodDescriptor) object 
 	mediaType, description := "application/json", g.comments.getComment(method)
 	if method.IsStreamingServer() {
 		mediaType = "application/connect+json"
-		description += "\n\nA stream: each message, in either direction, follows a flag byte and a 4-byte big-endian length."
+		description += "\n\nA stream: each message, in either direction, " +
+			"follows a flag byte and a 4-byte big-endian length."
 	}
 	return object{
 		"operationId": method.Name(),
 		"description": description,
 		"requestBody": object{"required": true, "content": newContent(mediaType, g.referToMessage(method.Input()))},
 		"responses": object{
-			"200":     object{"description": "The call succeeded.", "content": newContent(mediaType, g.referToMessage(method.Output()))},
+			"200": object{"description": "The call succeeded.", "content": newContent(mediaType,
+				g.referToMessage(method.Output()))},
 			"default": object{"$ref": "#/components/responses/Failure"},
 		},
 	}
@@ -137,7 +141,9 @@ func (g *generator) referToEnum(enum protoreflect.EnumDescriptor) object {
 			description += fmt.Sprintf("\n- %s: %s", value.Name(), comment)
 		}
 	}
-	g.schemas[string(enum.Name())] = object{"type": "string", "enum": names, "description": strings.TrimSpace(description)}
+	g.schemas[string(enum.Name())] = object{
+		"type": "string", "enum": names, "description": strings.TrimSpace(description),
+	}
 	return newReference(string(enum.Name()))
 }
 
