@@ -143,12 +143,8 @@ func (c *eventConverter) addLeg(event *pb.LegEvent) error {
 				return err
 			}
 			if err := paid.UnmarshalVT(closed); err != nil || closed == nil {
-				return fmt.Errorf(
-					"id=%q of debtor=%q has closed, and its key has the invalid value %q",
-					paid.Id,
-					payer,
-					closed,
-				)
+				return fmt.Errorf("id=%q of debtor=%q has closed, and its key has the invalid value %q",
+					paid.Id, payer, closed)
 			}
 		}
 		converted := c.convertObligation(paid)

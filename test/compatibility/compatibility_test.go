@@ -81,7 +81,9 @@ func readState(t *testing.T, operator *client.Client) (*pb.LedgerQueryResult, *p
 	state := &pb.LedgerQueryResult{
 		Accounts:    collectItems(t, operator.IterateAccounts(ctx, &pb.ListAccountsRequest{})),
 		Obligations: collectItems(t, operator.IterateObligations(ctx, &pb.ListObligationsRequest{})),
-		Statement:   requireValue(operator.GetStatement(ctx, &pb.GetStatementRequest{Ledger: 1, Participant: "a", Limit: 1000}))(t).Statement,
+		Statement: requireValue(operator.GetStatement(ctx, &pb.GetStatementRequest{
+			Ledger: 1, Participant: "a", Limit: 1000,
+		}))(t).Statement,
 	}
 	return state, &pb.CycleBatch{Cycles: collectItems(t, operator.IterateCycles(ctx, &pb.ListCyclesRequest{}))}
 }

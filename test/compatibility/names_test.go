@@ -21,27 +21,17 @@ func TestStoredLookalikeNamesKeepWorking(t *testing.T) {
 	}))(t).Token)
 
 	for _, name := range []string{"acme", "Acme", "acme ", "Bob"} {
-		requireValue(
-			newMember.PostObligation(
-				ctx,
-				&pb.PostObligationRequest{Ledger: 2, Id: "<" + name + ">", Creditor: name, Amount: 1},
-			),
-		)(
-			t,
-		)
+		requireValue(newMember.PostObligation(ctx, &pb.PostObligationRequest{
+			Ledger: 2, Id: "<" + name + ">", Creditor: name, Amount: 1,
+		}))(t)
 	}
 	deposit := &pb.FundsRequest{Ledger: 2, Participant: "acme ", Amount: 1, RequestId: "after-upgrade"}
 	if account := requireValue(operator.Deposit(ctx, deposit))(t).Account; account.Balance != 301 {
 		t.Errorf("account={%v}, expected balance=301", account)
 	}
-	requireValue(
-		operator.CancelObligation(
-			ctx,
-			&pb.CancelObligationRequest{Ledger: 1, Debtor: "acme", Id: "invoice-1 ", RequestId: "cancel"},
-		),
-	)(
-		t,
-	)
+	requireValue(operator.CancelObligation(ctx, &pb.CancelObligationRequest{
+		Ledger: 1, Debtor: "acme", Id: "invoice-1 ", RequestId: "cancel",
+	}))(t)
 
 	_, err := operator.AddMember(ctx, &pb.AddMemberRequest{Participant: "bob"})
 	if !strings.Contains(client.GetError(err).GetMessage(), `look-alike of the member "Bob"`) {

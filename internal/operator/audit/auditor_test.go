@@ -139,7 +139,8 @@ func TestAuditorYieldsRowsCountsAndOutcomes(t *testing.T) {
 	history.moveLegs(history.prepareCycle("b", 1, 2), locked, 0)
 
 	report := history.runAudit(false)
-	expectedRows := "a-0 LEG_STATE_CLAIMED 60000 60000 1000000, a-1 LEG_STATE_CLAIMED 30000 60000 1000000, b-0 LEG_STATE_LOCKED 60000 60000 0"
+	expectedRows := "a-0 LEG_STATE_CLAIMED 60000 60000 1000000, a-1 LEG_STATE_CLAIMED 30000 60000 1000000, " +
+		"b-0 LEG_STATE_LOCKED 60000 60000 0"
 	if actual := strings.Join(rows, ", "); actual != expectedRows {
 		t.Errorf("rows = %s, expected %s", actual, expectedRows)
 	}

@@ -132,7 +132,8 @@ func TestRestoreAccountsForEverySettledLeg(t *testing.T) {
 func requirePausedUntilResumed(t *testing.T, api *client.Client) {
 	t.Helper()
 	submission := &pb.CycleSubmission{SubmissionId: "while-paused", Amount: 1, Legs: buildRing(0)}
-	if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED {
+	const paused = pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED
+	if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetReason() != paused {
 		t.Errorf("cycle on the restored cluster = %v, %v; expected LEDGER_PAUSED", cycle, err)
 	}
 	for ledger := range uint32(3) {
@@ -143,7 +144,8 @@ func requirePausedUntilResumed(t *testing.T, api *client.Client) {
 	}
 	clustertest.WaitUntil(t, func() error {
 		submission.SubmissionId = fmt.Sprint("resumed-", time.Now().UnixNano())
-		if cycle, err := api.SubmitCycle(t.Context(), submission); cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
+		cycle, err := api.SubmitCycle(t.Context(), submission)
+		if cycle.GetStatus() != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 			return errors.Join(fmt.Errorf("cycle after the resumption = %v, expected SETTLED", cycle), err)
 		}
 		return nil

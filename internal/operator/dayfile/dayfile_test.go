@@ -36,7 +36,8 @@ func requireErrorContaining(t *testing.T, err error, expected string) {
 
 func TestLoadObligationsAcceptsFilesAsSaved(t *testing.T) {
 	const clean = obligationHeader + "1,Zoë,B,2,1234.50,0\n2,B,Zoë,14,0.07,15\n"
-	utf16Content, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
+	utf16Content, err := encoder.String(strings.ReplaceAll(clean, ",", "\t"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,65 +18,66 @@ const (
 	semicolonHeader = "id;debtor;creditor;ledger;amount\n"
 )
 
+var amountColumnCases = []struct {
+	name, content string
+	mark          money.DecimalMark
+	expected      []int64
+}{
+	{
+		name:     "later decimal comma",
+		content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;1.250,500\n",
+		expected: []int64{3000_000, 1250_500},
+	},
+	{
+		name:     "decimal point",
+		content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0.5\n",
+		expected: []int64{3_000, 500},
+	},
+	{
+		name:     "comma fraction",
+		content:  semicolonHeader + "1;a;b;3;3,125\n2;a;b;3;0,5\n",
+		expected: []int64{3_125, 500},
+	},
+	{
+		name:     "grouped by points",
+		content:  semicolonHeader + "1;a;b;1;125.000\n2;a;b;1;9,50\n",
+		expected: []int64{125000_00, 9_50},
+	},
+	{name: "no decimal places", content: semicolonHeader + "1;a;b;2;125,000\n", expected: []int64{125000}},
+	{
+		name:     "fixed-point export",
+		content:  commaHeader + "\n1,a,b,2,125.000\n2,a,b,2,4000.000\n",
+		expected: []int64{125, 4000},
+	},
+	{name: "comma-separated", content: commaHeader + "\n1,a,b,1,\"125,000\"\n", expected: []int64{125000_00}},
+	{name: "as written by Format", content: commaHeader + "\n1,a,b,3,3.000\n", expected: []int64{3_000}},
+	{
+		name:     "stated mark",
+		content:  semicolonHeader + "1;a;b;3;3.000\n",
+		mark:     money.MarkComma,
+		expected: []int64{3000_000},
+	},
+	{
+		name:     "trailing separators",
+		content:  commaHeader + ",note\n1,a,b,1,5.50,paid,\n2,a,b,1,7,,\n",
+		expected: []int64{5_50, 7_00},
+	},
+	{
+		name:     "numeric neighbour",
+		content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7000,3500\n",
+		expected: []int64{5_00, 7000_00},
+	},
+	{
+		name:     "neighbour that a stated mark separates",
+		content:  commaHeader + ",terms\n1,a,b,1,100,30\n",
+		mark:     money.MarkPoint,
+		expected: []int64{100_00},
+	},
+	{name: "matching currency", content: commaHeader + ",Ccy\n1,a,b,2,100000,jpy\n", expected: []int64{100000}},
+}
+
 func TestLoadObligationsReadsAmountsByColumn(t *testing.T) {
-	testCases := []struct {
-		name, content string
-		mark          money.DecimalMark
-		expected      []int64
-	}{
-		{
-			name:     "later decimal comma",
-			content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;1.250,500\n",
-			expected: []int64{3000_000, 1250_500},
-		},
-		{
-			name:     "decimal point",
-			content:  semicolonHeader + "1;a;b;3;3.000\n2;a;b;3;0.5\n",
-			expected: []int64{3_000, 500},
-		},
-		{
-			name:     "comma fraction",
-			content:  semicolonHeader + "1;a;b;3;3,125\n2;a;b;3;0,5\n",
-			expected: []int64{3_125, 500},
-		},
-		{
-			name:     "grouped by points",
-			content:  semicolonHeader + "1;a;b;1;125.000\n2;a;b;1;9,50\n",
-			expected: []int64{125000_00, 9_50},
-		},
-		{name: "no decimal places", content: semicolonHeader + "1;a;b;2;125,000\n", expected: []int64{125000}},
-		{
-			name:     "fixed-point export",
-			content:  commaHeader + "\n1,a,b,2,125.000\n2,a,b,2,4000.000\n",
-			expected: []int64{125, 4000},
-		},
-		{name: "comma-separated", content: commaHeader + "\n1,a,b,1,\"125,000\"\n", expected: []int64{125000_00}},
-		{name: "as written by Format", content: commaHeader + "\n1,a,b,3,3.000\n", expected: []int64{3_000}},
-		{
-			name:     "stated mark",
-			content:  semicolonHeader + "1;a;b;3;3.000\n",
-			mark:     money.MarkComma,
-			expected: []int64{3000_000},
-		},
-		{
-			name:     "trailing separators",
-			content:  commaHeader + ",note\n1,a,b,1,5.50,paid,\n2,a,b,1,7,,\n",
-			expected: []int64{5_50, 7_00},
-		},
-		{
-			name:     "numeric neighbour",
-			content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7000,3500\n",
-			expected: []int64{5_00, 7000_00},
-		},
-		{
-			name:     "neighbour that a stated mark separates",
-			content:  commaHeader + ",terms\n1,a,b,1,100,30\n",
-			mark:     money.MarkPoint,
-			expected: []int64{100_00},
-		},
-		{name: "matching currency", content: commaHeader + ",Ccy\n1,a,b,2,100000,jpy\n", expected: []int64{100000}},
-	}
-	for _, testCase := range testCases {
+	for _, testCase := range amountColumnCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			reader := mixedFormat.NewReader(ReadOptions{DecimalMark: testCase.mark})
 			book, err := reader.LoadObligations(writeFile(t, testCase.content))

@@ -271,12 +271,8 @@ func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 	for {
 		cells, err := r.reader.Read()
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, 0, fmt.Errorf(
-				"%s: row %d: %w",
-				r.table.fileName,
-				r.table.headerRow+parseError.StartLine,
-				parseError.Err,
-			)
+			return nil, 0, fmt.Errorf("%s: row %d: %w",
+				r.table.fileName, r.table.headerRow+parseError.StartLine, parseError.Err)
 		} else if err != nil {
 			return nil, 0, err
 		}

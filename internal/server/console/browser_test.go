@@ -105,7 +105,8 @@ func (b *browser) openRoute(t *testing.T, fragment string) {
 func (b *browser) searchID(t *testing.T, id string) {
 	t.Helper()
 	evaluateScript[bool](t, b, fmt.Sprintf(
-		"document.querySelector('[role=search] input').value = %q; document.querySelector('[role=search]').requestSubmit(); true", id))
+		"document.querySelector('[role=search] input').value = %q; "+
+			"document.querySelector('[role=search]').requestSubmit(); true", id))
 }
 
 // waitForText waits until the page's visible text matches every pattern.

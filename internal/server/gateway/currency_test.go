@@ -10,12 +10,8 @@ import (
 func TestStatedCurrencyMustMatchLedger(t *testing.T) {
 	f := startFixture(t, append(singleProcessGroups, "ledger.3.currency=EUR")...)
 	ctx, api := newTestContext(t), f.operator
-	f.applyWrites(
-		t,
-		newDeposit(3, "alice", "a", 100),
-		newDeposit(3, "bob", "b", 100),
-		newPost(3, "alice", "old", "bob", 5),
-	)
+	f.applyWrites(t, newDeposit(3, "alice", "a", 100), newDeposit(3, "bob", "b", 100),
+		newPost(3, "alice", "old", "bob", 5))
 	submission := f.prepareCycle(t, "ring", 5, 3, 3)
 	executeWrites := func(currency string) []error {
 		submission.Currency = currency

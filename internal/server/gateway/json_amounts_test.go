@@ -29,23 +29,16 @@ func TestJSONCodecRefusesDecimalAmounts(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		for _, amount := range []string{`75`, `"75"`, `null`} {
-			if err := (jsonCodec{}).Unmarshal(
-				fmt.Appendf(nil, testCase.template, amount),
-				testCase.message,
-			); err != nil {
+			if err := (jsonCodec{}).Unmarshal(fmt.Appendf(nil, testCase.template, amount),
+				testCase.message); err != nil {
 				t.Errorf("%s with amount=%s: %v, expected no error", testCase.template, amount, err)
 			}
 		}
 		for _, amount := range []string{`75.00`, `"75.00"`, `75.0`, `7.5e1`, `75E2`, `"75e0"`, `0.0`} {
 			err := jsonCodec{}.Unmarshal(fmt.Appendf(nil, testCase.template, amount), testCase.message)
 			if err == nil || !strings.HasPrefix(err.Error(), testCase.expectedPath+"=") {
-				t.Errorf(
-					"%s with amount=%s: %v, expected an error for %s",
-					testCase.template,
-					amount,
-					err,
-					testCase.expectedPath,
-				)
+				t.Errorf("%s with amount=%s: %v, expected an error for %s",
+					testCase.template, amount, err, testCase.expectedPath)
 			}
 		}
 	}

@@ -136,10 +136,8 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 		return nil
 	}
 	imported.addNames(0, names...)
-	_, err := d.executeCommand(
-		ctx,
-		&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}},
-	)
+	_, err := d.executeCommand(ctx,
+		&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}})
 	return err
 }
 

@@ -32,23 +32,16 @@ func TestMemberPostsOnlyToMembers(t *testing.T) {
 	}})
 	requireNoError(t, err)
 	expectError(t, response.Results[0].Error, pb.ErrorCode_ERROR_CODE_NOT_FOUND, `creditor="amce" is not a member`)
-	expectError(
-		t,
-		response.Results[1].Error,
-		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-		`look-alike of the member "acme"`,
-	)
+	expectError(t, response.Results[1].Error, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		`look-alike of the member "acme"`)
 	if result := response.Results[2]; result.Error != nil {
 		t.Errorf("the post to a member of another ledger returned {%v}, expected success", result)
 	}
 	expectError(t, response.Results[3].Error, pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
 	account := &pb.GetAccountRequest{Ledger: 1, Participant: "amce"}
 	expectError(t, getError(f.operator.GetAccount(ctx, account)), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
-	expectError(
-		t,
-		getError(alice.AddMember(ctx, &pb.AddMemberRequest{Participant: "amce"})),
-		pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-	)
+	expectError(t, getError(alice.AddMember(ctx, &pb.AddMemberRequest{Participant: "amce"})),
+		pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 
 	early := newPost(1, "", "early", "bob", 5).GetPost()
 	_, rejection := alice.PostObligation(ctx, early)

@@ -22,11 +22,8 @@ const (
 func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequest) (*pb.GetStatementResponse, error) {
 	position, tokenError := g.openPageToken(request)
 	ledger, err := g.getLedger(request.Ledger)
-	if err := getFirstError(
-		tokenError,
-		err,
-		getCaller(ctx).resolveOwner("participant", &request.Participant),
-	); err != nil {
+	if err := getFirstError(tokenError, err,
+		getCaller(ctx).resolveOwner("participant", &request.Participant)); err != nil {
 		return nil, err
 	}
 	query := &pb.StatementQuery{

@@ -69,12 +69,8 @@ func testLargeBatch(t *testing.T, f *fixture) {
 		&pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: cursor - 1},
 		func(batch *pb.LedgerEventBatch) error {
 			if joined = batch.Events; batch.Cursor != cursor || batch.SizeVT() <= maxMessageBytes {
-				t.Errorf(
-					"FollowLedger gave %d bytes at cursor=%d, expected one oversized batch at %d",
-					batch.SizeVT(),
-					batch.Cursor,
-					cursor,
-				)
+				t.Errorf("FollowLedger gave %d bytes at cursor=%d, expected one oversized batch at %d",
+					batch.SizeVT(), batch.Cursor, cursor)
 			}
 			return errDone
 		},
@@ -167,10 +163,8 @@ func testFinalStatement(t *testing.T, f *fixture) {
 		&pb.GetStatementRequest{Ledger: 1, Participant: "saver", UntilMs: cutMS})
 	requireNoError(t, err)
 	f.applyWrites(t, newDeposit(1, "saver", "second", 25))
-	later, err := f.operator.GetStatement(
-		ctx,
-		&pb.GetStatementRequest{Ledger: 1, Participant: "saver", FromMs: earlier.UntilMs},
-	)
+	later, err := f.operator.GetStatement(ctx,
+		&pb.GetStatementRequest{Ledger: 1, Participant: "saver", FromMs: earlier.UntilMs})
 	requireNoError(t, err)
 	if earlier.Statement.ClosingBalance != 100 || later.Statement.OpeningBalance != 100 ||
 		later.Statement.ClosingBalance != 125 {

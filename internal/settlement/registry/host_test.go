@@ -84,11 +84,9 @@ func executeQuery(t *testing.T, host *registry.Host, query *pb.RegistryQuery) *p
 
 func findMembers(t *testing.T, host *registry.Host, names ...string) *pb.RegistryResult {
 	t.Helper()
-	return executeQuery(
-		t,
-		host,
-		&pb.RegistryQuery{Kind: &pb.RegistryQuery_FindMembers{FindMembers: newNames(names...)}},
-	)
+	return executeQuery(t, host, &pb.RegistryQuery{
+		Kind: &pb.RegistryQuery_FindMembers{FindMembers: newNames(names...)},
+	})
 }
 
 func expectMatches(t *testing.T, result *pb.RegistryResult, expected ...string) {
@@ -149,14 +147,12 @@ func TestSnapshotHoldsImportedLookalikes(t *testing.T) {
 	result := findMembers(t, restored, "Acme", "acme", "ACME", "later")
 	expectMatches(t, result, "Acme", "acme", "Acme", "")
 	if result.ImportedClusterId != "cluster" || string(primary.state) != "primary" {
-		t.Errorf(
-			"imported_cluster_id=%q and primary state=%q, expected both restored",
-			result.ImportedClusterId,
-			primary.state,
-		)
+		t.Errorf("imported_cluster_id=%q and primary state=%q, expected both restored",
+			result.ImportedClusterId, primary.state)
 	}
 
-	if err := restored.Restore(strings.NewReader("primary alone")); err != nil || string(primary.state) != "primary alone" {
+	primaryOnly := strings.NewReader("primary alone")
+	if err := restored.Restore(primaryOnly); err != nil || string(primary.state) != "primary alone" {
 		t.Fatalf("Restore = %v with primary state=%q, expected the whole input", err, primary.state)
 	}
 	expectMatches(t, findMembers(t, restored, "Acme"), "")

@@ -104,11 +104,8 @@ func (s *state) executeQuery(query *pb.RegistryQuery) *pb.RegistryResult {
 
 func decodeRequest(request machine.Request, message interface{ UnmarshalVT([]byte) error }) *pb.Error {
 	if request.Caller != machine.RoleGateway && request.Caller != machine.RoleAdmin {
-		return pb.NewError(
-			pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-			"role=%d may not use the registry",
-			request.Caller,
-		)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "role=%d may not use the registry",
+			request.Caller)
 	}
 	if err := message.UnmarshalVT(request.Payload[1:]); err != nil {
 		return newInvalidArgumentError("decode %T: %v", message, err)

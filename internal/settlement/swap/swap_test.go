@@ -29,30 +29,22 @@ func TestValidateSubmission(t *testing.T) {
 	}{
 		{"valid", func(*submission) {}, pb.ErrorCode_ERROR_CODE_UNSPECIFIED},
 		{"one hop", func(s *submission) { s.Legs = s.Legs[:1] }, pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT},
-		{"nine hops", func(
-			s *submission,
-		) {
+		{"nine hops", func(s *submission) {
 			s.Legs = slices.Repeat(s.Legs, 3)
 		}, pb.ErrorCode_ERROR_CODE_INVALID_HOP_COUNT},
 		{"negative amount", func(s *submission) { s.Amount = -10 }, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT},
 		{"allocations too small", func(s *submission) { s.Amount = 11 }, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT},
 		{"allocations too large", func(s *submission) { s.Amount = 9 }, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT},
-		{"repeated obligation", func(
-			s *submission,
-		) {
+		{"repeated obligation", func(s *submission) {
 			s.Legs[1].Allocations[1].ObligationId = "a"
 		}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		{"open chain", func(s *submission) { s.Legs[2].Payee = "other" }, pb.ErrorCode_ERROR_CODE_CHAIN_NOT_CLOSED},
-		{"repeated participant", func(
-			s *submission,
-		) {
+		{"repeated participant", func(s *submission) {
 			s.Legs = slices.Repeat(s.Legs, 2)
 		}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		{"unknown ledger", func(s *submission) { s.Legs[1].Ledger = 4 }, pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER},
 		{"mixed currencies", func(s *submission) { s.Legs[1].Ledger = 3 }, pb.ErrorCode_ERROR_CODE_CURRENCY_MISMATCH},
-		{"control character", func(
-			s *submission,
-		) {
+		{"control character", func(s *submission) {
 			s.SubmissionId = "a\x00b"
 		}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		{"non-ASCII ID", func(s *submission) { s.SubmissionId = "Zürich" }, pb.ErrorCode_ERROR_CODE_UNSPECIFIED},
@@ -77,9 +69,8 @@ func TestArrangeLegsEndsOnTheFastestLedger(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		actual := ""
-		for _, leg := range swap.ArrangeLegs(buildSubmission(testCase.ledgers...).Legs, func(ledger uint32) int64 {
-			return int64(ledger)
-		}, true) {
+		getDelay := func(ledger uint32) int64 { return int64(ledger) }
+		for _, leg := range swap.ArrangeLegs(buildSubmission(testCase.ledgers...).Legs, getDelay, true) {
 			actual += leg.Payer + map[bool]string{true: "* ", false: " "}[leg.SetOff]
 		}
 		if actual != testCase.expected {
@@ -89,87 +80,89 @@ func TestArrangeLegsEndsOnTheFastestLedger(t *testing.T) {
 	}
 }
 
+const (
+	firstTimeoutMS = 1000
+	lateMS         = firstTimeoutMS + swap.RefundWaitMS
+	unseen         = pb.LegState_LEG_STATE_UNSPECIFIED
+	unreachable    = pb.LegState(-1)
+	locked         = pb.LegState_LEG_STATE_LOCKED
+	claimed        = pb.LegState_LEG_STATE_CLAIMED
+	refunded       = pb.LegState_LEG_STATE_REFUNDED
+)
+
+var derivationCases = []struct {
+	name         string
+	states       [2]pb.LegState
+	timeMS       int64
+	markedLedger uint32
+	// lockedLegs, if not 0, is the complete set of lock reports.
+	lockedLegs     uint32
+	completeFromMS int64
+	expected       pb.CycleStatus
+}{
+	{name: "no trace", states: [2]pb.LegState{unseen, unseen}, timeMS: firstTimeoutMS},
+	{name: "all claimed", states: [2]pb.LegState{claimed, claimed}, expected: pb.CycleStatus_CYCLE_STATUS_SETTLED},
+	{
+		name: "one claimed", states: [2]pb.LegState{locked, claimed}, timeMS: firstTimeoutMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
+	},
+	{
+		name: "unreachable", states: [2]pb.LegState{unreachable, claimed},
+		expected: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
+	},
+	{
+		name: "marker", states: [2]pb.LegState{unreachable, locked}, markedLedger: 2,
+		expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
+	},
+	{
+		name: "marker outside the cycle", states: [2]pb.LegState{claimed, claimed}, markedLedger: 3,
+		expected: pb.CycleStatus_CYCLE_STATUS_SETTLED,
+	},
+	{
+		name: "marker may follow", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS - 1,
+		expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
+	},
+	{
+		name: "all refunded", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED,
+	},
+	{
+		name: "never all locked", states: [2]pb.LegState{refunded, unseen}, timeMS: firstTimeoutMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
+	},
+	{
+		name: "claim and an expired leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS,
+		completeFromMS: lateMS,
+	},
+	{
+		name: "refund and an expired leg", states: [2]pb.LegState{unseen, refunded}, timeMS: lateMS,
+		completeFromMS: lateMS,
+	},
+	{
+		name: "claim and a missing leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
+	},
+	{
+		name: "no lock report", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
+	},
+	{
+		name: "reported locked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b11,
+		expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED,
+	},
+	{
+		name: "reported unlocked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b10,
+		expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
+	},
+	{
+		name: "mixed", states: [2]pb.LegState{refunded, claimed}, timeMS: firstTimeoutMS,
+		expected: pb.CycleStatus_CYCLE_STATUS_PARTIAL,
+	},
+}
+
 func TestDeriveCycle(t *testing.T) {
-	const (
-		firstTimeoutMS = 1000
-		lateMS         = firstTimeoutMS + swap.RefundWaitMS
-		unseen         = pb.LegState_LEG_STATE_UNSPECIFIED
-		unreachable    = pb.LegState(-1)
-		locked         = pb.LegState_LEG_STATE_LOCKED
-		claimed        = pb.LegState_LEG_STATE_CLAIMED
-		refunded       = pb.LegState_LEG_STATE_REFUNDED
-	)
-	testCases := []struct {
-		name         string
-		states       [2]pb.LegState
-		timeMS       int64
-		markedLedger uint32
-		// lockedLegs, if not 0, is the complete set of lock reports.
-		lockedLegs     uint32
-		completeFromMS int64
-		expected       pb.CycleStatus
-	}{
-		{name: "no trace", states: [2]pb.LegState{unseen, unseen}, timeMS: firstTimeoutMS},
-		{name: "all claimed", states: [2]pb.LegState{claimed, claimed}, expected: pb.CycleStatus_CYCLE_STATUS_SETTLED},
-		{
-			name: "one claimed", states: [2]pb.LegState{locked, claimed}, timeMS: firstTimeoutMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
-		},
-		{
-			name: "unreachable", states: [2]pb.LegState{unreachable, claimed},
-			expected: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
-		},
-		{
-			name: "marker", states: [2]pb.LegState{unreachable, locked}, markedLedger: 2,
-			expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
-		},
-		{
-			name: "marker outside the cycle", states: [2]pb.LegState{claimed, claimed}, markedLedger: 3,
-			expected: pb.CycleStatus_CYCLE_STATUS_SETTLED,
-		},
-		{
-			name: "marker may follow", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS - 1,
-			expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
-		},
-		{
-			name: "all refunded", states: [2]pb.LegState{refunded, refunded}, timeMS: firstTimeoutMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED,
-		},
-		{
-			name: "never all locked", states: [2]pb.LegState{refunded, unseen}, timeMS: firstTimeoutMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
-		},
-		{
-			name: "claim and an expired leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS,
-			completeFromMS: lateMS,
-		},
-		{
-			name: "refund and an expired leg", states: [2]pb.LegState{unseen, refunded}, timeMS: lateMS,
-			completeFromMS: lateMS,
-		},
-		{
-			name: "claim and a missing leg", states: [2]pb.LegState{unseen, claimed}, timeMS: lateMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_PENDING,
-		},
-		{
-			name: "no lock report", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_IN_DOUBT,
-		},
-		{
-			name: "reported locked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b11,
-			expected: pb.CycleStatus_CYCLE_STATUS_REFUNDED,
-		},
-		{
-			name: "reported unlocked", states: [2]pb.LegState{unreachable, refunded}, timeMS: lateMS, lockedLegs: 0b10,
-			expected: pb.CycleStatus_CYCLE_STATUS_REFUSED,
-		},
-		{
-			name: "mixed", states: [2]pb.LegState{refunded, claimed}, timeMS: firstTimeoutMS,
-			expected: pb.CycleStatus_CYCLE_STATUS_PARTIAL,
-		},
-	}
 	terms := &pb.SwapTerms{Ledgers: []uint32{1, 2}, FirstTimeoutMs: firstTimeoutMS, RefundGuard: true}
-	for _, testCase := range testCases {
+	for _, testCase := range derivationCases {
 		views := map[uint32]swap.LedgerView{3: {Record: &pb.SubmissionRecord{}}}
 		for index, state := range testCase.states {
 			record := &pb.SubmissionRecord{}

@@ -76,12 +76,8 @@ func (a *Attributes) Validate() *pb.Error {
 	case a.ValueDate > swap.MaxDate:
 		return pb.NewError(code, "value_date=%d, expected at most %d days from 1970-01-01", a.ValueDate, swap.MaxDate)
 	case a.DueAtMS != 0 && (a.ValueDate == 0 || offsetMS <= -swap.DayMS || offsetMS >= 2*swap.DayMS):
-		return pb.NewError(
-			code,
-			"due_at_ms=%d is not on value_date=%q in any time zone",
-			a.DueAtMS,
-			swap.FormatDate(a.ValueDate),
-		)
+		return pb.NewError(code, "due_at_ms=%d is not on value_date=%q in any time zone",
+			a.DueAtMS, swap.FormatDate(a.ValueDate))
 	case len(a.Reference) > MaxReferenceBytes:
 		return pb.NewError(code,
 			"reference=%.32q... has %d bytes, expected at most %d", a.Reference, len(a.Reference), MaxReferenceBytes)

@@ -45,14 +45,8 @@ func TestRewriteKeepsCursorsAndExpiry(t *testing.T) {
 			read, err := history.GetReader().GetRecord(machine.StreamEvents, cursor)
 			if actual := history.GetRecord(machine.StreamEvents, cursor); err != nil ||
 				!bytes.Equal(actual, expected) || !bytes.Equal(read, expected) {
-				t.Fatalf(
-					"cursor=%d has sizes %d and %d with error=%v, expected %d",
-					cursor,
-					len(actual),
-					len(read),
-					err,
-					len(expected),
-				)
+				t.Fatalf("cursor=%d has sizes %d and %d with error=%v, expected %d",
+					cursor, len(actual), len(read), err, len(expected))
 			}
 		}
 		expectedErrors := map[uint64]error{2*expiredCount - 1: machine.ErrCursorExpired, 2 * expiredCount: nil}
