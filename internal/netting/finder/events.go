@@ -5,6 +5,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
 	"github.com/cervane/cervane/internal/settlement/journal"
 )
 
@@ -38,6 +39,7 @@ func (f *Finder) Apply(input *Input) {
 }
 
 func (f *Finder) prefetchEvents(ledger graph.Ledger, events []event) {
+	pairs := make([]pairgraph.Pair, 0, prefetchCount)
 	for index := range events {
 		e := &events[index]
 		if e.Debtor == compact.None {
@@ -62,10 +64,11 @@ func (f *Finder) prefetchEvents(ledger graph.Ledger, events []event) {
 			bucket, _ := f.window.recent.findBucket(e.debtChange)
 			compact.Prefetch(&f.prefetcher, bucket)
 		} else if e.debtChange != 0 {
-			f.graph.PrefetchPair(&f.prefetcher, e.Pair)
+			pairs = append(pairs, e.Pair)
 		}
 	}
-	f.prefetcher.Flush()
+	// A standby removes an arc for most legs.
+	f.graph.PrefetchPairs(&f.prefetcher, pairs)
 }
 
 func (f *Finder) applyEvent(input *Input, e *event) {
