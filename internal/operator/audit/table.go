@@ -3,13 +3,9 @@ package audit
 import (
 	"iter"
 	"math/bits"
-	"slices"
 )
 
-const (
-	minTableSize     = 16
-	clearedSlotCount = 16 << 10
-)
+const minTableSize = 16
 
 // table is a hash table with linear probing. Unlike a Go map, it finds a value
 // with one cache miss, and prefetchKeys overlaps the misses of many look-ups.
@@ -82,10 +78,10 @@ func (t *table[Value]) putValue(key fingerprint, value Value) {
 func (t *table[Value]) doubleSize() {
 	previous := t.slots
 	t.slots = make([]tableSlot[Value], max(2*len(previous), minTableSize))
-	// A fresh page that is read before it is written faults twice. One call of clear cannot be
-	// preempted, and would stop the whole process at the next garbage collection.
-	for chunk := range slices.Chunk(t.slots, clearedSlotCount) {
-		clear(chunk)
+	// A fresh page that is read before it is written faults twice. Unlike this loop, clear
+	// cannot be preempted, and would stop the whole process at the next garbage collection.
+	for index := range t.slots {
+		t.slots[index].key = 0
 	}
 	for _, slot := range previous {
 		if slot.key != 0 {
