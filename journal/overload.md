@@ -63,3 +63,6 @@ alone on 8 lightly loaded cores (two runs), but refused 42 cycles once leaders w
 A shard claims every leg itself, so the refusals protected nothing. With the guard, the limit now starts at 30 s, the lag from
 which an escrow can become overdue: no refusal in the same run, and a worst second of 1,857 ms instead of 2,001 ms, which follows a
 paused shard leader. A floor under the limit was the other option, but it would have to grow with the cluster's rate.
+
+At c5c21ae, on 8 idle cores, one run of 45 s refused nothing for overload and had a p99 of 1,424 ms. Its worst second was 1,220 ms
+after a kill and 1,898 ms after a pause, which waits 0.7 s for an election.

@@ -60,3 +60,15 @@ On an idle machine, 14 s runs of 2d89a34 in pairs on separate cores:
 
 Wrong guess: zeroing new pages took 14 us a cycle in a short run, and looked like a heap that is released and faulted in again.
 It fell to 3 us after the first 15 s.
+
+Three alternating runs of 60 s at c5c21ae, on 8 cores of an idle machine, with 80,000 cycles in flight. Cervane had `--defer-audit`,
+`batch_window=50ms`, `fast_history=true` and `snapshot_bytes=268435456`. Every audit and verification passed.
+
+| | Cycles/s | p99, ms |
+|---|---|---|
+| Cervane | 81,989, 75,932, 72,353 | 1,710, 1,773, 1,722 |
+| PostgreSQL | 62,382, 63,233, 64,577 | 1,891, 1,953, 1,781 |
+
+That is 1.20 times by medians, and 87 to 101 us a cycle, of which the ledgers take 61 to 70. On 32 cores, with 160,000 in flight, single
+runs of 10 s gave 160,972 cycles/s on one shard and 180,120 on four, where the run used 26 cores and the ledgers 18. The run on two
+shards gave 82,234, while the host withheld CPU time.
