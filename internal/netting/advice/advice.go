@@ -82,10 +82,13 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	// It is therefore also tried with those in reverse order, and quoted with the lower result.
 	reversed := full.paidEdges
 	slices.Reverse(reversed)
-	slices.SortStableFunc(reversed, func(left, right paidEdge) int { return cmp.Compare(left.hopCount, right.hopCount) })
+	slices.SortStableFunc(reversed, func(left, right paidEdge) int {
+		return cmp.Compare(left.hopCount, right.hopCount)
+	})
 	for halvingCount := 0; halvingCount < maxHalvingCount && deposit > 1 && !full.isTruncated(); halvingCount++ {
 		deposit = RoundUp(deposit / 2)
-		tried, last := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit, nil).cleared}, len(options)-1
+		tried := Option{account.Ledger, deposit, b.tryDeposit(request, account, deposit, nil).cleared}
+		last := len(options) - 1
 		if tried.Cleared > deposit {
 			tried.Cleared = min(tried.Cleared, b.tryDeposit(request, account, deposit, reversed).cleared)
 		}

@@ -29,7 +29,8 @@ func newHubBook(spokeCount int, amount int64) (*Book, *Request) {
 		problem.Edges[spokeCount+index] = graph.Edge{Capacity: amount, Debtor: spoke.Participant, Ledger: 1}
 		problem.Cash[problem.GetAccountIndex(spoke)] = amount
 	}
-	return NewBook(&Snapshot{Problem: problem}), &Request{Funds: make([]int64, 2), CycleLedgers: []graph.LedgerSet{3, 3}}
+	request := &Request{Funds: make([]int64, 2), CycleLedgers: []graph.LedgerSet{3, 3}}
+	return NewBook(&Snapshot{Problem: problem}), request
 }
 
 func TestAdviceForAHubIsCompleteAndLeavesTheBookUnchanged(t *testing.T) {

@@ -136,7 +136,8 @@ func TestAdviceListsASmallerDepositWithAHigherYield(t *testing.T) {
 	f.postObligation(1, "d", "e", 1_000)
 	f.postFunded(3, "e", "a", 1_000)
 	f.expectOptions("a", advice.Option{Ledger: 0, Deposit: 2_000, Cleared: 3_000},
-		advice.Option{Ledger: 0, Deposit: 1_000, Cleared: 2_000}, advice.Option{Ledger: 1, Deposit: 1_000, Cleared: 1_000})
+		advice.Option{Ledger: 0, Deposit: 1_000, Cleared: 2_000},
+		advice.Option{Ledger: 1, Deposit: 1_000, Cleared: 1_000})
 }
 
 func TestQuoteDoesNotRelyOnTheOrderOfEquallyShortCycles(t *testing.T) {

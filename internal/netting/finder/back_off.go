@@ -140,7 +140,8 @@ func (f *Finder) advanceBackOffs() {
 // findProbed returns the back-off of payer if a leg from that account can only be a probe.
 func (f *Finder) findProbed(payer graph.Account) *backOff {
 	record := f.backOffs.records[payer.Participant]
-	if record == nil || !record.isUnresponsive || !f.participants.selfLocking[payer.Participant].Contains(payer.Ledger) {
+	if record == nil || !record.isUnresponsive ||
+		!f.participants.selfLocking[payer.Participant].Contains(payer.Ledger) {
 		return nil
 	}
 	return record

@@ -151,7 +151,8 @@ func (f *Finder) queueUnchecked() {
 func (f *Finder) canFollowPlan() bool {
 	batch := &f.batch
 	return len(batch.cycles) > 0 && planShare*batch.inFlightCount < f.config.MaxInFlight &&
-		(!batch.cycles[0].needsReceipts || f.cycles.oldestNumber >= batch.roundEndNumber || f.nowMS >= batch.roundDeadlineMS)
+		(!batch.cycles[0].needsReceipts || f.cycles.oldestNumber >= batch.roundEndNumber ||
+			f.nowMS >= batch.roundDeadlineMS)
 }
 
 // followPlan starts the plan's next cycles, as far as the graph still allows each.

@@ -21,7 +21,8 @@ func TestInFlightLimitFollowsRecentSettlements(t *testing.T) {
 			f.runStep()
 		}
 		if len(f.queued) != expected {
-			t.Fatalf("%d cycles are in flight after %d have settled, expected %d", len(f.queued), len(f.settled), expected)
+			t.Fatalf("%d cycles are in flight after %d have settled, expected %d",
+				len(f.queued), len(f.settled), expected)
 		}
 	}
 	for _, expected := range []int{8, 16, 32} {

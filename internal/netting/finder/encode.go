@@ -26,7 +26,9 @@ func (f *Finder) AppendSubmissions(batch []byte, cycles []Cycle) []byte {
 		for index := range part {
 			cycle := &part[index]
 			id = strconv.AppendUint(id[:len(f.idPrefix)], cycle.Number, 10)
-			submission.ID, submission.Amount, submission.HopCount = unsafe.String(&id[0], len(id)), cycle.Amount, cycle.HopCount
+			submission.ID = unsafe.String(&id[0], len(id))
+			submission.Amount = cycle.Amount
+			submission.HopCount = cycle.HopCount
 			for hopIndex, payer := range cycle.GetPayers() {
 				submission.Legs[hopIndex] =
 					wire.Leg{Payer: names.GetView(payer), Ledger: uint8(getLedgerID(cycle.Ledgers[hopIndex]))}

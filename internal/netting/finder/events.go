@@ -115,7 +115,9 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 	f.setSelfLocking(account, figures.SelfLocking)
 	f.publishAccount(account)
 	if figures.HasLockRecord {
-		report := lockReport{missCount: figures.MissCount, isUnresponsive: figures.Unresponsive, isLoaded: input.isOpenState}
+		report := lockReport{
+			missCount: figures.MissCount, isUnresponsive: figures.Unresponsive, isLoaded: input.isOpenState,
+		}
 		if figures.MissedAtMS != 0 {
 			report.missAgeMS = input.header.TimeMS - figures.MissedAtMS
 		}

@@ -25,7 +25,8 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 	owed := debt{pair, getLedger(request.Ledger)}
 	result := &pb.ObligationExplanation{Remainder: request.Remainder, Creditor: request.Creditor}
 	if result.Remainder == 0 {
-		result.Cause, result.Message = pb.OpenCause_OPEN_CAUSE_IN_FLIGHT, "Cycles in flight cover the whole unsettled amount."
+		result.Cause = pb.OpenCause_OPEN_CAUSE_IN_FLIGHT
+		result.Message = "Cycles in flight cover the whole unsettled amount."
 		return result
 	}
 	if f.getDebtAmount(owed) == 0 {
@@ -131,7 +132,8 @@ func (f *Finder) chooseExplainedRoute(view *fullView, owed debt, payers []int32)
 	for hopIndex := 1; hopIndex < int(path.HopCount); hopIndex++ {
 		pair := path.GetPair(hopIndex)
 		choices[hopIndex] = view.getLedgers(pair)
-		if usable := choices[hopIndex] & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor); usable != 0 {
+		usable := choices[hopIndex] & ledgers &^ f.getBlocked(pair.Debtor) &^ f.getBlocked(pair.Creditor)
+		if usable != 0 {
 			choices[hopIndex] = usable
 		}
 	}
@@ -162,7 +164,9 @@ func (f *Finder) explainRoute(result *pb.ObligationExplanation, route *Route) {
 			explained.Shortfall = f.getShortfall(route, hop)
 		}
 		if result.Cause == pb.OpenCause_OPEN_CAUSE_SCHEDULED {
-			result.Cause, result.BlockingParticipant, result.BlockingLedger = found.cause, found.participant, explained.Ledger
+			result.Cause = found.cause
+			result.BlockingParticipant = found.participant
+			result.BlockingLedger = explained.Ledger
 			result.Shortfall = explained.Shortfall
 			result.Message = fmt.Sprintf("A cycle of %d hops exists, but %s.", result.HopCount, found.description)
 		}
@@ -201,7 +205,9 @@ func (f *Finder) findBlocker(hop debt) *blocker {
 		return &blocker{pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED, "", fmt.Sprintf("ledger %d is paused", ledgerID)}
 	}
 	if !f.usableLedgers.Contains(hop.ledger) {
-		return &blocker{pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, "", fmt.Sprintf("ledger %d is unreachable", ledgerID)}
+		return &blocker{
+			pb.OpenCause_OPEN_CAUSE_LEDGER_UNAVAILABLE, "", fmt.Sprintf("ledger %d is unreachable", ledgerID),
+		}
 	}
 	for _, participant := range []int32{hop.Debtor, hop.Creditor} {
 		if name := f.getName(participant); f.participants.suspended[participant].Contains(hop.ledger) {

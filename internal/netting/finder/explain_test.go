@@ -58,14 +58,17 @@ func TestExplainNamesAHoldOrAValueDateElsewhereInTheCycle(t *testing.T) {
 			for range 2 {
 				f.expectCleared(0)
 				actual := f.explainObligation(2, explainedID)
-				if actual.Cause != testCase.expectedCause || actual.BlockingParticipant != testCase.expectedParticipant ||
+				if actual.Cause != testCase.expectedCause ||
+					actual.BlockingParticipant != testCase.expectedParticipant ||
 					actual.BlockingLedger != 2 || actual.HopCount != 4 {
 					t.Fatalf("Explain = %v, expected %+v on ledger 2 with 4 hops", actual, testCase)
 				}
 				f.restartFinder()
 			}
 			f.executeWrite(2, "admin", &pb.LedgerCommand{Kind: &pb.LedgerCommand_CancelObligation{
-				CancelObligation: &pb.CancelObligationCommand{RequestId: "c", Debtor: debtor, Id: "debt", Operator: "admin"}}})
+				CancelObligation: &pb.CancelObligationCommand{
+					RequestId: "c", Debtor: debtor, Id: "debt", Operator: "admin",
+				}}})
 			f.expectCleared(0)
 			if actual := f.explainObligation(2, explainedID); actual.Cause != pb.OpenCause_OPEN_CAUSE_NO_CYCLE {
 				t.Errorf("Explain = %v after the cancellation, expected NO_CYCLE", actual)

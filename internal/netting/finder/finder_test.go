@@ -232,7 +232,9 @@ func TestLargeAmountsGoFirstAndSmallOnesDoNotStarve(t *testing.T) {
 		f.runStep()
 		f.settleQueued()
 	}
-	smallIndex := slices.IndexFunc(f.settled, func(submission *pb.CycleSubmission) bool { return submission.Amount == 1 })
+	smallIndex := slices.IndexFunc(f.settled, func(submission *pb.CycleSubmission) bool {
+		return submission.Amount == 1
+	})
 	if len(f.settled) != 8 || smallIndex < 1 {
 		t.Errorf("the small cycle has index %d among %d, expected an index from 1 among 8", smallIndex, len(f.settled))
 	}
@@ -283,7 +285,8 @@ func TestExplainNamesCause(t *testing.T) {
 		{prepare: configureB(&pb.ConfigureAccountCommand{Suspended: proto.Bool(true)}),
 			expectedCause: pb.OpenCause_OPEN_CAUSE_PARTICIPANT_SUSPENDED, expectedParticipant: "b", expectedLedger: 2},
 		{prepare: configureB(&pb.ConfigureAccountCommand{SelfLocking: proto.Bool(true)}),
-			expectedCause: pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING, expectedParticipant: "b", expectedLedger: 2},
+			expectedCause:       pb.OpenCause_OPEN_CAUSE_PARTICIPANT_NOT_RESPONDING,
+			expectedParticipant: "b", expectedLedger: 2},
 		{prepare: func(f *fixture) { f.postFunded(2, "b", "a", 10); f.setPaused(2, true) },
 			expectedCause: pb.OpenCause_OPEN_CAUSE_LEDGER_PAUSED, expectedLedger: 2},
 		{prepare: func(f *fixture) { f.postFunded(2, "b", "a", 10); f.finder.SetLedgerReachable(2, false) },

@@ -103,7 +103,8 @@ func (f *fixture) decodeMessage(encoded []byte, message interface{ UnmarshalVT([
 
 func (f *fixture) queryLedger(ledgerID uint32, query []byte) []byte {
 	source := f.ledgers[ledgerID-1]
-	encoded, err := source.Query(machine.Request{Caller: machine.RoleFinder, Payload: query})(source.history.GetReader())
+	continuation := source.Query(machine.Request{Caller: machine.RoleFinder, Payload: query})
+	encoded, err := continuation(source.history.GetReader())
 	if err != nil {
 		f.t.Fatalf("query ledger %d: %v", ledgerID, err)
 	}
@@ -260,7 +261,8 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 	hashlock := sha256.Sum256(secret[:])
 	started := &attempt{submission: submission, secret: secret, terms: &pb.SwapTerms{
 		Hashlock: hashlock[:], SubmissionId: submission.SubmissionId, Attempt: number, Amount: submission.Amount,
-		FirstTimeoutMs: ledgerOffsetMS + f.nowMS + 30_000, StaggerMs: 30_000, LeaseUntilMs: ledgerOffsetMS + f.nowMS + 20_000,
+		FirstTimeoutMs: ledgerOffsetMS + f.nowMS + 30_000, StaggerMs: 30_000,
+		LeaseUntilMs: ledgerOffsetMS + f.nowMS + 20_000,
 	}}
 	for _, leg := range swap.ArrangeLegs(submission.Legs, func(uint32) int64 { return 0 }, f.config.SetOff) {
 		started.terms.Ledgers = append(started.terms.Ledgers, leg.Ledger)
@@ -310,7 +312,8 @@ func (f *fixture) cancelLegs(cancelled *attempt, isSuperseded bool) {
 func (f *fixture) cancelWithReason(cancelled *attempt, reason pb.RefusalReason, isSuperseded bool) {
 	for _, ledgerID := range cancelled.terms.Ledgers {
 		f.executeSwapCommand(ledgerID, &wire.Command{
-			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(cancelled.terms), Reason: reason, Superseded: isSuperseded,
+			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(cancelled.terms), Reason: reason,
+			Superseded: isSuperseded,
 		})
 	}
 }

@@ -22,7 +22,8 @@ type fullView struct {
 	plannedStart int
 	// firstExtras holds, for each participant and direction, one more than an index of extraDebts, or 0.
 	firstExtras [][2]int32
-	// parents holds one more than the next participant toward the root of each direction, or 0. A root is its own parent.
+	// parents holds one more than the next participant toward the root of each direction, or 0.
+	// A root is its own parent.
 	parents [][2]int32
 	reached [2][]int32
 }

@@ -82,7 +82,8 @@ func (r *JobResult) addUnchecked(problem *graph.Problem, edgeIndexes []int32) {
 func (f *Finder) copyProblem(ledgers graph.LedgerSet) *graph.Problem {
 	problem := &graph.Problem{
 		ParticipantCount: f.graph.GetParticipantCount(), LedgerCount: len(f.ledgers), SetOff: f.config.SetOff,
-		Edges: make([]graph.Edge, 0, f.debts.GetCount()), Cash: make([]int64, f.graph.GetParticipantCount()*len(f.ledgers)),
+		Edges: make([]graph.Edge, 0, f.debts.GetCount()),
+		Cash:  make([]int64, f.graph.GetParticipantCount()*len(f.ledgers)),
 	}
 	for debtor := range int32(problem.ParticipantCount) {
 		start := len(problem.Edges)

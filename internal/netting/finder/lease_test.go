@@ -22,19 +22,25 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 		{name: "holder returns late from a failover", holderDelayMS: 2_600, standbyDelayMS: 2_000, intervalMS: 100},
 		{name: "shard stays slow", holderDelayMS: 4_000, standbyDelayMS: 1_000, intervalMS: 1_500},
 		{name: "holder is lost", holderDelayMS: never, intervalMS: 100, maxTakeoverMS: 900},
-		{name: "holder and leader are lost", holderDelayMS: never, standbyDelayMS: 500, intervalMS: 100, maxTakeoverMS: 1_400},
+		{
+			name: "holder and leader are lost", holderDelayMS: never, standbyDelayMS: 500,
+			intervalMS: 100, maxTakeoverMS: 1_400,
+		},
 		{name: "holder is lost at a slow shard", holderDelayMS: never, intervalMS: 1_000, maxTakeoverMS: 10_000},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			shard, history, entry := coordinator.NewMachine(1), memory.NewHistory(), &machine.Entry{NeedsResponses: true}
+			shard := coordinator.NewMachine(1)
+			history := memory.NewHistory()
+			entry := &machine.Entry{NeedsResponses: true}
 			askShard := func(lease *finder.Lease, delayMS int64) (isHeld bool) {
 				sinceMS := entry.TimeMS - faultAtMS - delayMS
 				if entry.TimeMS > faultAtMS && (sinceMS < 0 || sinceMS%testCase.intervalMS != 0) {
 					return false
 				}
 				payload := pb.Encode(&pb.CoordinatorRequest{FinderLease: lease.BuildRequest()})
-				entry.Index, entry.Requests = entry.Index+1, []machine.Request{{Caller: machine.RoleFinder, Payload: payload}}
+				entry.Index++
+				entry.Requests = []machine.Request{{Caller: machine.RoleFinder, Payload: payload}}
 				var response pb.CoordinatorResponse
 				if err := response.UnmarshalVT(history.Apply(shard, entry)[0]); err != nil {
 					t.Fatal(err)
@@ -46,7 +52,8 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 				askShard(holder, testCase.holderDelayMS)
 				if askShard(standby, testCase.standbyDelayMS) {
 					if takeoverMS := entry.TimeMS - faultAtMS; takeoverMS <= 0 || takeoverMS > testCase.maxTakeoverMS {
-						t.Errorf("the standby took over after %d ms, expected at most %d", takeoverMS, testCase.maxTakeoverMS)
+						t.Errorf("the standby took over after %d ms, expected at most %d",
+							takeoverMS, testCase.maxTakeoverMS)
 					}
 					return
 				}

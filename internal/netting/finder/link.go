@@ -103,7 +103,9 @@ func (f *Finder) netMutualDebts(owed debt) (isNetted bool) {
 		return false
 	}
 	for range maxTaskRoundCount {
-		choices := ledgerChoices{owed.ledger.AsSet(), f.getUsableLedgers(owed.Reverse()) & f.getCycleLedgers(owed.ledger)}
+		choices := ledgerChoices{
+			owed.ledger.AsSet(), f.getUsableLedgers(owed.Reverse()) & f.getCycleLedgers(owed.ledger),
+		}
 		if choices[1] == 0 || !f.hasCapacity(shareSearch) {
 			return choices[1] == 0 && f.usableLedgers == f.loadedLedgers
 		}

@@ -107,7 +107,8 @@ func (m *matchSearch) extendPath(index int32) bool {
 	}
 	if m.route.HopCount < swap.MaxHops && !slices.Contains(m.route.GetPayers(), last.Creditor) {
 		for entry := range window.index.Find(hashPosting(last.Creditor, m.amount)) {
-			if next := window.postings.Get(entry / 2); entry%2 != 0 || next.Debtor != last.Creditor || next.amount != m.amount {
+			next := window.postings.Get(entry / 2)
+			if entry%2 != 0 || next.Debtor != last.Creditor || next.amount != m.amount {
 				continue
 			}
 			if m.stepCount++; m.stepCount > matchStepLimit {

@@ -219,7 +219,9 @@ func TestFinderLeavesNoFundableCycleAfterDisruptions(t *testing.T) {
 func TestFinderIsDeterministic(t *testing.T) {
 	for _, seed := range listSeeds(20) {
 		first, second := runWithDisruptions(t, seed).settled, runWithDisruptions(t, seed).settled
-		if !slices.EqualFunc(first, second, func(left, right *pb.CycleSubmission) bool { return proto.Equal(left, right) }) {
+		if !slices.EqualFunc(first, second, func(left, right *pb.CycleSubmission) bool {
+			return proto.Equal(left, right)
+		}) {
 			t.Fatalf("seed=%d settled different cycles in two runs", seed)
 		}
 	}

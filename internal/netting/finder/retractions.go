@@ -50,7 +50,8 @@ func (f *Finder) getRetractions() *retractionTable {
 	table := &f.backOffs.retractions
 	if table.shares == nil || f.nowMS >= table.periodEndMS {
 		*table = retractionTable{
-			shares: map[retractionKey]int{}, shortfalls: map[debt]shortfall{}, periodEndMS: f.nowMS + retractionPeriodMS,
+			shares: map[retractionKey]int{}, shortfalls: map[debt]shortfall{},
+			periodEndMS: f.nowMS + retractionPeriodMS,
 		}
 	}
 	return table
@@ -79,7 +80,9 @@ func (f *Finder) findRetractor(refused *cycleRecord, stale debt) int32 {
 func (f *Finder) forgiveRetractions(participant int32) {
 	if f.backOffs.records[participant] != nil {
 		f.queueLockReport(participant, lockReport{})
-		maps.DeleteFunc(f.getRetractions().shares, func(key retractionKey, _ int) bool { return key.retractor == participant })
+		maps.DeleteFunc(f.getRetractions().shares, func(key retractionKey, _ int) bool {
+			return key.retractor == participant
+		})
 	}
 }
 

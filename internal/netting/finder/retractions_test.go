@@ -11,7 +11,9 @@ import (
 
 func (f *fixture) setHold(ledgerID uint32, party, debtor, id string, isHeld bool) {
 	f.executeWrite(ledgerID, party, &pb.LedgerCommand{Kind: &pb.LedgerCommand_HoldObligation{
-		HoldObligation: &pb.HoldObligationCommand{RequestId: f.newID(), Debtor: debtor, Id: id, Party: party, Held: isHeld}}})
+		HoldObligation: &pb.HoldObligationCommand{
+			RequestId: f.newID(), Debtor: debtor, Id: id, Party: party, Held: isHeld,
+		}}})
 }
 
 // newRetractionFixture has the cycle debtor, creditor, third, in which each leg takes all of its payer's funds.
@@ -45,7 +47,10 @@ func TestOnlyTheActorOfARetractionIsBackedOff(t *testing.T) {
 		toggle            func(f *fixture, id string, isRetracted bool)
 		expectedBackedOff []string
 	}{
-		{name: "creditor holds", toggle: toggleHold("creditor", "creditor", ""), expectedBackedOff: []string{"creditor"}},
+		{
+			name: "creditor holds", toggle: toggleHold("creditor", "creditor", ""),
+			expectedBackedOff: []string{"creditor"},
+		},
 		{name: "debtor holds", toggle: toggleHold("debtor", "debtor", ""), expectedBackedOff: []string{"debtor"}},
 		{name: "operator holds", toggle: toggleHold("debtor", "admin", "admin")},
 		{name: "debtor withdraws", toggle: toggleFunds("debtor"), expectedBackedOff: []string{"debtor"}},
@@ -64,7 +69,8 @@ func TestOnlyTheActorOfARetractionIsBackedOff(t *testing.T) {
 			}
 			actual := f.finder.GetStatus().BackedOffParticipants
 			if f.refusedCount < 3 || !slices.Equal(actual, testCase.expectedBackedOff) {
-				t.Fatalf("backed_off=%v after %d refusals, expected %v", actual, f.refusedCount, testCase.expectedBackedOff)
+				t.Fatalf("backed_off=%v after %d refusals, expected %v",
+					actual, f.refusedCount, testCase.expectedBackedOff)
 			}
 			testCase.toggle(f, id, false)
 			for _, participant := range actual {

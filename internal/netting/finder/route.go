@@ -108,7 +108,9 @@ func (f *Finder) chooseWidestLedgers(path *pairgraph.Path, choices *ledgerChoice
 		start := len(options)
 		for ledger := range choices[hopIndex].ListLedgers() {
 			hop := debt{path.GetPair(hopIndex), ledger}
-			options = append(options, hopOption{ledger: ledger, debt: f.getDebtAmount(hop), cash: f.getCash(hop.getPayer())})
+			options = append(options, hopOption{
+				ledger: ledger, debt: f.getDebtAmount(hop), cash: f.getCash(hop.getPayer()),
+			})
 		}
 		table[hopIndex] = options[start:]
 	}

@@ -30,7 +30,8 @@ const (
 	shareSearch capacityShare = 7
 	// shareBackground is for a job's plan.
 	shareBackground capacityShare = 6
-	// shareImport is for the busy queue after a large burst. More would only queue at the ledgers, ahead of other debts.
+	// shareImport is for the busy queue after a large burst.
+	// More would only queue at the ledgers, ahead of other debts.
 	shareImport capacityShare = 2
 
 	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait.

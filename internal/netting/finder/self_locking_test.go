@@ -68,7 +68,8 @@ func TestVanishedParticipantIsProbedBrieflyAndNettedWhenItReturns(t *testing.T) 
 			// The probes follow after about 5, 10, 20, 40 and 80 s.
 			expected := slices.Concat(slices.Repeat([]int64{10}, 10), slices.Repeat([]int64{1}, 5))
 			if actual := f.listAbandonedAmounts(); !slices.Equal(actual, expected) || !f.finder.GetStatus().Idle {
-				t.Fatalf("abandoned amounts=%v and status={%v}, expected %v and an idle finder", actual, f.finder.GetStatus(),
+				t.Fatalf("abandoned amounts=%v and status={%v}, expected %v and an idle finder",
+					actual, f.finder.GetStatus(),
 					expected)
 			}
 			f.restartFinder()
@@ -122,7 +123,8 @@ func TestMemberThatAbandonsLargeCyclesGetsFewOfThem(t *testing.T) {
 			// Back-offs of 5, 20, 80, 320, 600 and 600 s separate them.
 			large := slices.DeleteFunc(f.listAbandonedAmounts(), func(amount int64) bool { return amount == 1 })
 			if len(large) < 2 || len(large) > 7 || slices.Contains(large, victimBalance) {
-				t.Errorf("abandoned amounts=%v in 30 minutes, expected 2 to 7 that differ from %d", large, victimBalance)
+				t.Errorf("abandoned amounts=%v in 30 minutes, expected 2 to 7 that differ from %d",
+					large, victimBalance)
 			}
 		})
 	}
@@ -138,7 +140,8 @@ func TestUnlockedCyclesDoNotRevealABalance(t *testing.T) {
 			// The cycles stay in flight together, so their sum could tell what none of them does.
 			for range 1 + random.IntN(8) {
 				debtor := []string{"member", "partner"}[random.IntN(2)]
-				amount := []int64{victimBalance, victimBalance - 1, largeDebt, 1 + random.Int64N(victimBalance/4)}[random.IntN(4)]
+				amounts := []int64{victimBalance, victimBalance - 1, largeDebt, 1 + random.Int64N(victimBalance/4)}
+				amount := amounts[random.IntN(4)]
 				f.postFunded(2, debtor, "victim", amount)
 				f.runStep()
 			}
@@ -240,7 +243,8 @@ func TestPayerThatRetractsPlannedDebtsIsBackedOff(t *testing.T) {
 				f.runFor(950 * time.Millisecond)
 			}
 			if f.refusedCount < testCase.minRefusals || f.refusedCount > testCase.maxRefusals {
-				t.Errorf("%d cycles were refused in 30 minutes, expected %d to %d", f.refusedCount, testCase.minRefusals,
+				t.Errorf("%d cycles were refused in 30 minutes, expected %d to %d",
+					f.refusedCount, testCase.minRefusals,
 					testCase.maxRefusals)
 			}
 		})

@@ -55,7 +55,8 @@ type windowState struct {
 	// queues holds the postings of each ledger, oldest first, and extensions those that wait beyond the window.
 	queues     []compact.Queue[int32]
 	extensions compact.Queue[int32]
-	// index maps a participant and an amount to twice the index of a posting, plus 1 if the participant is its creditor.
+	// index maps a participant and an amount to twice the index of a posting, plus 1 if the
+	// participant is its creditor.
 	index  compact.HashIndex
 	recent recentAmounts
 	// candidates holds the postings that may complete a cycle of equal amounts.
@@ -106,7 +107,8 @@ func (f *Finder) closeWindow() {
 	isDue := oldestMS <= f.nowMS-windowMS
 	if isDue && isBurst {
 		isDue = f.nowMS >= min(window.lastArrivalMS+burstGapMS, oldestMS+windowMS+min(2*windowMS, maxBurstWaitMS))
-		if cutoffMS = f.nowMS; waitingCount >= minSlowBurstCount && (isDue || f.nowMS >= window.separatedAtMS+burstGapMS) {
+		cutoffMS = f.nowMS
+		if waitingCount >= minSlowBurstCount && (isDue || f.nowMS >= window.separatedAtMS+burstGapMS) {
 			f.linkUnrelatedPostings()
 		}
 	}

@@ -145,11 +145,14 @@ func (w *worker) findRoute(current *runningTask) bool {
 		ledgers := f.getCycleLedgers((firstLedgers & current.ledgers).GetFirst())
 		current.cycleLedgers = ledgers
 		// A look-up finds a cycle of two hops between hubs sooner than a scan.
-		if current.Creditor != compact.None && !current.skipsLookUp && f.graph.GetLedgers(current.Reverse())&ledgers != 0 {
+		if current.Creditor != compact.None && !current.skipsLookUp &&
+			f.graph.GetLedgers(current.Reverse())&ledgers != 0 {
 			current.route.Path = current.GetMutualPath()
 			return true
 		}
-		query := pairgraph.Query{First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: f.getScanLimit()}
+		query := pairgraph.Query{
+			First: current.Pair, FirstLedgers: firstLedgers, Ledgers: ledgers, ScanLimit: f.getScanLimit(),
+		}
 		// Around hubs, a sweep finds an account's longer cycles for less.
 		query.IsMutualOnly = f.sweeps.isEnabled && !current.isDeferred && current.Creditor == compact.None
 		if w.searcher.ScanCount = 0; current.isDeferred {
@@ -186,7 +189,8 @@ func (w *worker) prepareRoutes(tasks []runningTask) {
 	w.prefetcher.Flush()
 	for index := range tasks {
 		current := &tasks[index]
-		if current.choices, current.isRouted = f.listChoices(&current.route.Path, current.cycleLedgers); !current.isRouted {
+		current.choices, current.isRouted = f.listChoices(&current.route.Path, current.cycleLedgers)
+		if !current.isRouted {
 			continue
 		}
 		current.route = f.chooseFirstLedgers(&current.route.Path, &current.choices)

@@ -46,29 +46,18 @@ func computeAmounts(problem *Problem, tolerance float64) (amounts []int64, isSol
 		for index, edge := range problem.Edges {
 			if amounts[index] > 0 {
 				payer, payee := nodes.getNode(edge.GetPayerAccount()), nodes.getNode(edge.GetPayeeAccount())
-				addArc(
-					flowArcSpec{
-						id:       int32(index),
-						tail:     payer,
-						head:     payee,
-						capacity: amounts[index],
-						cost:     1,
-						supply:   amounts[index],
-					},
-				)
+				addArc(flowArcSpec{
+					id: int32(index), tail: payer, head: payee, capacity: amounts[index], cost: 1,
+					supply: amounts[index],
+				})
 			}
 		}
 		// An account may pay up to its cash more than it receives, and may receive any amount more than it pays.
 		for _, account := range nodes.constrained {
 			node, hub := nodes.getNode(account), nodes.byParticipant[account.Participant]
-			addArc(
-				flowArcSpec{
-					id:       compact.None,
-					tail:     node,
-					head:     hub,
-					capacity: problem.Cash[problem.GetAccountIndex(account)],
-				},
-			)
+			addArc(flowArcSpec{
+				id: compact.None, tail: node, head: hub, capacity: problem.Cash[problem.GetAccountIndex(account)],
+			})
 			addArc(flowArcSpec{id: compact.None, tail: hub, head: node, capacity: total})
 		}
 	})

@@ -132,7 +132,8 @@ func (c *cutter) cutRound() {
 	for index := range c.network.getEdgeCount() {
 		largest = max(largest, c.network.GetEdge(index).Capacity)
 	}
-	for shift := bits.Len64(uint64(largest)) / thresholdStepBits * thresholdStepBits; shift >= 0; shift -= thresholdStepBits {
+	largestShift := bits.Len64(uint64(largest)) / thresholdStepBits * thresholdStepBits
+	for shift := largestShift; shift >= 0; shift -= thresholdStepBits {
 		c.threshold = 1 << shift
 		c.network.setFundedAmount(c.threshold)
 		roots, earlier := c.listEdges(c.threshold)

@@ -94,10 +94,9 @@ func (f *hopFilter) runStep() (excludedCount, work int) {
 	workers.Wait()
 	for _, source := range sources {
 		arcs := f.network.getArcs(source, backward)
-		f.isIsolated[source] = !slices.ContainsFunc(
-			arcs,
-			func(incoming arc) bool { return !f.isExcluded[incoming.edge] },
-		)
+		f.isIsolated[source] = !slices.ContainsFunc(arcs, func(incoming arc) bool {
+			return !f.isExcluded[incoming.edge]
+		})
 	}
 	return int(excludedTotal.Load()), int(workTotal.Load())
 }

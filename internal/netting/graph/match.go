@@ -69,9 +69,7 @@ func (m *matchSearch) extendPath(index int32) bool {
 	}
 	if m.cycle.hopCount < swap.MaxHops && !slices.Contains(m.debtors[:hopIndex], edge.Creditor) {
 		for next := range m.network.matches.Find(hashMatch(edge.Creditor, m.amount)) {
-			if candidate := m.network.edges.Get(
-				next,
-			); candidate.Debtor != edge.Creditor ||
+			if candidate := m.network.edges.Get(next); candidate.Debtor != edge.Creditor ||
 				candidate.Capacity != m.amount {
 				continue
 			}

@@ -313,9 +313,7 @@ func (n *Network) linkEdge(index int32) {
 		list := &n.participants[edge.getEndpoint(side)].arcs[side]
 		position := list.GetLength()
 		n.arcs.Resize(list, position+1)[position] = arc{
-			neighbor: edge.getEndpoint(
-				1 - side,
-			),
+			neighbor:  edge.getEndpoint(1 - side),
 			edge:      index,
 			magnitude: getMagnitude(edge.Capacity),
 			ledger:    edge.Ledger,

@@ -19,13 +19,8 @@ func TestComputeCirculationAgreesWithBruteForce(t *testing.T) {
 		amounts, isExact := graph.ComputeCirculation(problem)
 		expected := findBestTotal(problem, make([]int64, 0, len(problem.Edges)))
 		if !isExact || !isFeasible(problem, amounts) || sumAmounts(amounts) != expected {
-			t.Fatalf(
-				"seed=%d: amounts=%v isExact=%t, expected a feasible total of %d",
-				seed,
-				amounts,
-				isExact,
-				expected,
-			)
+			t.Fatalf("seed=%d: amounts=%v isExact=%t, expected a feasible total of %d",
+				seed, amounts, isExact, expected)
 		}
 	}
 }
@@ -160,32 +155,20 @@ func TestComputePlanOfLargeProblemIsFundableForAnyWorkerCount(t *testing.T) {
 	for range 150_000 {
 		debtor := random.Int32N(participantCount)
 		creditor := (debtor + 1 + random.Int32N(participantCount-1)) % participantCount
-		problem.Edges = append(
-			problem.Edges,
-			graph.Edge{
-				Debtor:   debtor,
-				Creditor: creditor,
-				Capacity: 256,
-			},
-			graph.Edge{Debtor: creditor, Creditor: debtor, Capacity: 256},
-		)
+		problem.Edges = append(problem.Edges, graph.Edge{Debtor: debtor, Creditor: creditor, Capacity: 256},
+			graph.Edge{Debtor: creditor, Creditor: debtor, Capacity: 256})
 	}
 	for index := 0; index < len(problem.Edges); index += 20 {
 		problem.Edges[index].Capacity += random.Int64N(256)
 	}
 	cycles, _ := collectPlan(cloneProblem(problem))
 	var parallelCycles []graph.PlannedCycle
-	graph.ComputePlan(
-		cloneProblem(problem),
-		4,
-		func(part []graph.PlannedCycle) { parallelCycles = append(parallelCycles, part...) },
-	)
+	graph.ComputePlan(cloneProblem(problem), 4, func(part []graph.PlannedCycle) {
+		parallelCycles = append(parallelCycles, part...)
+	})
 	if len(cycles) == 0 || !slices.Equal(cycles, parallelCycles) {
-		t.Fatalf(
-			"1 worker planned %d cycles and 4 workers %d, expected equal non-empty plans",
-			len(cycles),
-			len(parallelCycles),
-		)
+		t.Fatalf("1 worker planned %d cycles and 4 workers %d, expected equal non-empty plans",
+			len(cycles), len(parallelCycles))
 	}
 	for _, planned := range cycles {
 		if !canCarry(problem, planned.GetEdges(), planned.Amount) {

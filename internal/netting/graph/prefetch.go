@@ -69,7 +69,8 @@ func (n *Network) prefetchMatchingCycles(prefetcher *compact.Prefetcher, edges [
 			last := n.edges.Get(chain.edges[hopCount-1])
 			if last.Capacity > 0 && last.Creditor == n.edges.Get(chain.edges[0]).Debtor {
 				closed = append(closed, chain.GetEdges()...)
-			} else if next := n.matches.FindFirst(hashMatch(last.Creditor, last.Capacity)); next != compact.None && hopCount < swap.MaxHops {
+			} else if next := n.matches.FindFirst(hashMatch(last.Creditor, last.Capacity)); next != compact.None &&
+				hopCount < swap.MaxHops {
 				n.prefetchEdge(prefetcher, next)
 				chain.Append(next)
 				open = append(open, chain)

@@ -67,7 +67,8 @@ func (p *preflowPusher) pushExcess(workLimit int) bool {
 			return true
 		}
 		// Local relabels drift from the true distances, so recompute those at intervals.
-		for recomputeAt := p.work + p.tightCount/globalRelabelRatio; p.active.GetLength() > 0 && p.work <= recomputeAt; {
+		recomputeAt := p.work + p.tightCount/globalRelabelRatio
+		for p.active.GetLength() > 0 && p.work <= recomputeAt {
 			var buffer [prefetchVisitCount]int32
 			nodes := buffer[:min(len(buffer), p.active.GetLength())]
 			for index := range nodes {

@@ -142,18 +142,12 @@ func (s *Searcher) addRoots() {
 		s.trees[side].reserveCapacity(len(s.network.participants))
 	}
 	payer := s.query.Payer
-	s.trees[backward].addVisit(
-		arc{neighbor: payer.Participant, edge: compact.None, ledger: payer.Ledger},
-		compact.None,
-		0,
-	)
+	backwardRoot := arc{neighbor: payer.Participant, edge: compact.None, ledger: payer.Ledger}
+	s.trees[backward].addVisit(backwardRoot, compact.None, 0)
 	if s.query.Edge != compact.None {
 		edge := s.network.GetEdge(s.query.Edge)
-		s.trees[forward].addVisit(
-			arc{neighbor: edge.Creditor, edge: s.query.Edge, ledger: edge.Ledger},
-			compact.None,
-			0,
-		)
+		forwardRoot := arc{neighbor: edge.Creditor, edge: s.query.Edge, ledger: edge.Ledger}
+		s.trees[forward].addVisit(forwardRoot, compact.None, 0)
 		return
 	}
 	arcs := s.network.getArcs(payer.Participant, forward)
@@ -270,9 +264,8 @@ func (s *Searcher) getAdjacentLedgers(side direction, participant int32, ledger 
 		funded &= ledger.AsSet()
 	}
 	for rest := funded; rest != 0 && s.readsCash(); rest &= rest - 1 {
-		if candidate := Ledger(
-			bits.TrailingZeros64(uint64(rest)),
-		); s.network.getCashRow(participant)[candidate] < s.query.MinAmount {
+		candidate := Ledger(bits.TrailingZeros64(uint64(rest)))
+		if s.network.getCashRow(participant)[candidate] < s.query.MinAmount {
 			funded &^= candidate.AsSet()
 		}
 	}

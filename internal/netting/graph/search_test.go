@@ -55,14 +55,8 @@ func TestFindCycleAgreesWithBruteForce(t *testing.T) {
 			cycle, outcome := result.Cycle, result.Outcome
 			if outcome == graph.OutcomeFound && !containsCycle(expected, cycle.GetEdges()) ||
 				outcome != graph.OutcomeFound && len(expected) > 0 {
-				t.Fatalf(
-					"seed=%d: FindCycle(%+v) = %v with outcome=%d, expected one of %v",
-					seed,
-					query,
-					cycle.GetEdges(),
-					outcome,
-					expected,
-				)
+				t.Fatalf("seed=%d: FindCycle(%+v) = %v with outcome=%d, expected one of %v",
+					seed, query, cycle.GetEdges(), outcome, expected)
 			}
 		}
 	}
@@ -73,7 +67,9 @@ func TestFindCycleAgreesWithBruteForce(t *testing.T) {
 func TestFindCycleLooksPastWalkThatRepeatsParticipant(t *testing.T) {
 	problem := &graph.Problem{ParticipantCount: 6, LedgerCount: 2, SetOff: true, Cash: slices.Repeat([]int64{1}, 12)}
 	problem.Cash[2], problem.Cash[3] = 0, 0
-	for _, hop := range [][3]int32{{0, 1, 0}, {1, 2, 0}, {2, 1, 1}, {1, 0, 1}, {2, 3, 0}, {3, 4, 0}, {4, 5, 0}, {5, 0, 0}} {
+	for _, hop := range [][3]int32{
+		{0, 1, 0}, {1, 2, 0}, {2, 1, 1}, {1, 0, 1}, {2, 3, 0}, {3, 4, 0}, {4, 5, 0}, {5, 0, 0},
+	} {
 		problem.Edges = append(
 			problem.Edges,
 			graph.Edge{Debtor: hop[0], Creditor: hop[1], Ledger: graph.Ledger(hop[2]), Capacity: 1},
@@ -113,9 +109,7 @@ func TestSearchesRespectHopLimitAndScanLimit(t *testing.T) {
 		query := buildQuery(network, 0)
 		query.ScanLimit = testCase.scanLimit
 		outcome := graph.NewSearcher(network).FindCycle(query).Outcome
-		if _, amount := network.FindMatchingCycle(
-			0,
-		); outcome != testCase.expectedOutcome ||
+		if _, amount := network.FindMatchingCycle(0); outcome != testCase.expectedOutcome ||
 			amount != testCase.expectedMatch {
 			t.Errorf("%+v: outcome=%d, matching amount=%d", testCase, outcome, amount)
 		}

@@ -18,13 +18,8 @@ func TestPlanOfSparseGraphApproachesHopLimitedBound(t *testing.T) {
 		for index := range 4 * participantCount {
 			debtor := random.IntN(participantCount)
 			creditor := (debtor + 1 + random.IntN(participantCount-1)) % participantCount
-			book.AddObligation(
-				1,
-				fmt.Sprint(index),
-				fmt.Sprint(debtor),
-				fmt.Sprint(creditor),
-				1+random.Int64N(1_000_000),
-			)
+			book.AddObligation(1, fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor),
+				1+random.Int64N(1_000_000))
 			if debtor >= shortAccountCount {
 				book.SetBalance(1, fmt.Sprint(debtor), 1e9)
 			}

@@ -84,7 +84,8 @@ func (b *Book) getBalance(account graph.Account) *int64 {
 
 // SetBalance sets the opening balance of an account.
 func (b *Book) SetBalance(ledgerID uint32, participant string, balance int64) {
-	*b.getBalance(graph.Account{Participant: b.internParticipant(participant), Ledger: graph.Ledger(ledgerID - 1)}) = balance
+	account := graph.Account{Participant: b.internParticipant(participant), Ledger: graph.Ledger(ledgerID - 1)}
+	*b.getBalance(account) = balance
 }
 
 // AddObligation adds a debt, which is paid after the earlier ones of its pair.

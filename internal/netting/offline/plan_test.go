@@ -30,22 +30,14 @@ func TestResultDoesNotDependOnWorkerCount(t *testing.T) {
 		for index := range 20_000 {
 			debtor := random.IntN(2000)
 			creditor := (debtor + 1 + random.IntN(1999)) % 2000
-			book.AddObligation(
-				1,
-				fmt.Sprint(index),
-				fmt.Sprint(debtor),
-				fmt.Sprint(creditor),
-				1+random.Int64N(1_000_000),
-			)
+			book.AddObligation(1, fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor),
+				1+random.Int64N(1_000_000))
 		}
 		amounts[variant] = planAmounts(t, book)
 	}
 	if len(amounts[0]) == 0 || !slices.Equal(amounts[0], amounts[1]) {
-		t.Errorf(
-			"1 worker settled %d cycles and 4 settled %d, expected the same ones",
-			len(amounts[0]),
-			len(amounts[1]),
-		)
+		t.Errorf("1 worker settled %d cycles and 4 settled %d, expected the same ones",
+			len(amounts[0]), len(amounts[1]))
 	}
 }
 
@@ -90,13 +82,8 @@ func TestPlanOverdrawsNothingAndLeavesNoFundableCycle(t *testing.T) {
 		for index := range 80 {
 			debtor := random.IntN(participantCount)
 			creditor := (debtor + 1 + random.IntN(participantCount-1)) % participantCount
-			book.AddObligation(
-				1+random.Uint32N(3),
-				fmt.Sprint(index),
-				fmt.Sprint(debtor),
-				fmt.Sprint(creditor),
-				1+random.Int64N(12),
-			)
+			book.AddObligation(1+random.Uint32N(3), fmt.Sprint(index), fmt.Sprint(debtor), fmt.Sprint(creditor),
+				1+random.Int64N(12))
 			book.SetBalance(1+random.Uint32N(3), fmt.Sprint(debtor), random.Int64N(2)*random.Int64N(12))
 		}
 		err := book.Plan(t.Context(), func(cycle *offline.SettledCycle) {

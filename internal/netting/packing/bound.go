@@ -58,11 +58,9 @@ func (s *solver) repairCosts(pass *searchPass) bool {
 			default:
 				openRoots = append(openRoots, root)
 				for _, walk := range result.walks {
-					splitWalk(
-						s.problem.Edges,
-						walk,
-						func(cycle graph.Cycle) { s.repairCycle(pass.costs, cycle.GetEdges()) },
-					)
+					splitWalk(s.problem.Edges, walk, func(cycle graph.Cycle) {
+						s.repairCycle(pass.costs, cycle.GetEdges())
+					})
 				}
 			}
 		})

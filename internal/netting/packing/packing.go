@@ -136,10 +136,9 @@ func splitWalk(edges []graph.Edge, walk graph.Cycle, visit func(graph.Cycle)) {
 	path := walk.GetEdges()[:0]
 	for _, index := range walk.GetEdges() {
 		path = append(path, index)
-		start := slices.IndexFunc(
-			path,
-			func(earlier int32) bool { return edges[earlier].Debtor == edges[index].Creditor },
-		)
+		start := slices.IndexFunc(path, func(earlier int32) bool {
+			return edges[earlier].Debtor == edges[index].Creditor
+		})
 		if start >= 0 {
 			var cycle graph.Cycle
 			for _, member := range path[start:] {

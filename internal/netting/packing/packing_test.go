@@ -104,13 +104,8 @@ func TestComputeBoundPricesEveryCycle(t *testing.T) {
 			scaledBound += edge.Capacity * int64(s.program.costs[index]+priceUnit)
 		}
 		if !isProved || bound.GetCapped(swap.MaxAmount) != scaledBound/priceUnit {
-			t.Fatalf(
-				"seed=%d: bound=%s isProved=%t, expected %d",
-				seed,
-				bound.Format(0),
-				isProved,
-				scaledBound/priceUnit,
-			)
+			t.Fatalf("seed=%d: bound=%s isProved=%t, expected %d",
+				seed, bound.Format(0), isProved, scaledBound/priceUnit)
 		}
 		visitCycles(problem, func(edges []int32) {
 			var cost int32

@@ -217,9 +217,7 @@ func (s *searcher) buildResult() searchResult {
 	slices.SortFunc(s.candidates, func(left, right candidate) int { return cmp.Compare(left.cost, right.cost) })
 	degree := len(s.subgraph.getArcs(forward, s.root)) + len(s.subgraph.getArcs(backward, s.root))
 	result := searchResult{
-		work: s.work + labelWork*len(
-			s.candidates,
-		),
+		work:  s.work + labelWork*len(s.candidates),
 		walks: make([]graph.Cycle, min(len(s.candidates), s.walksPerArc*degree)),
 	}
 	for index := range result.walks {

@@ -117,7 +117,8 @@ func (g *Graph) AddParticipant() {
 func (g *Graph) GetConstraints(participant int32) Constraints {
 	record := &g.constraints[participant]
 	return Constraints{
-		Unfunded: graph.LedgerSet(atomic.LoadUint64(&record[0])), Blocked: graph.LedgerSet(atomic.LoadUint64(&record[1])),
+		Unfunded: graph.LedgerSet(atomic.LoadUint64(&record[0])),
+		Blocked:  graph.LedgerSet(atomic.LoadUint64(&record[1])),
 	}
 }
 

@@ -22,7 +22,9 @@ type model struct {
 }
 
 func newModel(participantCount int, setOff bool) *model {
-	m := &model{graph: pairgraph.New(setOff), setOff: setOff, constraints: make([]pairgraph.Constraints, participantCount)}
+	m := &model{
+		graph: pairgraph.New(setOff), setOff: setOff, constraints: make([]pairgraph.Constraints, participantCount),
+	}
 	for range participantCount {
 		m.graph.AddParticipant()
 		m.ledgers = append(m.ledgers, make([]graph.LedgerSet, participantCount))
@@ -98,7 +100,8 @@ func TestSearchAgreesWithBruteForce(t *testing.T) {
 		searcher := pairgraph.NewSearcher(m.graph)
 		for index, pair := range m.graph.CopyPairs() {
 			query := pairgraph.Query{
-				First: pair, FirstLedgers: m.graph.GetLedgers(pair), Ledgers: 15 >> (seed % 7 / 6), ScanLimit: graph.MaxScanLimit,
+				First: pair, FirstLedgers: m.graph.GetLedgers(pair), Ledgers: 15 >> (seed % 7 / 6),
+				ScanLimit: graph.MaxScanLimit,
 			}
 			if index%3 == 0 {
 				query.First.Creditor = compact.None
@@ -106,10 +109,12 @@ func TestSearchAgreesWithBruteForce(t *testing.T) {
 			outcome, fewest := searcher.FindCycle(query), m.findFewestHops(query, []int32{pair.Debtor})
 			payers := searcher.Path.GetPayers()
 			if (outcome == graph.OutcomeFound) != (fewest <= swap.MaxHops) || outcome == graph.OutcomeLimited {
-				t.Fatalf("seed=%d: outcome=%d for %+v, but the shortest cycle has %d hops", seed, outcome, query, fewest)
+				t.Fatalf("seed=%d: outcome=%d for %+v, but the shortest cycle has %d hops",
+					seed, outcome, query, fewest)
 			}
-			if outcome == graph.OutcomeFound && (!m.isFundable(query, payers, nil) || !isConstrained && len(payers) != fewest ||
-				len(slices.Compact(slices.Sorted(slices.Values(payers)))) != len(payers)) {
+			if outcome == graph.OutcomeFound &&
+				(!m.isFundable(query, payers, nil) || !isConstrained && len(payers) != fewest ||
+					len(slices.Compact(slices.Sorted(slices.Values(payers)))) != len(payers)) {
 				t.Fatalf("seed=%d: found %v for %+v, expected a fundable cycle; the shortest has %d hops", seed, payers,
 					query, fewest)
 			}
@@ -138,7 +143,8 @@ func TestArcsFollowChanges(t *testing.T) {
 			for other, expected := range m.ledgers[participant] {
 				if actual[pairgraph.Forward][other] != expected ||
 					actual[pairgraph.Backward][other] != m.ledgers[other][participant] {
-					t.Fatalf("round=%d: the arcs of participant=%d are %v, which is wrong for %d", round, participant, actual, other)
+					t.Fatalf("round=%d: the arcs of participant=%d are %v, which is wrong for %d",
+						round, participant, actual, other)
 				}
 			}
 		}

@@ -48,7 +48,8 @@ func (g *Graph) TakeSnapshot(target *Snapshot, ledgers graph.LedgerSet) {
 	var anyBlocked uint64
 	for participant, record := range g.constraints {
 		anyBlocked |= record[1]
-		target.Constraints = append(target.Constraints, Constraints{graph.LedgerSet(record[0]), graph.LedgerSet(record[1])})
+		target.Constraints = append(target.Constraints,
+			Constraints{graph.LedgerSet(record[0]), graph.LedgerSet(record[1])})
 		if g.getTraits(Forward, int32(participant))&g.getTraits(Backward, int32(participant))&traitHasArcs != 0 {
 			target.debtors = append(target.debtors, snapshotDebtor{participant: int32(participant)})
 		}
@@ -63,7 +64,8 @@ func (g *Graph) TakeSnapshot(target *Snapshot, ledgers graph.LedgerSet) {
 			g.prefetcher.Flush()
 		}
 		debtor := &target.debtors[index]
-		arcLedgers, usable := arcs.getLedgers(debtor.participant), ledgers&^target.Constraints[debtor.participant].Blocked
+		arcLedgers := arcs.getLedgers(debtor.participant)
+		usable := ledgers &^ target.Constraints[debtor.participant].Blocked
 		for position, creditor := range arcs.getNeighbors(debtor.participant) {
 			traits, copied := g.getTraits(Forward, creditor), usable&graph.LedgerSet(arcLedgers[position])
 			if anyBlocked != 0 {

@@ -96,7 +96,8 @@ func EstimatePreparation(arcCount, participantCount int) int {
 // joinArcs turns the snapshot's arcs into edges.
 func (s *Sweep) joinArcs() {
 	source := &s.Snapshot
-	// ends holds the end of each participant's part of s.reversed: the arcs to it from participants with higher numbers.
+	// ends holds the end of each participant's part of s.reversed: the arcs to it from
+	// participants with higher numbers.
 	ends := resize(s.reversedEnds, len(source.Constraints)+1)
 	for debtor, creditors := range source.ListDebtors() {
 		for _, creditor := range creditors.Participants {

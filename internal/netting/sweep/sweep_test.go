@@ -55,7 +55,8 @@ func (m *market) CommitPath(path *pairgraph.Path, _ graph.LedgerSet, hops []swee
 		if ledger := chosen[hopIndex]; m.random.IntN(3) > 0 || constraints.Unfunded.Contains(ledger) {
 			m.RemoveLedger(path.GetPair(hopIndex), ledger)
 		} else {
-			m.SetConstraints(path.Payers[hopIndex], pairgraph.Constraints{Unfunded: constraints.Unfunded | ledger.AsSet()})
+			m.SetConstraints(path.Payers[hopIndex],
+				pairgraph.Constraints{Unfunded: constraints.Unfunded | ledger.AsSet()})
 		}
 		return false
 	}
@@ -75,7 +76,8 @@ func (m *market) findCycle(path pairgraph.Path) *pairgraph.Path {
 		if next == path.Payers[0] && !m.listFundings(&path, nil, func([]graph.Ledger) bool { return false }) {
 			return &path
 		}
-		if longer := path; next > path.Payers[0] && path.HopCount < swap.MaxHops && !slices.Contains(path.GetPayers(), next) {
+		longer := path
+		if next > path.Payers[0] && path.HopCount < swap.MaxHops && !slices.Contains(path.GetPayers(), next) {
 			longer.AddPayer(next)
 			if found := m.findCycle(longer); found != nil {
 				return found
@@ -93,7 +95,9 @@ func (m *market) addChange() {
 	switch choice := m.random.IntN(8); {
 	case choice == 0:
 		pair.Creditor = compact.None
-		m.SetConstraints(pair.Debtor, pairgraph.Constraints{Unfunded: m.GetConstraints(pair.Debtor).Unfunded &^ ledger.AsSet()})
+		m.SetConstraints(pair.Debtor, pairgraph.Constraints{
+			Unfunded: m.GetConstraints(pair.Debtor).Unfunded &^ ledger.AsSet(),
+		})
 	case choice < 3:
 		pair.Creditor = (pair.Debtor + 1 + m.random.Int32N(count-1)) % count
 		m.AddLedger(pair, ledger)
@@ -132,7 +136,9 @@ func TestSweepLeavesNoFundableCycle(t *testing.T) {
 		m.Graph = pairgraph.New(m.setOff)
 		for participant := range 5 + random.Int32N(16) {
 			m.AddParticipant()
-			m.SetConstraints(participant, pairgraph.Constraints{Unfunded: graph.LedgerSet(random.Uint64()) & allLedgers})
+			m.SetConstraints(participant, pairgraph.Constraints{
+				Unfunded: graph.LedgerSet(random.Uint64()) & allLedgers,
+			})
 		}
 		for round := range 8 {
 			for range 1 + random.IntN(2*m.GetParticipantCount()) {

@@ -82,7 +82,8 @@ func (s *Sweep) filterEdges() {
 		kept := e
 		for side := range e.ends {
 			debtor, creditor, reverse := &s.summaries[e.ends[side]], &s.summaries[e.ends[1-side]], e.ledgers[1-side]
-			kept.ledgers[side] &= getPayable(debtor.getOthers(pairgraph.Backward, reverse), debtor.funded, setOffLedgers) &
+			otherReceipts := debtor.getOthers(pairgraph.Backward, reverse)
+			kept.ledgers[side] &= getPayable(otherReceipts, debtor.funded, setOffLedgers) &
 				getReceivable(creditor.getOthers(pairgraph.Forward, reverse), creditor.funded, setOffLedgers)
 		}
 		if s.edges[keptCount] = kept; kept.ledgers[0]|kept.ledgers[1] != 0 {

@@ -188,7 +188,8 @@ func (w *Worker) extendPath(depth, leftCount int, payable graph.LedgerSet) (bloc
 			return 0
 		}
 		commitCount := w.commitCount
-		blockingDepth = min(blockingDepth, w.followArc(depth, w.candidates[position], leftCount-1, payable&^entry.failed))
+		blockingDepth = min(blockingDepth,
+			w.followArc(depth, w.candidates[position], leftCount-1, payable&^entry.failed))
 		if w.commitCount != commitCount {
 			payable = w.getPayable(depth)
 		}

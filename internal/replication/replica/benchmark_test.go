@@ -28,7 +28,9 @@ func BenchmarkOpenLoop(b *testing.B) {
 	for _, delay := range []time.Duration{0, 20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond} {
 		b.Run(fmt.Sprint("commit_delay=", delay), func(b *testing.B) {
 			g := startGroup(b, func(config *Config) {
-				config.CommitDelay, config.BatchWindow, config.Logger = delay, 10*time.Millisecond, slog.New(slog.DiscardHandler)
+				config.CommitDelay = delay
+				config.BatchWindow = 10 * time.Millisecond
+				config.Logger = slog.New(slog.DiscardHandler)
 			})
 			g.addKey("first")
 			var mutex sync.Mutex

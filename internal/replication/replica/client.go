@@ -160,7 +160,9 @@ func (c *Client) GetStatus(ctx context.Context) []*pb.MemberStatus {
 // retryCall runs attempt at the leader until it succeeds, fails permanently or
 // ctx ends. A change of leader cancels the attempt. If allowsFollowers is set, the
 // members take turns while there is no leader.
-func (c *Client) retryCall(ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error) error {
+func (c *Client) retryCall(
+	ctx context.Context, allowsFollowers bool, attempt func(context.Context, pb.GroupServiceClient) error,
+) error {
 	var lastErr error
 	for attemptCount := 0; ctx.Err() == nil && c.ctx.Err() == nil; attemptCount++ {
 		leader := c.leaders.getLeader()

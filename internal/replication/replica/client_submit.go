@@ -91,7 +91,8 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 			continue
 		}
 		for range copyCount {
-			if err := stream.Send(&pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion}); err != nil {
+			err := stream.Send(&pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion})
+			if err != nil {
 				return err
 			}
 		}

@@ -145,7 +145,8 @@ func (c *Config) validateAndFillDefaults() error {
 		return fmt.Errorf("configure %s: member_id=%d, expected 1 to %d", c.Group, c.MemberID, len(c.Members))
 	}
 	if min(c.CommitDelay, c.BatchWindow, c.ElectionTimeout, c.Retention) < 0 {
-		return fmt.Errorf("configure %s: commit_delay=%s, batch_window=%s, election_timeout=%s, retention=%s, expected none to be negative",
+		return fmt.Errorf("configure %s: commit_delay=%s, batch_window=%s, election_timeout=%s, retention=%s, "+
+			"expected none to be negative",
 			c.Group, c.CommitDelay, c.BatchWindow, c.ElectionTimeout, c.Retention)
 	}
 	c.BatchWindow = cmp.Or(c.BatchWindow, defaultBatchWindow)

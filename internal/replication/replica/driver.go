@@ -46,7 +46,8 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 		n.timerDeadline = deadline
 		n.timer.Reset(deadline - now.Monotonic)
 	}
-	if term, isLeader := n.core.GetLeadership(); term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() {
+	term, isLeader := n.core.GetLeadership()
+	if term != n.leadership.GetTerm() || isLeader != n.leadership.GetIsLeader() {
 		if isLeader && !n.leadership.GetIsLeader() && n.config.Hooks.OnElected != nil {
 			n.config.Hooks.OnElected()
 		}
@@ -178,7 +179,8 @@ func (n *Node) takeSnapshot(isForced bool) {
 	var commit func() error
 	n.withApplier(func() error {
 		previousIndex = n.store.GetSnapshotMetadata().GetIndex()
-		if (isForced && n.applier.CanSnapshot() || n.applier.IsSnapshotDue()) && n.applier.GetPosition().Index > previousIndex {
+		if (isForced && n.applier.CanSnapshot() || n.applier.IsSnapshotDue()) &&
+			n.applier.GetPosition().Index > previousIndex {
 			commit = n.applier.BeginSnapshot()
 		}
 		return nil

@@ -40,7 +40,8 @@ func encodeError(err error) error {
 	case errors.Is(err, machine.ErrCursorExpired):
 		return status.Error(codes.OutOfRange, err.Error())
 	case errors.As(err, &rejection):
-		if detailed, detailErr := status.New(codes.FailedPrecondition, err.Error()).WithDetails(rejection); detailErr == nil {
+		detailed, detailErr := status.New(codes.FailedPrecondition, err.Error()).WithDetails(rejection)
+		if detailErr == nil {
 			return detailed.Err()
 		}
 	}

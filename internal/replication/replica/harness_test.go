@@ -123,7 +123,9 @@ func (g *testGroup) dialMembers(caller Caller) (connections []grpc.ClientConnInt
 		connection, err := grpc.NewClient("passthrough:///member",
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
+				Backoff: backoff.Config{
+					BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond,
+				},
 				MinConnectTimeout: testTimeout,
 			}),
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
@@ -133,10 +135,16 @@ func (g *testGroup) dialMembers(caller Caller) (connections []grpc.ClientConnInt
 				}
 				return new(net.Dialer).DialContext(ctx, "tcp", *address)
 			}),
-			grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			grpc.WithUnaryInterceptor(func(
+				ctx context.Context, method string, request, reply any, connection *grpc.ClientConn,
+				invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+			) error {
 				return invoke(addCaller(ctx), method, request, reply, connection, options...)
 			}),
-			grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			grpc.WithStreamInterceptor(func(
+				ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+				open grpc.Streamer, options ...grpc.CallOption,
+			) (grpc.ClientStream, error) {
 				return open(addCaller(ctx), description, connection, method, options...)
 			}))
 		requireNoError(g.t, err)
@@ -208,7 +216,8 @@ func (g *testGroup) waitForLeader() (leader *testMember, followers []*testMember
 			if member.node == nil {
 				continue
 			}
-			if status := member.node.GetStatus(); status.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER && status.GetTerm() > highestTerm {
+			status := member.node.GetStatus()
+			if status.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER && status.GetTerm() > highestTerm {
 				leader, highestTerm = member, status.GetTerm()
 			}
 		}
@@ -225,7 +234,9 @@ func (g *testGroup) waitForLeader() (leader *testMember, followers []*testMember
 func (g *testGroup) waitUntilCaughtUp() {
 	g.t.Helper()
 	for _, member := range g.members {
-		waitUntil(g.t, "the fence to lift", func() bool { return member.node == nil || !member.node.GetStatus().GetFenced() })
+		waitUntil(g.t, "the fence to lift", func() bool {
+			return member.node == nil || !member.node.GetStatus().GetFenced()
+		})
 	}
 }
 

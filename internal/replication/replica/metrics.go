@@ -20,24 +20,35 @@ var statusGauges = []struct {
 	{"is_leader", "1 if the member is its group's leader.", func(s *pb.MemberStatus) float64 {
 		return convertBool(s.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER)
 	}},
-	{"has_leader", "1 if the member knows a leader.", func(s *pb.MemberStatus) float64 { return convertBool(s.GetLeaderId() != 0) }},
-	{"is_fenced", "1 until the member has caught up after a start.", func(s *pb.MemberStatus) float64 { return convertBool(s.GetFenced()) }},
+	{"has_leader", "1 if the member knows a leader.", func(s *pb.MemberStatus) float64 {
+		return convertBool(s.GetLeaderId() != 0)
+	}},
+	{"is_fenced", "1 until the member has caught up after a start.", func(s *pb.MemberStatus) float64 {
+		return convertBool(s.GetFenced())
+	}},
 	{"blocked_members", "Members that the member's log keeps out of every quorum.", func(s *pb.MemberStatus) float64 {
 		return float64(len(s.GetBlockedMemberIds()))
 	}},
 	{"term", "Raft term.", func(s *pb.MemberStatus) float64 { return float64(s.GetTerm()) }},
-	{"commit_index", "Index of the last committed entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetCommitIndex()) }},
-	{"applied_index", "Index of the last applied entry.", func(s *pb.MemberStatus) float64 { return float64(s.GetAppliedIndex()) }},
+	{"commit_index", "Index of the last committed entry.", func(s *pb.MemberStatus) float64 {
+		return float64(s.GetCommitIndex())
+	}},
+	{"applied_index", "Index of the last applied entry.", func(s *pb.MemberStatus) float64 {
+		return float64(s.GetAppliedIndex())
+	}},
 	{"version", "State-machine version of the last applied entry.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetVersion())
 	}},
 	{"digest_mismatches", "Failed comparisons with a peer's state since the start.", func(s *pb.MemberStatus) float64 {
 		return float64(s.GetDigestMismatchCount())
 	}},
-	{"pending_bytes", "Size of the admitted, unanswered commands.", func(s *pb.MemberStatus) float64 { return float64(s.GetPendingBytes()) }},
-	{"clock_error_seconds", "The member's wall clock less the median of the members' wall clocks.", func(s *pb.MemberStatus) float64 {
-		return float64(s.GetClockErrorMs()) / 1000
+	{"pending_bytes", "Size of the admitted, unanswered commands.", func(s *pb.MemberStatus) float64 {
+		return float64(s.GetPendingBytes())
 	}},
+	{"clock_error_seconds", "The member's wall clock less the median of the members' wall clocks.",
+		func(s *pb.MemberStatus) float64 {
+			return float64(s.GetClockErrorMs()) / 1000
+		}},
 }
 
 func convertBool(value bool) float64 {
@@ -68,14 +79,17 @@ func newMetrics(node *Node) *metrics {
 		throttled:  commands.WithLabelValues("throttled"),
 		notLeader:  commands.WithLabelValues("not_leader"),
 		snapshots: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: metricPrefix + "snapshots_total", Help: "Snapshots taken, sent to a peer and installed from the leader.",
+			Name: metricPrefix + "snapshots_total",
+			Help: "Snapshots taken, sent to a peer and installed from the leader.",
 		}, []string{"event"}),
 		writeSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "log_write_seconds", Help: "Duration of one write and synchronization of the Raft log.",
+			Name:    metricPrefix + "log_write_seconds",
+			Help:    "Duration of one write and synchronization of the Raft log.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
 		}),
 		applySeconds: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "apply_seconds_total", Help: "Time spent applying entries. The group is saturated at a rate of 1.",
+			Name: metricPrefix + "apply_seconds_total",
+			Help: "Time spent applying entries. The group is saturated at a rate of 1.",
 		}),
 	}
 	if m.registerer == nil {
@@ -83,7 +97,9 @@ func newMetrics(node *Node) *metrics {
 	}
 	m.collectors = []prometheus.Collector{commands, m.snapshots, m.writeSeconds, m.applySeconds}
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept."},
+		prometheus.GaugeOpts{
+			Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept.",
+		},
 		func() float64 { return convertBool(storage.HasQuarantine(node.config.getStorageOptions())) }))
 	for _, gauge := range statusGauges {
 		m.collectors = append(m.collectors, prometheus.NewGaugeFunc(

@@ -184,7 +184,8 @@ func (n *Node) Stop() error {
 	if isHandingOver {
 		ctx, cancel := context.WithTimeout(n.ctx, n.config.ElectionTimeout)
 		defer cancel()
-		for leadership, changed := n.getLeadership(); leadership.GetIsLeader() && ctx.Err() == nil; leadership, changed = n.getLeadership() {
+		leadership, changed := n.getLeadership()
+		for ; leadership.GetIsLeader() && ctx.Err() == nil; leadership, changed = n.getLeadership() {
 			select {
 			case <-changed:
 			case <-ctx.Done():

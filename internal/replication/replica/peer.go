@@ -78,7 +78,8 @@ func (l *peerLink) runStream(messages []core.Message) error {
 		for len(messages) > 0 {
 			batch := &pb.PeerMessageBatch{FromMemberId: l.node.config.MemberID, ToMemberId: l.id}
 			// Send has copied the previous batch out of the buffer.
-			for l.buffer = l.buffer[:0]; len(messages) > 0 && len(l.buffer) < targetMessageBytes; messages = messages[1:] {
+			l.buffer = l.buffer[:0]
+			for ; len(messages) > 0 && len(l.buffer) < targetMessageBytes; messages = messages[1:] {
 				encoded, err := l.encodeMessage(messages[0])
 				if err != nil {
 					return err

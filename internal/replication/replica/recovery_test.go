@@ -89,7 +89,9 @@ func TestDamagedMemberCatchesUpUnderLoad(t *testing.T) {
 			requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(oldCopy, directory)))
 		},
 		"torn tail": func(t *testing.T, directory, _ string) {
-			editLogSegments(t, directory, func(content []byte) []byte { return content[:max(getWrittenLength(content)-5, 0)] })
+			editLogSegments(t, directory, func(content []byte) []byte {
+				return content[:max(getWrittenLength(content)-5, 0)]
+			})
 		},
 		"corrupt log": func(t *testing.T, directory, _ string) {
 			editLogSegments(t, directory, func(content []byte) []byte {
@@ -182,12 +184,15 @@ func TestGroupThatLostEveryCopyDoesNotStartAgain(t *testing.T) {
 		requireNoError(t, os.RemoveAll(member.directory))
 	}
 	// One marker is enough.
-	requireNoError(t, errors.Join(os.Remove(g.members[0].directory+markerSuffix), os.Remove(g.members[1].directory+markerSuffix)))
+	requireNoError(t,
+		errors.Join(os.Remove(g.members[0].directory+markerSuffix), os.Remove(g.members[1].directory+markerSuffix)))
 	for _, member := range g.members {
 		g.startMember(member)
 	}
 	for _, member := range g.members {
-		waitUntil(t, "a complete survey", func() bool { return len(member.node.GetStatus().GetAwaitedMemberIds()) == 0 })
+		waitUntil(t, "a complete survey", func() bool {
+			return len(member.node.GetStatus().GetAwaitedMemberIds()) == 0
+		})
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*defaultElectionTimeout)
 	defer cancel()

@@ -40,7 +40,9 @@ func (s *service) allowMembers(caller Caller) bool {
 
 // serveCall authorizes an RPC and runs handle as a worker of the member. It returns
 // as soon as the member stops, which ends the stream and so unblocks handle.
-func (s *service) serveCall(ctx context.Context, allow func(Caller) bool, handle func(context.Context, Caller) error) error {
+func (s *service) serveCall(
+	ctx context.Context, allow func(Caller) bool, handle func(context.Context, Caller) error,
+) error {
 	n := s.node
 	caller, err := n.config.Identify(ctx)
 	if err != nil {
@@ -118,6 +120,8 @@ func (s *service) ExportSnapshot(_ *pb.GroupEmpty, stream pb.GroupService_Export
 		if n.ctx.Err() != nil {
 			return errStatusStopped
 		}
-		return writeChunks(n.store.ExportSnapshot, func(data []byte) error { return stream.Send(&pb.GroupChunk{Data: data}) })
+		return writeChunks(n.store.ExportSnapshot, func(data []byte) error {
+			return stream.Send(&pb.GroupChunk{Data: data})
+		})
 	})
 }

@@ -59,7 +59,8 @@ func (s *submitSession) receiveCommands(ctx context.Context) error {
 		// A command that some member would not understand is never logged.
 		if version, logged := batch.GetVersion(), s.node.getLoggedVersion(); version > logged {
 			return status.Errorf(codes.FailedPrecondition,
-				"commands have version=%d, but the group runs version=%d until every member supports more", version, logged)
+				"commands have version=%d, but the group runs version=%d until every member supports more",
+				version, logged)
 		}
 		commands := make([]core.Command, len(batch.GetCommands()))
 		for index, command := range batch.GetCommands() {

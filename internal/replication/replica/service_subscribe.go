@@ -22,7 +22,8 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 	n := s.node
 	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, _ Caller) error {
 		if request.GetStream() >= uint32(machine.StreamCount) {
-			return status.Errorf(codes.InvalidArgument, "stream=%d, expected less than %d", request.GetStream(), machine.StreamCount)
+			return status.Errorf(codes.InvalidArgument, "stream=%d, expected less than %d",
+				request.GetStream(), machine.StreamCount)
 		}
 		if !n.isCaughtUp.Load() {
 			return errStatusFenced
@@ -86,12 +87,15 @@ func (n *Node) checkCursor(ctx context.Context, cursor uint64) error {
 }
 
 // readRecords returns about one message of records, and whether they are the last.
-func (n *Node) readRecords(stream machine.Stream, afterCursor uint64) (records []*pb.GroupRecord, isComplete bool, err error) {
+func (n *Node) readRecords(
+	stream machine.Stream, afterCursor uint64,
+) (records []*pb.GroupRecord, isComplete bool, err error) {
 	bytes := 0
-	err = n.store.History.GetReader().ReadTimedRecords(stream, afterCursor, func(cursor uint64, timeMS int64, data []byte) bool {
-		records = append(records, &pb.GroupRecord{Cursor: cursor, TimeMs: timeMS, Data: data})
-		bytes += len(data)
-		return bytes < targetMessageBytes
-	})
+	err = n.store.History.GetReader().ReadTimedRecords(stream, afterCursor,
+		func(cursor uint64, timeMS int64, data []byte) bool {
+			records = append(records, &pb.GroupRecord{Cursor: cursor, TimeMs: timeMS, Data: data})
+			bytes += len(data)
+			return bytes < targetMessageBytes
+		})
 	return records, bytes < targetMessageBytes, err
 }

@@ -64,7 +64,9 @@ func TestOnlyStaleQueriesAreAnsweredWithoutQuorum(t *testing.T) {
 		t.Errorf("stale Query = %d, expected 1", ordinal)
 	}
 
-	client := NewClient(ClientConfig{Members: g.dialMembers(Caller{Role: machine.RoleGateway}), SubmitTimeout: 50 * time.Millisecond})
+	client := NewClient(ClientConfig{
+		Members: g.dialMembers(Caller{Role: machine.RoleGateway}), SubmitTimeout: 50 * time.Millisecond,
+	})
 	defer client.Close()
 	if _, err := client.Execute(t.Context(), []byte("other"), PriorityHigh); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("Execute = %v, expected ErrUnavailable", err)
@@ -79,17 +81,19 @@ func TestSubscriptionDeliversEachRecordOnceAcrossFailover(t *testing.T) {
 	var lastTimeMS int64
 	var subscriber sync.WaitGroup
 	subscriber.Go(func() {
-		err := g.client.Subscribe(t.Context(), machine.StreamEvents, 0, func(cursor uint64, timeMS int64, record []byte) error {
-			if cursor < lastCursor || timeMS < lastTimeMS {
-				return fmt.Errorf("cursor=%d, time_ms=%d follow cursor=%d, time_ms=%d", cursor, timeMS, lastCursor, lastTimeMS)
-			}
-			lastCursor, lastTimeMS = cursor, timeMS
-			keys = append(keys, strings.Fields(string(record))...)
-			if len(record) == 0 && len(keys) > 0 && keys[len(keys)-1] == "last" {
-				return errEnoughRecords
-			}
-			return nil
-		})
+		err := g.client.Subscribe(t.Context(), machine.StreamEvents, 0,
+			func(cursor uint64, timeMS int64, record []byte) error {
+				if cursor < lastCursor || timeMS < lastTimeMS {
+					return fmt.Errorf("cursor=%d, time_ms=%d follow cursor=%d, time_ms=%d",
+						cursor, timeMS, lastCursor, lastTimeMS)
+				}
+				lastCursor, lastTimeMS = cursor, timeMS
+				keys = append(keys, strings.Fields(string(record))...)
+				if len(record) == 0 && len(keys) > 0 && keys[len(keys)-1] == "last" {
+					return errEnoughRecords
+				}
+				return nil
+			})
 		if !errors.Is(err, errEnoughRecords) {
 			t.Errorf("Subscribe = %v, expected the handler's error after a final heartbeat", err)
 		}
@@ -115,14 +119,17 @@ func TestSubscriptionStartsAtTipAndRefusesExpiredCursor(t *testing.T) {
 	stopAtFirstRecord := func(_ uint64, _ int64, record []byte) error {
 		return fmt.Errorf("%w: %q", errEnoughRecords, record)
 	}
-	if err := g.client.Subscribe(t.Context(), machine.StreamEvents, CursorTip, stopAtFirstRecord); err.Error() != `enough records: ""` {
+	err := g.client.Subscribe(t.Context(), machine.StreamEvents, CursorTip, stopAtFirstRecord)
+	if err.Error() != `enough records: ""` {
 		t.Errorf("Subscribe(CursorTip) = %v, expected a heartbeat first", err)
 	}
-	if err := g.client.Subscribe(t.Context(), machine.StreamEvents, 1<<40, stopAtFirstRecord); !errors.Is(err, machine.ErrCursorExpired) {
+	err = g.client.Subscribe(t.Context(), machine.StreamEvents, 1<<40, stopAtFirstRecord)
+	if !errors.Is(err, machine.ErrCursorExpired) {
 		t.Errorf("Subscribe beyond the log = %v, expected ErrCursorExpired", err)
 	}
 	waitUntil(t, "the record to expire", func() bool {
-		return errors.Is(g.client.Subscribe(t.Context(), machine.StreamEvents, 0, stopAtFirstRecord), machine.ErrCursorExpired)
+		return errors.Is(g.client.Subscribe(t.Context(), machine.StreamEvents, 0, stopAtFirstRecord),
+			machine.ErrCursorExpired)
 	})
 }
 
@@ -148,9 +155,12 @@ func TestConfidentialCallsAreRefusedToOtherRoles(t *testing.T) {
 			return copyChunks(io.Discard, stream)
 		},
 	}
-	for _, caller := range []Caller{{Role: machine.RoleGateway}, {Role: machine.RoleLedger, Group: "group-2"}, {Group: testGroupName}} {
+	for _, caller := range []Caller{
+		{Role: machine.RoleGateway}, {Role: machine.RoleLedger, Group: "group-2"}, {Group: testGroupName},
+	} {
 		for name, call := range calls {
-			if err := call(pb.NewGroupServiceClient(g.dialMembers(caller)[0])); status.Code(err) != codes.PermissionDenied {
+			err := call(pb.NewGroupServiceClient(g.dialMembers(caller)[0]))
+			if status.Code(err) != codes.PermissionDenied {
 				t.Errorf("%s by %+v = %v, expected PermissionDenied", name, caller, err)
 			}
 		}
@@ -189,7 +199,8 @@ func TestPayloadSizeLimit(t *testing.T) {
 	if ordinal := g.addKey(strings.Repeat("x", MaxPayloadBytes)); ordinal != 1 {
 		t.Errorf("ordinal = %d, expected 1", ordinal)
 	}
-	if _, err := g.client.Execute(t.Context(), make([]byte, MaxPayloadBytes+1), PriorityNormal); !errors.Is(err, ErrTooLarge) {
+	_, err := g.client.Execute(t.Context(), make([]byte, MaxPayloadBytes+1), PriorityNormal)
+	if !errors.Is(err, ErrTooLarge) {
 		t.Errorf("Execute = %v, expected ErrTooLarge", err)
 	}
 }
@@ -204,10 +215,12 @@ func TestOneWrongWallClockDoesNotMoveTheGroupClock(t *testing.T) {
 		earliest := time.Now().Add(skew - time.Second)
 		g.addKey(offset.String())
 		status := leader.node.GetStatus()
-		if groupTime := time.UnixMilli(status.GetTimeMs()); groupTime.Before(earliest) || groupTime.After(time.Now().Add(skew+time.Second)) {
+		groupTime := time.UnixMilli(status.GetTimeMs())
+		if groupTime.Before(earliest) || groupTime.After(time.Now().Add(skew+time.Second)) {
 			t.Errorf("with offset=%s, group time = %s, expected about %s", offset, groupTime, time.Now().Add(skew))
 		}
-		if clockError := time.Duration(status.GetClockErrorMs()) * time.Millisecond; clockError.Round(time.Minute) != offset {
+		clockError := time.Duration(status.GetClockErrorMs()) * time.Millisecond
+		if clockError.Round(time.Minute) != offset {
 			t.Errorf("clock error = %s, expected %s", clockError, offset)
 		}
 	}

@@ -21,7 +21,9 @@ func TestCommandOfANewerVersionIsNotLogged(t *testing.T) {
 			t.Fatal(err)
 		}
 		commands := []*pb.GroupCommand{{Id: 1, Payload: []byte("newer")}}
-		if err := stream.Send(&pb.GroupCommandBatch{Commands: commands, Version: machine.NewestVersion + 1}); err != nil {
+		if err := stream.Send(&pb.GroupCommandBatch{
+			Commands: commands, Version: machine.NewestVersion + 1,
+		}); err != nil {
 			t.Fatal(err)
 		}
 		if replies, err := stream.Recv(); status.Code(err) != codes.FailedPrecondition {

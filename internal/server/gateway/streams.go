@@ -26,9 +26,7 @@ func (g *Gateway) StreamCycles(
 			"shard=%d is being added, and this gateway serves it after its restart", request.Shard)
 	}
 	shard, renderer := g.shards[request.Shard-1], &cycleRenderer{}
-	return shard.forwardRecords(
-		ctx,
-		request,
+	return shard.forwardRecords(ctx, request,
 		func(position pb.StreamPosition, cursor uint64, timeMS int64, record []byte) error {
 			batch := &pb.StreamCyclesResponse{Shard: request.Shard, Cursor: cursor, TimeMs: timeMS}
 			fields, err := renderer.renderRecord(record)
@@ -36,8 +34,7 @@ func (g *Gateway) StreamCycles(
 				return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", cursor, err)
 			}
 			return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, fields)
-		},
-	)
+		})
 }
 
 // sendRecord adds the fields of record to message and sends what follows
@@ -82,18 +79,14 @@ func (g *group) forwardRecords(
 		position = pb.StreamPosition{AfterCursor: replica.CursorTip}
 	}
 	var sendError error
-	err := g.client.Subscribe(
-		ctx,
-		machine.StreamEvents,
-		position.AfterCursor,
+	err := g.client.Subscribe(ctx, machine.StreamEvents, position.AfterCursor,
 		func(cursor uint64, timeMS int64, record []byte) error {
 			// A heartbeat before a partly sent batch would move the client's cursor back.
 			if position.ItemCount == 0 || cursor > position.AfterCursor {
 				sendError = send(position, cursor, timeMS, record)
 			}
 			return sendError
-		},
-	)
+		})
 	if sendError != nil {
 		return sendError
 	}

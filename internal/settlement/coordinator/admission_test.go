@@ -15,7 +15,9 @@ import (
 const admitted = pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 
 // requireAdmission submits a funded cycle between two ledgers.
-func requireAdmission(t *testing.T, cluster *sim.Cluster, submissionID string, first, second uint32, expected pb.RefusalReason) {
+func requireAdmission(
+	t *testing.T, cluster *sim.Cluster, submissionID string, first, second uint32, expected pb.RefusalReason,
+) {
 	t.Helper()
 	hops := []sim.Hop{{Payer: "alice", Ledger: first}, {Payer: "bob", Ledger: second}}
 	cluster.Deposit(100, hops...)
@@ -38,30 +40,32 @@ func TestElectionRefusesNothing(t *testing.T) {
 }
 
 func TestUnavailableLedgerAffectsOnlyItsOwnCycles(t *testing.T) {
-	runWithEachStrategy(t, []string{"max_in_flight_cycles=2", "refund_guard=false"}, func(t *testing.T, cluster *sim.Cluster) {
-		cluster.GetLedger(4).IsDown = true
-		requireAdmission(t, cluster, "stuck 1", 4, 4, admitted)
-		requireAdmission(t, cluster, "stuck 2", 4, 1, admitted)
-		requireAdmission(t, cluster, "over the limit", 1, 2, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
-		requireRefusal(t, cluster, "stuck 2", 4*time.Second, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+	runWithEachStrategy(t, []string{"max_in_flight_cycles=2", "refund_guard=false"},
+		func(t *testing.T, cluster *sim.Cluster) {
+			cluster.GetLedger(4).IsDown = true
+			requireAdmission(t, cluster, "stuck 1", 4, 4, admitted)
+			requireAdmission(t, cluster, "stuck 2", 4, 1, admitted)
+			requireAdmission(t, cluster, "over the limit", 1, 2, pb.RefusalReason_REFUSAL_REASON_OVERLOAD)
+			requireRefusal(t, cluster, "stuck 2", 4*time.Second, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
 
-		cluster.RunFor(70 * time.Second)
-		cluster.Shard.Restart()
-		if status := cluster.Shard.GetStatus(); status.InDoubtCount != 1 || cluster.Shard.GetCycle("stuck 1").Status != inDoubt {
-			t.Fatalf("status=%v, expected the cycle wholly on ledger 4 to be IN_DOUBT", status)
-		}
-		requireAdmission(t, cluster, "needs ledger 4", 1, 4, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
-		for _, submissionID := range []string{"healthy 1", "healthy 2"} {
-			requireAdmission(t, cluster, submissionID, 1, 2, admitted)
-		}
-		if cycle := cluster.RequireOutcome("healthy 2", time.Second, settled); cycle.StaggerMs != 30_000 {
-			t.Errorf("stagger_ms=%d, expected the minimum of 30000", cycle.StaggerMs)
-		}
+			cluster.RunFor(70 * time.Second)
+			cluster.Shard.Restart()
+			status := cluster.Shard.GetStatus()
+			if status.InDoubtCount != 1 || cluster.Shard.GetCycle("stuck 1").Status != inDoubt {
+				t.Fatalf("status=%v, expected the cycle wholly on ledger 4 to be IN_DOUBT", status)
+			}
+			requireAdmission(t, cluster, "needs ledger 4", 1, 4, pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE)
+			for _, submissionID := range []string{"healthy 1", "healthy 2"} {
+				requireAdmission(t, cluster, submissionID, 1, 2, admitted)
+			}
+			if cycle := cluster.RequireOutcome("healthy 2", time.Second, settled); cycle.StaggerMs != 30_000 {
+				t.Errorf("stagger_ms=%d, expected the minimum of 30000", cycle.StaggerMs)
+			}
 
-		cluster.GetLedger(4).IsDown = false
-		cluster.RequireOutcome("stuck 1", 4*time.Second, refused)
-		requireAdmission(t, cluster, "after the outage", 1, 4, admitted)
-	})
+			cluster.GetLedger(4).IsDown = false
+			cluster.RequireOutcome("stuck 1", 4*time.Second, refused)
+			requireAdmission(t, cluster, "after the outage", 1, 4, admitted)
+		})
 }
 
 func TestStaggerFollowsWatcherLag(t *testing.T) {
@@ -81,7 +85,8 @@ func TestStaggerFollowsWatcherLag(t *testing.T) {
 		requireAdmission(t, cluster, other, 1, 2, admitted)
 		staggerMS := cluster.RequireOutcome(lagging, 2*time.Second, settled).StaggerMs
 		if staggerMS < testCase.minStaggerMS || staggerMS > testCase.maxStaggerMS {
-			t.Errorf("lag=%s gave stagger_ms=%d, expected %d to %d", testCase.lag, staggerMS, testCase.minStaggerMS, testCase.maxStaggerMS)
+			t.Errorf("lag=%s gave stagger_ms=%d, expected %d to %d",
+				testCase.lag, staggerMS, testCase.minStaggerMS, testCase.maxStaggerMS)
 		}
 		if staggerMS := cluster.RequireOutcome(other, 2*time.Second, settled).StaggerMs; staggerMS != 30_000 {
 			t.Errorf("lag=%s on another ledger gave stagger_ms=%d, expected 30000", testCase.lag, staggerMS)
@@ -102,7 +107,8 @@ func TestPassedDeadlineIsRefusedAtAdmission(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	submission := cluster.PostCycle("cycle", 100, sim.NewTriangle()...)
 	submission.DeadlineMs = cluster.GetNowMS() - 5_000
-	if reason := cluster.Submit(submission)[0].Cycle.GetReason(); reason != pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED {
+	reason := cluster.Submit(submission)[0].Cycle.GetReason()
+	if reason != pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED {
 		t.Errorf("reason=%s, expected DEADLINE_EXCEEDED", reason)
 	}
 }

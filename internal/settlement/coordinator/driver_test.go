@@ -33,7 +33,9 @@ func runWithEachStrategy(t *testing.T, overrides []string, test func(t *testing.
 	}
 }
 
-func requireRefusal(t *testing.T, cluster *sim.Cluster, submissionID string, timeout time.Duration, expected pb.RefusalReason) *pb.Cycle {
+func requireRefusal(
+	t *testing.T, cluster *sim.Cluster, submissionID string, timeout time.Duration, expected pb.RefusalReason,
+) *pb.Cycle {
 	t.Helper()
 	cycle := cluster.RequireOutcome(submissionID, timeout, refused)
 	if cycle.Reason != expected {
@@ -80,14 +82,17 @@ func TestStaleCyclesAreRefusedWithTheirLeg(t *testing.T) {
 		hops := sim.NewTriangle()
 		cluster.Deposit(100, hops[0], hops[2])
 		cluster.Submit(cluster.PostCycle("unfunded", 100, hops...))
-		requireBlockingPayer(t, requireRefusal(t, cluster, "unfunded", time.Second, pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE), "bob")
+		requireBlockingPayer(t,
+			requireRefusal(t, cluster, "unfunded", time.Second, pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE), "bob")
 		cluster.RunFor(time.Second)
 
 		cluster.Deposit(100, hops[1])
 		unknown := cluster.PostCycle("unknown", 100, hops...)
 		unknown.Legs[2].Allocations[0].ObligationId = "never posted"
 		cluster.Submit(unknown)
-		requireBlockingPayer(t, requireRefusal(t, cluster, "unknown", time.Second, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION), "carol")
+		requireBlockingPayer(t,
+			requireRefusal(t, cluster, "unknown", time.Second, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION),
+			"carol")
 		requireIdle(t, cluster)
 	})
 }
@@ -110,32 +115,36 @@ func TestContendedCycleWaitsAndSettlesWithoutNotices(t *testing.T) {
 		cluster.RunFor(1500 * time.Millisecond)
 		waiter := cluster.Shard.GetCycle("waiter")
 		requireBlockingPayer(t, waiter, "bob")
-		if state := waiter.LegStatuses[*waiter.BlockingLegIndex].State; waiter.Status != pending || state != pb.LegState_LEG_STATE_QUEUED {
+		state := waiter.LegStatuses[*waiter.BlockingLegIndex].State
+		if waiter.Status != pending || state != pb.LegState_LEG_STATE_QUEUED {
 			t.Fatalf("status=%s with leg state=%s, expected PENDING and QUEUED", waiter.Status, state)
 		}
-		requireBlockingPayer(t, requireRefusal(t, cluster, "blocker", 3*time.Second, pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT), "zed")
+		blocker := requireRefusal(t, cluster, "blocker", 3*time.Second,
+			pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT)
+		requireBlockingPayer(t, blocker, "zed")
 		cluster.RequireOutcome("waiter", 3*time.Second, settled)
 		requireIdle(t, cluster)
 	})
 }
 
 func TestContendedCycleIsRefusedAtItsWaitDeadline(t *testing.T) {
-	runWithEachStrategy(t, []string{"lock_timeout=10s", "reservation_timeout=2s"}, func(t *testing.T, cluster *sim.Cluster) {
-		startBlocker(cluster)
-		immediate := cluster.PostCycle("no wait", 100, sim.NewTriangle()...)
-		immediate.NoWait = true
-		cluster.Submit(immediate)
-		requireRefusal(t, cluster, "no wait", 600*time.Millisecond, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
-		cluster.RunFor(time.Second)
+	runWithEachStrategy(t, []string{"lock_timeout=10s", "reservation_timeout=2s"},
+		func(t *testing.T, cluster *sim.Cluster) {
+			startBlocker(cluster)
+			immediate := cluster.PostCycle("no wait", 100, sim.NewTriangle()...)
+			immediate.NoWait = true
+			cluster.Submit(immediate)
+			requireRefusal(t, cluster, "no wait", 600*time.Millisecond, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+			cluster.RunFor(time.Second)
 
-		cluster.Submit(cluster.PostCycle("waiter", 100, sim.NewTriangle()...))
-		cluster.RunFor(2 * time.Second)
-		if status := cluster.Shard.GetCycle("waiter").Status; status != pending {
-			t.Fatalf("status=%s before reservation_timeout, expected PENDING", status)
-		}
-		requireRefusal(t, cluster, "waiter", 2*time.Second, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
-		requireIdle(t, cluster)
-	})
+			cluster.Submit(cluster.PostCycle("waiter", 100, sim.NewTriangle()...))
+			cluster.RunFor(2 * time.Second)
+			if status := cluster.Shard.GetCycle("waiter").Status; status != pending {
+				t.Fatalf("status=%s before reservation_timeout, expected PENDING", status)
+			}
+			requireRefusal(t, cluster, "waiter", 2*time.Second, pb.RefusalReason_REFUSAL_REASON_CONTENTION)
+			requireIdle(t, cluster)
+		})
 }
 
 func TestSelfLockingPayerLocksFirst(t *testing.T) {
@@ -248,7 +257,9 @@ func TestRandomLossAndFailover(t *testing.T) {
 			cluster.Intercept = func(message *sim.Message) {
 				draw := random.IntN(100)
 				isFromDriver := message.Caller == machine.RoleCoordinator || message.Ledger == 0
-				message.IsLost, message.IsResponseLost, message.IsRefused = isFromDriver && draw < 2, draw == 2, draw == 3
+				message.IsLost = isFromDriver && draw < 2
+				message.IsResponseLost = draw == 2
+				message.IsRefused = draw == 3
 				if draw > 90 && isFromDriver {
 					message.CommitAtMS = cluster.GetNowMS() + random.Int64N(8000)
 				}
@@ -265,7 +276,9 @@ func TestRandomLossAndFailover(t *testing.T) {
 					cluster.Shard.Restart()
 				}
 			}
-			cluster.RunUntil("every outcome", 2*time.Minute, func() bool { return cluster.Shard.GetStatus().InFlightCount == 0 })
+			cluster.RunUntil("every outcome", 2*time.Minute, func() bool {
+				return cluster.Shard.GetStatus().InFlightCount == 0
+			})
 			cluster.Intercept = nil
 			settledCount := 0
 			for index := range cycleCount {
@@ -300,7 +313,8 @@ func TestRolledBackShardAdoptsTheLedgersOutcome(t *testing.T) {
 }
 
 func TestRepeatedContentionEndsInAnOrderedAttempt(t *testing.T) {
-	cluster := sim.NewCluster(t, "reservation=optimistic", "lock_timeout=20s", "reservation_timeout=20s", "first_timeout=60s")
+	cluster := sim.NewCluster(t, "reservation=optimistic", "lock_timeout=20s", "reservation_timeout=20s",
+		"first_timeout=60s")
 	hops, silent := sim.NewTriangle(), sim.Hop{Payer: "zed", Ledger: 4}
 	cluster.WithdrawMandate(silent)
 	cluster.Deposit(100, hops...)
@@ -315,7 +329,9 @@ func TestRepeatedContentionEndsInAnOrderedAttempt(t *testing.T) {
 	holdFunds("blocker 0", hops[1], 9*time.Second)
 	cluster.Submit(cluster.PostCycle("cycle", 100, hops...))
 	for attempt, next := range []sim.Hop{hops[0], hops[1]} {
-		cluster.RunUntil("the next attempt", 15*time.Second, func() bool { return int(cluster.Shard.GetRecord("cycle").GetTerms().GetAttempt()) == attempt+1 })
+		cluster.RunUntil("the next attempt", 15*time.Second, func() bool {
+			return int(cluster.Shard.GetRecord("cycle").GetTerms().GetAttempt()) == attempt+1
+		})
 		cluster.RunFor(time.Second)
 		if count := cluster.CountLegs("cycle", locked); count != 0 {
 			t.Fatalf("attempt=%d holds %d legs while it waits, expected 0", attempt+1, count)

@@ -26,7 +26,9 @@ func TestListHasEachCycleOnce(t *testing.T) {
 			if len(pageToken) > 0 {
 				cluster.RunFor(pageInterval)
 			}
-			return &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Limit: 2, PageToken: pageToken}}}
+			return &pb.CoordinatorQuery{
+				Kind: &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Limit: 2, PageToken: pageToken}},
+			}
 		})
 		if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
 			t.Errorf("with %s between pages the list is %v, expected each of %v once", pageInterval, actual, expected)

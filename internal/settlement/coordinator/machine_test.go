@@ -45,7 +45,8 @@ func TestRequestsAreAuthorizedByRole(t *testing.T) {
 		machine.RoleGateway: {FinderLease: &pb.FinderLeaseRequest{}},
 		machine.RoleLedger:  {SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{})},
 	} {
-		if code := cluster.Shard.Execute(caller, request).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		code := cluster.Shard.Execute(caller, request).Error.GetCode()
+		if code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			t.Errorf("request=%v of role=%d has code=%s, expected PERMISSION_DENIED", request, caller, code)
 		}
 	}
@@ -53,7 +54,9 @@ func TestRequestsAreAuthorizedByRole(t *testing.T) {
 
 func TestFirstDecisionOfAnAttemptIsFinal(t *testing.T) {
 	reveal := &pb.DriverUpdate{Reveals: []uint64{1 * 256}}
-	abort := &pb.DriverUpdate{Aborts: []*pb.AbortDecision{{Sequence: 1, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION}}}
+	abort := &pb.DriverUpdate{
+		Aborts: []*pb.AbortDecision{{Sequence: 1, Reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION}},
+	}
 	supersede := &pb.DriverUpdate{Aborts: []*pb.AbortDecision{{Sequence: 1, Supersede: true}}}
 	settle := &pb.DriverUpdate{Settled: []uint64{1}}
 	for _, testCase := range []struct {
@@ -62,7 +65,10 @@ func TestFirstDecisionOfAnAttemptIsFinal(t *testing.T) {
 		expectedAttempt uint32
 	}{
 		{updates: []*pb.DriverUpdate{reveal, abort, supersede}, expectedPhase: pb.CyclePhase_CYCLE_PHASE_REVEALED},
-		{updates: []*pb.DriverUpdate{abort, reveal, supersede, settle}, expectedPhase: pb.CyclePhase_CYCLE_PHASE_ABORTED},
+		{
+			updates:       []*pb.DriverUpdate{abort, reveal, supersede, settle},
+			expectedPhase: pb.CyclePhase_CYCLE_PHASE_ABORTED,
+		},
 		{
 			updates:       []*pb.DriverUpdate{supersede, supersede, reveal, abort, settle},
 			expectedPhase: pb.CyclePhase_CYCLE_PHASE_UNDECIDED, expectedAttempt: 1,
@@ -74,7 +80,8 @@ func TestFirstDecisionOfAnAttemptIsFinal(t *testing.T) {
 			cluster.Shard.Execute(machine.RoleSelf, &pb.CoordinatorRequest{DriverUpdate: update})
 		}
 		cluster.Shard.Restart()
-		if record := cluster.Shard.GetRecord("cycle"); record.Phase != testCase.expectedPhase || record.Terms.Attempt != testCase.expectedAttempt {
+		record := cluster.Shard.GetRecord("cycle")
+		if record.Phase != testCase.expectedPhase || record.Terms.Attempt != testCase.expectedAttempt {
 			t.Errorf("updates=%v gave phase=%s and attempt=%d, expected %s and %d",
 				testCase.updates, record.Phase, record.Terms.Attempt, testCase.expectedPhase, testCase.expectedAttempt)
 		}
@@ -85,9 +92,13 @@ func TestFinderLeaseHasOneHolder(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	requireHolder := func(requester string, durationMS int64, expectedHolder string, expectedEpoch uint64) {
 		t.Helper()
-		request := &pb.CoordinatorRequest{FinderLease: &pb.FinderLeaseRequest{Holder: requester, DurationMs: durationMS}}
-		if lease := cluster.Shard.Execute(machine.RoleFinder, request).FinderLease; lease.Holder != expectedHolder || lease.Epoch != expectedEpoch {
-			t.Fatalf("requester=%q got lease=%v, expected holder=%q and epoch=%d", requester, lease, expectedHolder, expectedEpoch)
+		request := &pb.CoordinatorRequest{
+			FinderLease: &pb.FinderLeaseRequest{Holder: requester, DurationMs: durationMS},
+		}
+		lease := cluster.Shard.Execute(machine.RoleFinder, request).FinderLease
+		if lease.Holder != expectedHolder || lease.Epoch != expectedEpoch {
+			t.Fatalf("requester=%q got lease=%v, expected holder=%q and epoch=%d",
+				requester, lease, expectedHolder, expectedEpoch)
 		}
 	}
 	requireHolder("first", 1000, "first", 1)
@@ -108,9 +119,12 @@ func listSubmissionIDs(cycles []*pb.Cycle) (submissionIDs []string) {
 }
 
 // listPages follows the page tokens of the query that buildQuery returns.
-func listPages(t *testing.T, cluster *sim.Cluster, buildQuery func(pageToken []byte) *pb.CoordinatorQuery) (submissionIDs []string) {
+func listPages(
+	t *testing.T, cluster *sim.Cluster, buildQuery func(pageToken []byte) *pb.CoordinatorQuery,
+) (submissionIDs []string) {
 	t.Helper()
-	for result := cluster.Shard.Query(buildQuery(nil)); ; result = cluster.Shard.Query(buildQuery(result.NextPageToken)) {
+	result := cluster.Shard.Query(buildQuery(nil))
+	for ; ; result = cluster.Shard.Query(buildQuery(result.NextPageToken)) {
 		if result.Error != nil || len(result.Cycles) > 2 {
 			t.Fatalf("result=%v, expected a page of at most 2 cycles", result)
 		}
@@ -126,7 +140,8 @@ func TestListsKeepTheirFiltersAcrossPages(t *testing.T) {
 	startCycles := func(first, last int) (withAlice []string) {
 		for index := first; index <= last; index++ {
 			payer := []string{"alice", "bob"}[index%2]
-			cluster.StartCycle(fmt.Sprint(index), 100, sim.Hop{Payer: payer, Ledger: 1}, sim.Hop{Payer: "carol", Ledger: 2})
+			cluster.StartCycle(fmt.Sprint(index), 100, sim.Hop{Payer: payer, Ledger: 1},
+				sim.Hop{Payer: "carol", Ledger: 2})
 			if payer == "alice" {
 				withAlice = append(withAlice, fmt.Sprint(index))
 			}
@@ -156,7 +171,8 @@ func TestListsKeepTheirFiltersAcrossPages(t *testing.T) {
 
 	cluster.Shard.Restart()
 	recent := &pb.CoordinatorQuery_Recent{Recent: &pb.RecentCyclesQuery{Participant: "bob", Limit: 2}}
-	requireIDs("recent", listSubmissionIDs(cluster.Shard.Query(&pb.CoordinatorQuery{Kind: recent}).Cycles), []string{"9", "7"})
+	requireIDs("recent", listSubmissionIDs(cluster.Shard.Query(&pb.CoordinatorQuery{Kind: recent}).Cycles),
+		[]string{"9", "7"})
 
 	cluster.Shard.ExpireHistory()
 	expected = startCycles(10, 15)
@@ -170,7 +186,8 @@ func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
 	cluster.WithdrawMandate(hops[0])
 	cluster.StartCycle("cycle", 100, hops...)
 	findCycle := func(cycleID string) *pb.Cycle {
-		return cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID}}}).Cycles[0]
+		kind := &pb.CoordinatorQuery_Cycles{Cycles: &pb.CyclesQuery{CycleId: cycleID}}
+		return cluster.Shard.Query(&pb.CoordinatorQuery{Kind: kind}).Cycles[0]
 	}
 	for _, expected := range []pb.CycleStatus{pending, refused} {
 		cluster.RunFor(3 * time.Second)
@@ -193,9 +210,12 @@ func TestCycleIsFoundByTheIDOfAnyAttempt(t *testing.T) {
 }
 
 func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
-	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{SubmissionId: "cycle"})}
+	request := &pb.CoordinatorRequest{
+		SubmissionBatch: wire.EncodeSubmissions(&pb.CycleSubmission{SubmissionId: "cycle"}),
+	}
 	entry := &machine.Entry{
-		Version: machine.NewestVersion, Index: 1, NeedsResponses: true, Requests: []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(request)}},
+		Version: machine.NewestVersion, Index: 1, NeedsResponses: true,
+		Requests: []machine.Request{{Caller: machine.RoleGateway, Payload: pb.Encode(request)}},
 	}
 	response := &pb.CoordinatorResponse{}
 	if err := response.UnmarshalVT(memory.NewHistory().Apply(coordinator.NewMachine(1), entry)[0]); err != nil {
@@ -224,14 +244,17 @@ func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	for len(cycles) < cycleCount {
 		submissions := make([]*pb.CycleSubmission, 100)
 		for index := range submissions {
-			submissions[index] = &pb.CycleSubmission{SubmissionId: fmt.Sprint(len(cycles) + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1}
+			submissions[index] = &pb.CycleSubmission{
+				SubmissionId: fmt.Sprint(len(cycles) + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1,
+			}
 		}
 		cluster.Submit(submissions...)
 	}
 	cluster.Shard.Restart()
 	for index := 0; index < cycleCount; index += 2_539 {
 		query := &pb.CyclesQuery{SubmissionIds: []string{cycles[index].SubmissionId}, CycleId: cycles[index].CycleId}
-		for _, found := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Cycles{Cycles: query}}).Cycles {
+		kind := &pb.CoordinatorQuery_Cycles{Cycles: query}
+		for _, found := range cluster.Shard.Query(&pb.CoordinatorQuery{Kind: kind}).Cycles {
 			if !proto.Equal(found, cycles[index]) {
 				t.Fatalf("query=%v gave %v, expected %v", query, found, cycles[index])
 			}
@@ -246,7 +269,8 @@ func TestRepetitionMatchesRotatedAndSetOffLegs(t *testing.T) {
 	submission := cluster.PostCycle("cycle", 100, hops...)
 	cluster.Submit(submission)
 	cycle := cluster.RequireOutcome("cycle", time.Second, settled)
-	if result := cluster.Submit(submission)[0]; cycle.Legs[0].Payer != "bob" || !cycle.Legs[1].SetOff || !proto.Equal(result.Cycle, cycle) {
+	result := cluster.Submit(submission)[0]
+	if cycle.Legs[0].Payer != "bob" || !cycle.Legs[1].SetOff || !proto.Equal(result.Cycle, cycle) {
 		t.Errorf("the repetition has result=%v, expected cycle=%v, rotated and with a set-off leg", result, cycle)
 	}
 }

@@ -69,10 +69,8 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 				runByBlock[block], runs = current, append(runs, current)
 			}
 		}
-		current.entries = appendUint(
-			appendUint(current.entries, next.cursor-current.lastCursor),
-			next.number-block.number,
-		)
+		current.entries = appendUint(appendUint(current.entries, next.cursor-current.lastCursor),
+			next.number-block.number)
 		current.count, current.lastCursor = current.count+1, next.cursor
 	}
 	for _, stored := range runs {

@@ -242,13 +242,8 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 		if index < len(leg.Allocations)-1 {
 			buffer = appendUint(buffer, allocation.Amount)
 		}
-		buffer = e.appendObligation(
-			buffer,
-			&allocation.Obligation,
-			allocation.Amount,
-			allocation.Obligation.IsClosed,
-			isClaimed,
-		)
+		buffer = e.appendObligation(buffer, &allocation.Obligation, allocation.Amount,
+			allocation.Obligation.IsClosed, isClaimed)
 	}
 	e.buffer = finishSized(buffer, start)
 }

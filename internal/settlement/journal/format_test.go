@@ -111,10 +111,8 @@ func buildExpectedEvent(leg *Leg, names *NameTable) *pb.LedgerEvent {
 	}
 	for _, allocation := range leg.Allocations {
 		o := allocation.Obligation
-		event.Leg.Allocations = append(
-			event.Leg.Allocations,
-			&pb.Allocation{ObligationId: o.ID, Amount: allocation.Amount},
-		)
+		event.Leg.Allocations = append(event.Leg.Allocations,
+			&pb.Allocation{ObligationId: o.ID, Amount: allocation.Amount})
 		event.Obligations = append(event.Obligations,
 			&pb.ObligationProgress{Amount: o.Amount, Pending: o.Pending, Settled: o.Settled})
 	}

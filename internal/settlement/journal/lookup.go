@@ -193,10 +193,8 @@ func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64)
 		var event *pb.LedgerEvent
 		event, buildErr = l.renderer.BuildEvent(reader)
 		leg := event.GetLeg()
-		claimed.Terms, claimed.Legs = leg.GetTerms(), append(
-			claimed.Legs,
-			&pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()},
-		)
+		claimed.Terms = leg.GetTerms()
+		claimed.Legs = append(claimed.Legs, &pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()})
 		ownLegCount = bytes.Count(l.renderer.leg.Terms.GetLedgers(), []byte{byte(l.renderer.Ledger)})
 		return buildErr == nil && len(claimed.Legs) < ownLegCount
 	})

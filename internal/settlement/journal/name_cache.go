@@ -76,11 +76,8 @@ func (c *NameCache) PrepareRenderer(ctx context.Context, renderer *Renderer, bat
 		err = c.fetchNames(ctx, &names, reader.Header.AccountCount)
 	}
 	if renderer.Names = names; err == nil && !names.Covers(&reader.Header) {
-		return fmt.Errorf(
-			"ledger=%d no longer has the account_count=%d names of the batch",
-			c.ledger,
-			reader.Header.AccountCount,
-		)
+		return fmt.Errorf("ledger=%d no longer has the account_count=%d names of the batch",
+			c.ledger, reader.Header.AccountCount)
 	}
 	return err
 }
@@ -88,10 +85,8 @@ func (c *NameCache) PrepareRenderer(ctx context.Context, renderer *Renderer, bat
 func (c *NameCache) fetchNames(ctx context.Context, names *NameTable, count uint32) error {
 	for names.GetCount() < count {
 		query := &pb.AccountNamesQuery{FirstNumber: names.GetCount()}
-		encoded, err := c.queryLedger(
-			ctx,
-			pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_AccountNames{AccountNames: query}}),
-		)
+		encoded, err := c.queryLedger(ctx,
+			pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_AccountNames{AccountNames: query}}))
 		if err != nil {
 			return err
 		}

@@ -35,8 +35,10 @@ func listWrittenKeys(version uint8, usesWorker bool) []string {
 			sequence++
 			*queue.StartChange() = journal.ObligationChange{
 				Debtor: uint32(2 * sequence % accountCount), Creditor: uint32((2*sequence + 1) % accountCount),
-				Action:     pb.ObligationAction_OBLIGATION_ACTION_CANCELLED,
-				Obligation: journal.Obligation{ID: strconv.FormatUint(sequence, 10), Sequence: sequence, IsClosed: true},
+				Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED,
+				Obligation: journal.Obligation{
+					ID: strconv.FormatUint(sequence, 10), Sequence: sequence, IsClosed: true,
+				},
 			}
 			queue.FinishChange()
 		}

@@ -39,15 +39,13 @@ func (r *Reader) Reset(batch []byte) {
 		d.MarkMalformed()
 	}
 	r.Header = Header{
-		TimeMS:         d.ReadInt(),
-		PreviousCursor: d.ReadUint(),
-		EscrowTotal:    d.ReadInt(),
-		BaseSequence:   d.ReadUint(),
-		OpenObligationCount: uint32(
-			d.ReadUint(),
-		),
-		AccountCount: uint32(d.ReadUint()),
-		NameChecksum: uint32(d.ReadUint()),
+		TimeMS:              d.ReadInt(),
+		PreviousCursor:      d.ReadUint(),
+		EscrowTotal:         d.ReadInt(),
+		BaseSequence:        d.ReadUint(),
+		OpenObligationCount: uint32(d.ReadUint()),
+		AccountCount:        uint32(d.ReadUint()),
+		NameChecksum:        uint32(d.ReadUint()),
 	}
 	r.TimeMS = r.Header.TimeMS
 }

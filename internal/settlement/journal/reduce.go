@@ -20,12 +20,14 @@ func (r *Reader) DecodeLegChange() LegChange {
 		var leg Leg
 		r.DecodeLeg(&leg)
 		return LegChange{
-			leg.Submission, leg.State, leg.PreviousState, leg.SetOff, leg.IsCredited, leg.Terms.Amount, leg.NettableChange,
+			leg.Submission, leg.State, leg.PreviousState, leg.SetOff, leg.IsCredited,
+			leg.Terms.Amount, leg.NettableChange,
 		}
 	}
 	change := LegChange{Submission: SubmissionID{Prefix: r.prefix, Number: d.ReadInt() - 1}}
 	states := d.ReadUint8()
-	change.State, change.PreviousState = pb.LegState(states&stateMask), pb.LegState(states>>previousStateShift&stateMask)
+	change.State = pb.LegState(states & stateMask)
+	change.PreviousState = pb.LegState(states >> previousStateShift & stateMask)
 	change.SetOff, change.IsCredited = states&flagSetOff != 0, states&flagCredited != 0
 	if change.Amount = d.ReadInt(); change.State != pb.LegClaimed {
 		change.NettableChange = d.ReadSigned() - change.Amount

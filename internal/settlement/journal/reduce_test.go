@@ -27,9 +27,12 @@ func TestReducedBatchKeepsWhatAFinderReads(t *testing.T) {
 	var full, reduced journal.Reader
 	full.Reset(batch)
 	reduced.Reset(journal.ReduceBatch(batch))
-	expectedKinds := []journal.Kind{journal.KindPost, journal.KindObligation, journal.KindLegChange, journal.KindLegChange}
+	expectedKinds := []journal.Kind{
+		journal.KindPost, journal.KindObligation, journal.KindLegChange, journal.KindLegChange,
+	}
 	for index, expectedKind := range expectedKinds {
-		if !full.ReadRecord() || !reduced.ReadRecord() || reduced.Kind != expectedKind || reduced.Header != full.Header ||
+		if !full.ReadRecord() || !reduced.ReadRecord() || reduced.Kind != expectedKind ||
+			reduced.Header != full.Header ||
 			reduced.Payer != 3 || reduced.Payee != 300 {
 			t.Fatalf("record %d is %+v, expected kind=%d from 3 to 300", index, reduced, expectedKind)
 		}

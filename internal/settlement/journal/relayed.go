@@ -23,10 +23,8 @@ func (w *Writer) CaptureRelayed(hashlock wire.Hash) func(*View) (submissionID st
 			if reader.Kind != KindLeg {
 				return true
 			}
-			if reader.DecodeLeg(
-				leg,
-			); leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY &&
-				sha256.Sum256(leg.Secret[:]) == hashlock {
+			reader.DecodeLeg(leg)
+			if leg.Cause == pb.ReleaseCause_RELEASE_CAUSE_RELAY && sha256.Sum256(leg.Secret[:]) == hashlock {
 				submissionID = string(leg.Submission.appendText(nil))
 			}
 			return submissionID == ""

@@ -68,11 +68,8 @@ func (v *View) VisitActivity(
 	visit func(*pb.LedgerEventBatch) bool,
 ) error {
 	// An expired index chunk leaves no trace, so expiry is checked on the stream.
-	if err := v.history.ReadRecords(
-		machine.StreamEvents,
-		afterCursor,
-		func(uint64, []byte) bool { return false },
-	); err != nil {
+	stopReading := func(uint64, []byte) bool { return false }
+	if err := v.history.ReadRecords(machine.StreamEvents, afterCursor, stopReading); err != nil {
 		return fmt.Errorf("after_cursor=%d: %w", afterCursor, err)
 	}
 	var readErr error

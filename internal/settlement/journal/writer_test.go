@@ -108,13 +108,8 @@ func (j *testJournal) payDebt(debt *testDebt) (isClosed bool) {
 	})
 	j.recordActivity(debt)
 	debt.state.PreviousPaymentCursor = j.cursor
-	debt.paymentCursors, debt.submissionIDs = append(
-		debt.paymentCursors,
-		j.cursor,
-	), append(
-		debt.submissionIDs,
-		submissionID,
-	)
+	debt.paymentCursors = append(debt.paymentCursors, j.cursor)
+	debt.submissionIDs = append(debt.submissionIDs, submissionID)
 	return debt.state.IsClosed
 }
 
@@ -164,14 +159,8 @@ func (j *testJournal) checkActivity(t *testing.T) {
 					})
 			first, _ := slices.BinarySearch(j.activeCursors[account], afterCursor+1)
 			if expected := j.activeCursors[account][first:]; err != nil || !slices.Equal(actual, expected) {
-				t.Errorf(
-					"account=%d after_cursor=%d has %v with error=%v, expected %v",
-					account,
-					afterCursor,
-					actual,
-					err,
-					expected,
-				)
+				t.Errorf("account=%d after_cursor=%d has %v with error=%v, expected %v",
+					account, afterCursor, actual, err, expected)
 			}
 		}
 	}
@@ -190,24 +179,16 @@ func (j *testJournal) checkClosedLists(t *testing.T) {
 				hasMore = len(actual) == pageEnd
 				return !hasMore
 			}
-			require.NoError(
-				t,
-				j.captureView(filter).VisitClosed(&position, lastCursor, hasRoom, func(closed *pb.Obligation) {
-					actual = append(actual, closed.Id)
-				}),
-			)
+			addID := func(closed *pb.Obligation) { actual = append(actual, closed.Id) }
+			require.NoError(t, j.captureView(filter).VisitClosed(&position, lastCursor, hasRoom, addID))
 		}
 		expected := listIDs(j.closed, func(debt *testDebt) bool {
 			return debt.paymentCursors[1] <= lastCursor && debt.hasParty(filter.Party) &&
 				(filter.ID == "" || filter.ID == debt.state.ID)
 		})
 		if !slices.Equal(actual, expected) || len(actual) == 0 {
-			t.Errorf(
-				"filter=%+v lists %d obligations, expected %d in closing order",
-				filter,
-				len(actual),
-				len(expected),
-			)
+			t.Errorf("filter=%+v lists %d obligations, expected %d in closing order",
+				filter, len(actual), len(expected))
 		}
 	}
 }
@@ -224,13 +205,8 @@ func (j *testJournal) checkClosedSince(t *testing.T) {
 				first <= debt.state.Sequence && debt.state.Sequence <= last
 		})
 		if !slices.Equal(actual, expected) || last>>sequenceBlockBits <= bucketCount {
-			t.Errorf(
-				"party=%d lists %d obligations up to sequence=%d, expected %d",
-				party,
-				len(actual),
-				last,
-				len(expected),
-			)
+			t.Errorf("party=%d lists %d obligations up to sequence=%d, expected %d",
+				party, len(actual), last, len(expected))
 		}
 	}
 }
@@ -243,13 +219,8 @@ func (j *testJournal) checkItems(t *testing.T) {
 		}
 		payments, nextCursor, err := view.ListPayments(debt.paymentCursors[1], debt.debtor, id, 5)
 		if err != nil || nextCursor != 0 || len(payments) != 2 {
-			t.Fatalf(
-				"id=%q has payments=%v, next_cursor=%d and error=%v, expected 2 payments",
-				id,
-				payments,
-				nextCursor,
-				err,
-			)
+			t.Fatalf("id=%q has payments=%v, next_cursor=%d and error=%v, expected 2 payments",
+				id, payments, nextCursor, err)
 		}
 		for index, submissionID := range debt.submissionIDs {
 			record, err := view.FindClaimedSubmission(submissionID, 0)
@@ -257,13 +228,8 @@ func (j *testJournal) checkItems(t *testing.T) {
 			claimed, payment := record.Swaps[0], payments[1-index]
 			if claimed.Legs[0].Leg.Allocations[0].ObligationId != id || payment.SubmissionId != submissionID ||
 				payment.CycleId != fmt.Sprintf("%x", claimed.Terms.Hashlock) || payment.Amount != int64(index+1) {
-				t.Fatalf(
-					"submission_id=%q of id=%q has record={%v} and payment={%v}",
-					submissionID,
-					id,
-					record,
-					payment,
-				)
+				t.Fatalf("submission_id=%q of id=%q has record={%v} and payment={%v}",
+					submissionID, id, record, payment)
 			}
 		}
 	}
@@ -292,9 +258,9 @@ func TestNameCacheFollowsARestore(t *testing.T) {
 		queryCount++
 		query := &pb.LedgerQuery{}
 		require.NoError(t, query.UnmarshalVT(encoded))
-		return pb.Encode(
-			&pb.LedgerQueryResult{AccountNames: writer.names.ListNames(query.GetAccountNames().FirstNumber)},
-		), nil
+		return pb.Encode(&pb.LedgerQueryResult{
+			AccountNames: writer.names.ListNames(query.GetAccountNames().FirstNumber),
+		}), nil
 	})
 	for index, payer := range []string{"alice", "carol"} {
 		writer = NewWriter(1)
@@ -304,14 +270,8 @@ func TestNameCacheFollowsARestore(t *testing.T) {
 			require.NoError(t, err)
 			if actual := events.Events[0].GetTransfer(); actual.Payer != payer || actual.Payee != payee ||
 				queryCount != index+1 {
-				t.Errorf(
-					"transfer={%v} after %d queries, expected %s to %s after %d",
-					actual,
-					queryCount,
-					payer,
-					payee,
-					index+1,
-				)
+				t.Errorf("transfer={%v} after %d queries, expected %s to %s after %d",
+					actual, queryCount, payer, payee, index+1)
 			}
 		}
 	}

@@ -28,10 +28,14 @@ func TestApplyAllocatesNothingForEachItem(t *testing.T) {
 			)
 			reserves, claims = append(reserves, reserve), append(claims, buildClaim(reserve.Terms.SubmissionId))
 		}
-		deposit := &pb.TransferCommand{RequestId: fmt.Sprint(round), Payer: swap.Issuer, Payee: "alice", Amount: cycleCount}
+		deposit := &pb.TransferCommand{
+			RequestId: fmt.Sprint(round), Payer: swap.Issuer, Payee: "alice", Amount: cycleCount,
+		}
 		entries = append(entries, &machine.Entry{
 			Version: machine.NewestVersion, Index: uint64(round + 1), TimeMS: startMS, NeedsResponses: true,
-			Requests: []machine.Request{buildRequest(append(posts, deposit)), buildRequest(reserves), buildRequest(claims)},
+			Requests: []machine.Request{
+				buildRequest(append(posts, deposit)), buildRequest(reserves), buildRequest(claims),
+			},
 		})
 	}
 	target := ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount})
@@ -43,16 +47,11 @@ func TestApplyAllocatesNothingForEachItem(t *testing.T) {
 		applyNext()
 	}
 	if count := testing.AllocsPerRun(runCount, applyNext); count > allocationLimit {
-		t.Errorf(
-			"%d posts, reservations and claims made %v allocations, expected at most %d",
-			cycleCount,
-			count,
-			allocationLimit,
-		)
+		t.Errorf("%d posts, reservations and claims made %v allocations, expected at most %d",
+			cycleCount, count, allocationLimit)
 	}
-	if actual, expected := target.GetStatus().DischargedObligationCount, (warmUpCount+runCount+1)*cycleCount; actual != uint64(
-		expected,
-	) {
+	actual, expected := target.GetStatus().DischargedObligationCount, (warmUpCount+runCount+1)*cycleCount
+	if actual != uint64(expected) {
 		t.Errorf("discharged_obligation_count=%d, expected %d", actual, expected)
 	}
 }

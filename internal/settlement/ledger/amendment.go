@@ -48,7 +48,8 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 		}
 	})
 	l.emitObligation(index, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange, operator: command.Operator,
+		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange,
+		operator: command.Operator,
 	})
 	return l.reportObligation(index)
 }
@@ -71,7 +72,8 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 	}
 	nettableChange := l.changeObligation(index, func() { target.flags |= flagCancelRequested })
 	l.emitObligation(index, obligationChange{
-		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange, operator: command.Operator,
+		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange,
+		operator: command.Operator,
 	})
 	return l.reportObligation(index)
 }

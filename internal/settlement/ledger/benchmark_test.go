@@ -90,7 +90,8 @@ func (l *largeLedger) getTimeMS() int64 { return startMS + int64(l.entryCount/3)
 func (l *largeLedger) applyRequest(request machine.Request) time.Duration {
 	l.entryCount++
 	entry := &machine.Entry{
-		Version: machine.NewestVersion, Index: uint64(l.entryCount), TimeMS: l.getTimeMS(), Requests: []machine.Request{request},
+		Version: machine.NewestVersion, Index: uint64(l.entryCount), TimeMS: l.getTimeMS(),
+		Requests: []machine.Request{request},
 	}
 	return measureThreadTime(func() { l.Apply(entry, discardingHistory{}) })
 }
@@ -248,7 +249,9 @@ func BenchmarkCapture(b *testing.B) {
 				return snapshot.Len(), err
 			}
 		},
-		"positions":  prepareQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: formatFirm(0), ByCounterparty: true})),
+		"positions": prepareQuery(buildPositionsQuery(&pb.PositionsQuery{
+			Participant: formatFirm(0), ByCounterparty: true,
+		})),
 		"debt_graph": prepareQuery(buildDebtGraphQuery()),
 		"open_state": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_OpenState{OpenState: &pb.OpenStateQuery{}}}),
 		"list": prepareQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: &pb.ObligationsQuery{

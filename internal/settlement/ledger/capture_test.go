@@ -73,10 +73,9 @@ func TestCapturesAreReadWhileEntriesApply(t *testing.T) {
 	for round := range roundCount {
 		var posts, reserves, claims []any
 		for index := round * debtsPerRound; index < (round+1)*debtsPerRound; index++ {
-			posts = append(
-				posts,
-				&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%700), Amount: 2},
-			)
+			posts = append(posts, &pb.PostCommand{
+				Debtor: "alice", Id: fmt.Sprint(index), Creditor: fmt.Sprint("firm-", index%700), Amount: 2,
+			})
 			reserve := buildPairLeg(fmt.Sprint(swap.FinderPrefix, "a/", index), int64(1+index%2))
 			reserve.Leg.Payee = fmt.Sprint("firm-", index%700)
 			reserves, claims = append(reserves, reserve), append(claims, buildClaim(reserve.Terms.SubmissionId))
@@ -100,7 +99,8 @@ func TestCapturesAreReadWhileEntriesApply(t *testing.T) {
 				actual := &pb.LedgerQueryResult{}
 				encoded, err := read(memory.NewHistory().GetReader())
 				if err != nil || actual.UnmarshalVT(encoded) != nil || !proto.Equal(actual, expected) {
-					t.Errorf("round=%d: query={%v} has error=%v or differs from the state at its capture", round, query, err)
+					t.Errorf("round=%d: query={%v} has error=%v or differs from the state at its capture",
+						round, query, err)
 				}
 			})
 		}

@@ -12,7 +12,8 @@ import (
 func (l *Ledger) claimSwap(command *wire.Command) swapResult {
 	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
 	if state == nil {
-		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the secret opens no hashlock on ledger=%d", l.config.ID)
+		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the secret opens no hashlock on ledger=%d",
+			l.config.ID)
 	}
 	result, isLate := swapResult{swap: state}, command.NotAfterMS != 0 && l.timeMS >= command.NotAfterMS
 	switch {

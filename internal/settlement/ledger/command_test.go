@@ -23,18 +23,45 @@ func TestRejectedCommandChangesNothing(t *testing.T) {
 		expected pb.ErrorCode
 	}{
 		{"zero amount", &pb.PostCommand{Debtor: "a", Id: "1", Creditor: "b"}, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT},
-		{"overflowing amount", &pb.PostCommand{Debtor: "a", Id: "1", Creditor: "b", Amount: math.MaxInt64}, pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT},
-		{"debt to oneself", &pb.PostCommand{Debtor: "a", Id: "1", Creditor: "a", Amount: 1}, pb.ErrorCode_ERROR_CODE_SELF_DEBT},
-		{"debt of the issuer", &pb.PostCommand{Debtor: swap.Issuer, Id: "1", Creditor: "a", Amount: 1}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
-		{"reused ID", &pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 99}, pb.ErrorCode_ERROR_CODE_ID_CONFLICT},
-		{"unknown obligation", &pb.AmendCommand{RequestId: "r", Debtor: "bob", Id: "x", Amount: 1}, pb.ErrorCode_ERROR_CODE_NOT_FOUND},
-		{"overdraft", &pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bob", Amount: 101}, pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS},
-		{"unknown payee", &pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bbo", Amount: 1}, pb.ErrorCode_ERROR_CODE_NOT_FOUND},
-		{"no request ID", &pb.TransferCommand{Payer: "alice", Payee: "bob", Amount: 1}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
+		{
+			"overflowing amount", &pb.PostCommand{Debtor: "a", Id: "1", Creditor: "b", Amount: math.MaxInt64},
+			pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
+		},
+		{
+			"debt to oneself", &pb.PostCommand{Debtor: "a", Id: "1", Creditor: "a", Amount: 1},
+			pb.ErrorCode_ERROR_CODE_SELF_DEBT,
+		},
+		{
+			"debt of the issuer", &pb.PostCommand{Debtor: swap.Issuer, Id: "1", Creditor: "a", Amount: 1},
+			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		},
+		{
+			"reused ID", &pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 99},
+			pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		},
+		{
+			"unknown obligation", &pb.AmendCommand{RequestId: "r", Debtor: "bob", Id: "x", Amount: 1},
+			pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+		},
+		{
+			"overdraft", &pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bob", Amount: 101},
+			pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
+		},
+		{
+			"unknown payee", &pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bbo", Amount: 1},
+			pb.ErrorCode_ERROR_CODE_NOT_FOUND,
+		},
+		{
+			"no request ID", &pb.TransferCommand{Payer: "alice", Payee: "bob", Amount: 1},
+			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		},
 		{"reversed timeouts", unstaggered, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		{"set-off without funding", setOffWithoutFunding, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		{"wrong secret", buildClaim("unknown"), pb.ErrorCode_ERROR_CODE_NOT_FOUND},
-		{"relay with a gap", &pb.RelayCommand{SourceLedger: 2, FromMs: 1, ToMs: 2}, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
+		{
+			"relay with a gap", &pb.RelayCommand{SourceLedger: 2, FromMs: 1, ToMs: 2},
+			pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -65,7 +92,8 @@ func TestCommandsRequireTheirRole(t *testing.T) {
 	for _, testCase := range testCases {
 		result := newFundedFixture(t).executeAs(testCase.role, testCase.command)
 		if result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
-			t.Errorf("%T from role=%d has error=%v, expected PERMISSION_DENIED", testCase.command, testCase.role, result.Error)
+			t.Errorf("%T from role=%d has error=%v, expected PERMISSION_DENIED",
+				testCase.command, testCase.role, result.Error)
 		}
 	}
 }
@@ -106,10 +134,12 @@ func TestSettledObligationIsNotPostedAgain(t *testing.T) {
 	f.requireAccepted(withLock(buildLastLeg("s", "x", 100)))
 	f.requireAccepted(buildClaim("s"))
 	result := f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "x", Creditor: "bob", Amount: 100})
-	if state := f.getObligation("alice", "x").State; !result.Duplicate || state != pb.ObligationState_OBLIGATION_STATE_SETTLED {
+	state := f.getObligation("alice", "x").State
+	if !result.Duplicate || state != pb.ObligationState_OBLIGATION_STATE_SETTLED {
 		t.Errorf("duplicate=%t state=%s, expected a duplicate of a settled obligation", result.Duplicate, state)
 	}
-	f.expectCode(&pb.AmendCommand{RequestId: "r", Debtor: "alice", Id: "x", Amount: 200}, pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
+	f.expectCode(&pb.AmendCommand{RequestId: "r", Debtor: "alice", Id: "x", Amount: 200},
+		pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
 }
 
 func TestCancellationSparesOnlyThePendingPart(t *testing.T) {
@@ -118,7 +148,8 @@ func TestCancellationSparesOnlyThePendingPart(t *testing.T) {
 			f := newFundedFixture(t)
 			reserve := withLock(buildLastLeg("s", "x", 40))
 			f.requireAccepted(reserve)
-			f.expectCode(&pb.AmendCommand{RequestId: "a", Debtor: "alice", Id: "x", Amount: 39}, pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED)
+			f.expectCode(&pb.AmendCommand{RequestId: "a", Debtor: "alice", Id: "x", Amount: 39},
+				pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED)
 			f.requireAccepted(&pb.CancelObligationCommand{RequestId: "c", Debtor: "alice", Id: "x"})
 			if expectedSettled > 0 {
 				f.requireAccepted(buildClaim("s"))
@@ -126,7 +157,8 @@ func TestCancellationSparesOnlyThePendingPart(t *testing.T) {
 				f.requireAccepted(buildCancel(reserve))
 			}
 			actual := f.getObligation("alice", "x")
-			if actual.State != pb.ObligationState_OBLIGATION_STATE_CANCELLED || actual.Settled != expectedSettled || actual.Cancelled != 100-expectedSettled {
+			if actual.State != pb.ObligationState_OBLIGATION_STATE_CANCELLED || actual.Settled != expectedSettled ||
+				actual.Cancelled != 100-expectedSettled {
 				t.Errorf("obligation={%v}, expected CANCELLED with settled=%d", actual, expectedSettled)
 			}
 		})

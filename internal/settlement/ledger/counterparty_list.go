@@ -36,7 +36,9 @@ func (r *partyReader) sortCounterparties() []counterparty {
 	sorted := make([]counterparty, 0, len(pairs))
 	for _, source := range pairs {
 		if len(sorted) == 0 || sorted[len(sorted)-1].number != source.number {
-			sorted = append(sorted, counterparty{number: source.number, pairs: [sideCount]int32{compact.None, compact.None}})
+			sorted = append(sorted, counterparty{
+				number: source.number, pairs: [sideCount]int32{compact.None, compact.None},
+			})
 		}
 		sorted[len(sorted)-1].pairs[source.side] = source.index
 	}

@@ -17,7 +17,9 @@ func TestLaterPositionPagesFollowChanges(t *testing.T) {
 	listNets := func(token []byte) (nets []string) {
 		for hasMore := true; hasMore; hasMore = token != nil {
 			result := f.executeQuery(
-				buildPositionsQuery(&pb.PositionsQuery{Participant: "a", ByCounterparty: true, Limit: 2, PageToken: token}))
+				buildPositionsQuery(&pb.PositionsQuery{
+					Participant: "a", ByCounterparty: true, Limit: 2, PageToken: token,
+				}))
 			for _, position := range result.CounterpartyPositions {
 				nets = append(nets, fmt.Sprint(position.Counterparty, position.Net))
 			}
@@ -32,7 +34,8 @@ func TestLaterPositionPagesFollowChanges(t *testing.T) {
 	// These reuse the slots of the removed pairs.
 	f.requireAccepted(&pb.PostCommand{Debtor: "x", Id: "unrelated", Creditor: "y", Amount: 100})
 	f.requireAccepted(&pb.PostCommand{Debtor: "d", Id: "reversed", Creditor: "a", Amount: 7})
-	if actual, expected := listNets(first.NextPageToken), []string{"d7", "e-1", "f-1"}; !slices.Equal(actual, expected) {
+	expectedRest := []string{"d7", "e-1", "f-1"}
+	if actual, expected := listNets(first.NextPageToken), expectedRest; !slices.Equal(actual, expected) {
 		t.Errorf("the later pages have %v, expected %v", actual, expected)
 	}
 	f.requireAccepted(&pb.PostCommand{Debtor: "g", Id: "new", Creditor: "a", Amount: 2})

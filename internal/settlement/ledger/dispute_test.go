@@ -9,7 +9,9 @@ import (
 func TestDebtorCannotWriteOffADebtThatItsCreditorHolds(t *testing.T) {
 	f := newFundedFixture(t)
 	buildAmendment := func(amount int64, operator string) *pb.AmendCommand {
-		return &pb.AmendCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: "x", Amount: amount, Operator: operator}
+		return &pb.AmendCommand{
+			RequestId: f.newRequestID(), Debtor: "alice", Id: "x", Amount: amount, Operator: operator,
+		}
 	}
 	buildCancellation := func(id, operator string) *pb.CancelObligationCommand {
 		return &pb.CancelObligationCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: id, Operator: operator}

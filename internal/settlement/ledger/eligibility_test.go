@@ -47,7 +47,8 @@ func (f *fixture) sumNettableChanges() (total int64) {
 // expectNettable checks the ledger's state and its journal.
 func (f *fixture) expectNettable(expected int64) {
 	f.t.Helper()
-	if inState, inJournal := f.getNettableTotal(), f.sumNettableChanges(); inState != expected || inJournal != expected {
+	inState, inJournal := f.getNettableTotal(), f.sumNettableChanges()
+	if inState != expected || inJournal != expected {
 		f.t.Fatalf("nettable total is %d in the state and %d in the journal, expected %d", inState, inJournal, expected)
 	}
 }
@@ -70,8 +71,10 @@ func TestHeldObligationIsSkippedUntilBothPartiesRelease(t *testing.T) {
 	events := f.listParticipantEvents("bob")
 	event := events[len(events)-1].GetObligation()
 	if !released.HeldByDebtor || released.HeldByCreditor || released.Settled != 15 ||
-		event.GetAction() != pb.ObligationAction_OBLIGATION_ACTION_RELEASED || !proto.Equal(event.Obligation, released) {
-		t.Errorf("obligation={%v} and event={%v}, expected the debtor's hold alone and settled=15 in both", released, event)
+		event.GetAction() != pb.ObligationAction_OBLIGATION_ACTION_RELEASED ||
+		!proto.Equal(event.Obligation, released) {
+		t.Errorf("obligation={%v} and event={%v}, expected the debtor's hold alone and settled=15 in both",
+			released, event)
 	}
 	f.expectNettable(90)
 	f.requireAccepted(f.buildHold("alice", "x", false))
@@ -103,7 +106,9 @@ func TestObligationBecomesEligibleAtItsValueDate(t *testing.T) {
 		f.requireAccepted(post)
 	}
 	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "cancel", Debtor: "alice", Id: "cancelled"})
-	f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: "reuses the slot", Creditor: "bob", Amount: 32, ValueDate: 3})
+	f.requireAccepted(&pb.PostCommand{
+		Debtor: "alice", Id: "reuses the slot", Creditor: "bob", Amount: 32, ValueDate: 3,
+	})
 	f.requireAccepted(f.buildHold("bob", "held", true))
 	f.expectReserve(buildLastLeg("early", "utc", 1), pb.LegRefused, staleObligation, "")
 	for _, step := range []struct{ timeMS, expectedNettable int64 }{
@@ -163,13 +168,15 @@ func TestAttributesBelongToAnObligationsIdentity(t *testing.T) {
 	for _, step := range []func(){f.restartLedger, func() { f.requireAccepted(buildPayment("pay", "z", 0)) }} {
 		step()
 		stored := f.getObligation("alice", "z")
-		if stored.ValueDate != "2024-10-04" || stored.DueAtMs != 20_000*swap.DayMS || stored.Reference != post.Reference ||
+		if stored.ValueDate != "2024-10-04" || stored.DueAtMs != 20_000*swap.DayMS ||
+			stored.Reference != post.Reference ||
 			stored.CounterpartyId != "B-7" {
 			t.Errorf("obligation={%v}, expected the attributes of {%v}", stored, post)
 		}
 		f.expectDuplicate(changePost(func(p *pb.PostCommand) { p.DueAtMs = stored.DueAtMs + 1 }), 0)
 		f.expectCode(changePost(func(p *pb.PostCommand) { p.ValueDate++ }), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
 		f.expectCode(changePost(func(p *pb.PostCommand) { p.Reference = "" }), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
-		f.expectCode(changePost(func(p *pb.PostCommand) { p.CounterpartyId = "B-8" }), pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
+		f.expectCode(changePost(func(p *pb.PostCommand) { p.CounterpartyId = "B-8" }),
+			pb.ErrorCode_ERROR_CODE_ID_CONFLICT)
 	}
 }

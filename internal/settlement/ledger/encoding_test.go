@@ -76,12 +76,14 @@ func convertSwapCommand(message any) *wire.Command {
 		}
 	case *pb.ClaimCommand:
 		return &wire.Command{
-			Kind: wire.CommandClaim, Terms: wire.Terms{SubmissionID: typed.SubmissionId}, Secret: wire.Hash(typed.Secret),
+			Kind: wire.CommandClaim, Terms: wire.Terms{SubmissionID: typed.SubmissionId},
+			Secret:     wire.Hash(typed.Secret),
 			NotAfterMS: typed.NotAfterMs, FollowUp: typed.FollowUp,
 		}
 	case *cancelCommand:
 		return &wire.Command{
-			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(typed.Terms), Reason: typed.Reason, Superseded: typed.Superseded,
+			Kind: wire.CommandCancel, Terms: wire.ConvertTerms(typed.Terms), Reason: typed.Reason,
+			Superseded: typed.Superseded,
 		}
 	}
 	return nil

@@ -9,7 +9,8 @@ import (
 func (t *debtTotals) buildExactMessage() *pb.ExactDebtTotals {
 	return &pb.ExactDebtTotals{
 		Due: t.due.ToBigInt().String(), NotDue: t.notDue.ToBigInt().String(),
-		Held: t.held.ToBigInt().String(), HeldDue: t.heldDue.ToBigInt().String(), Pending: t.pending.ToBigInt().String(),
+		Held: t.held.ToBigInt().String(), HeldDue: t.heldDue.ToBigInt().String(),
+		Pending: t.pending.ToBigInt().String(),
 	}
 }
 

@@ -58,12 +58,9 @@ func newFundedFixture(t testingT) *fixture {
 
 func (f *fixture) applyEntry(requests ...machine.Request) [][]byte {
 	f.index++
-	return f.history.Apply(
-		f.ledger,
-		&machine.Entry{
-			Version: machine.NewestVersion, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
-		},
-	)
+	return f.history.Apply(f.ledger, &machine.Entry{
+		Version: machine.NewestVersion, Index: f.index, TimeMS: f.timeMS, Requests: requests, NeedsResponses: true,
+	})
 }
 
 func (f *fixture) advanceTo(timeMS int64) {
@@ -118,11 +115,8 @@ func (f *fixture) depositFunds(participant string, amount int64) {
 
 func (f *fixture) executeQuery(query *pb.LedgerQuery) *pb.LedgerQueryResult {
 	f.t.Helper()
-	encoded, err := f.ledger.Query(
-		machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)},
-	)(
-		f.history.GetReader(),
-	)
+	continuation := f.ledger.Query(machine.Request{Caller: machine.RoleGateway, Payload: pb.Encode(query)})
+	encoded, err := continuation(f.history.GetReader())
 	if err != nil {
 		f.t.Fatalf("Query(%v): %v", query, err)
 	}

@@ -93,11 +93,8 @@ func TestPaymentsAreListedNewestFirst(t *testing.T) {
 			reserve := withLock(buildLastLeg(fmt.Sprint("s", amount), "x", amount))
 			f.requireAccepted(reserve)
 			claims, unsettled = append(claims, buildClaim(reserve.Terms.SubmissionId)), unsettled-amount
-			expected = slices.Insert(
-				expected,
-				0,
-				fmt.Sprint(swap.FormatCycleID(reserve.Terms.Hashlock), f.timeMS, amount, unsettled),
-			)
+			expected = slices.Insert(expected, 0,
+				fmt.Sprint(swap.FormatCycleID(reserve.Terms.Hashlock), f.timeMS, amount, unsettled))
 		}
 		f.applyEntry(buildRequestAs(machine.RoleCoordinator, claims))
 		f.restartLedger()

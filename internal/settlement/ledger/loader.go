@@ -46,7 +46,8 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.obligations.lastSequence = status.PostedObligationCount
 	l.totals.dischargedObligationCount = status.DischargedObligationCount
-	l.totals.legCounts[pb.LegClaimed], l.totals.legCounts[pb.LegRefunded] = status.ClaimedLegCount, status.RefundedLegCount
+	l.totals.legCounts[pb.LegClaimed] = status.ClaimedLegCount
+	l.totals.legCounts[pb.LegRefunded] = status.RefundedLegCount
 	for _, source := range header.Peers {
 		if err := l.validatePeer(source.Ledger); err != nil {
 			return nil, err
@@ -116,7 +117,8 @@ func (d *Loader) LoadEndedSubmission(record *pb.SubmissionRecord) {
 
 func (d *Loader) loadTombstones(message *pb.TombstoneBucket) error {
 	if len(message.Tombstones)%tombstoneBytes != 0 {
-		return fmt.Errorf("tombstones have %d bytes, expected a multiple of %d", len(message.Tombstones), tombstoneBytes)
+		return fmt.Errorf("tombstones have %d bytes, expected a multiple of %d",
+			len(message.Tombstones), tombstoneBytes)
 	}
 	bucket := d.loaded.tombstones.openBucket(message.Number<<tombstoneBucketBits, message.ExpiresAtMs)
 	for tombstone := range slices.Chunk(message.Tombstones, tombstoneBytes) {

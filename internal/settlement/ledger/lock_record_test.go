@@ -21,7 +21,10 @@ func TestLockRecordCountsMissedFoundCyclesAndSurvivesARestart(t *testing.T) {
 	}{
 		{name: "miss", submissionID: found, amount: 60, reason: timeout,
 			expected: &pb.LockRecord{MissCount: 1, MissedAtMs: startMS, Unresponsive: true}},
-		{name: "missed probe", submissionID: found, amount: 1, reason: timeout, expected: &pb.LockRecord{Unresponsive: true}},
+		{
+			name: "missed probe", submissionID: found, amount: 1, reason: timeout,
+			expected: &pb.LockRecord{Unresponsive: true},
+		},
 		{name: "submitted cycle", submissionID: "s", amount: 60, reason: timeout},
 		{name: "another payer's miss", submissionID: found, amount: 60, reason: timeout, hasMandate: true},
 		{name: "another cause", submissionID: found, amount: 60, reason: pb.RefusalReason_REFUSAL_REASON_CONTENTION},
@@ -29,7 +32,9 @@ func TestLockRecordCountsMissedFoundCyclesAndSurvivesARestart(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			f := newFundedFixture(t)
-			f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: "r", Participant: "alice", SelfLocking: new(!testCase.hasMandate)})
+			f.requireAccepted(&pb.ConfigureAccountCommand{
+				RequestId: "r", Participant: "alice", SelfLocking: new(!testCase.hasMandate),
+			})
 			reserve := buildLastLeg(testCase.submissionID, "x", testCase.amount)
 			f.requireAccepted(reserve)
 			f.requireAccepted(&cancelCommand{Terms: reserve.Terms, Reason: testCase.reason})

@@ -48,7 +48,8 @@ func (l *Ledger) describeObligation(index int32) *pb.Obligation {
 
 // fillObligation overwrites message, whose strings then alias text.
 func (l *Ledger) fillObligation(source *obligation, text []byte, message *pb.Obligation) *pb.Obligation {
-	source.fillMessage(message, l.config.ID, text, l.accounts.getName(source.debtor), l.accounts.getName(source.creditor))
+	source.fillMessage(message, l.config.ID, text, l.accounts.getName(source.debtor),
+		l.accounts.getName(source.creditor))
 	if source.hasFlag(flagClosed) {
 		message.State, message.ClosedAtMs = source.getClosedState(), l.timeMS
 	}

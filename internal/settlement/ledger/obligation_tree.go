@@ -78,7 +78,8 @@ func (t *obligationTable) findNeighbor(root, index int32, side int) int32 {
 	found := compact.None
 	for root != compact.None {
 		node := t.records.Get(root)
-		if index == compact.None || root != index && (node.sequence > t.records.Get(index).sequence) == (side == childNewer) {
+		if index == compact.None ||
+			root != index && (node.sequence > t.records.Get(index).sequence) == (side == childNewer) {
 			found, root = root, node.children[1-side]
 		} else {
 			root = node.children[side]

@@ -15,13 +15,8 @@ const (
 
 // buildHints packs the low bits of the parties' numbers and of the ID's hash.
 func buildHints(debtor, creditor int32, idHash uint64) uint32 {
-	return uint32(
-		debtor,
-	)&partyHintMask | uint32(
-		creditor,
-	)&partyHintMask<<partyHintBits | uint32(
-		idHash,
-	)<<(2*partyHintBits)
+	return uint32(debtor)&partyHintMask | uint32(creditor)&partyHintMask<<partyHintBits |
+		uint32(idHash)<<(2*partyHintBits)
 }
 
 // hintFilter passes every obligation that matches, and about 0.1% of the others. The zero value passes all.
@@ -70,10 +65,9 @@ func (v *obligationView) getRun(position int) []orderEntry {
 func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
 		count := int(v.order.GetLength() - (v.gap.end - v.gap.start))
-		position := sort.Search(
-			count,
-			func(position int) bool { return v.getRun(position)[0].sequence >= firstSequence },
-		)
+		position := sort.Search(count, func(position int) bool {
+			return v.getRun(position)[0].sequence >= firstSequence
+		})
 		var prefetcher compact.Prefetcher
 		var entries []orderEntry
 		var batch []*obligation
@@ -81,10 +75,8 @@ func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.
 			for entries = entries[:0]; position < count && len(entries) < prefetchBatchSize; {
 				run := v.getRun(position)
 				for _, entry := range run {
-					if difference := entry.hints ^ filter.hints; min(
-						difference&filter.debtorMask,
-						difference&filter.creditorMask,
-					) == 0 {
+					difference := entry.hints ^ filter.hints
+					if min(difference&filter.debtorMask, difference&filter.creditorMask) == 0 {
 						entries = append(entries, entry)
 					}
 				}

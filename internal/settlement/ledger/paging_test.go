@@ -23,7 +23,9 @@ func TestListHasEachObligationOnce(t *testing.T) {
 			for range rapid.IntRange(0, maxCount).Draw(t, "change_count") {
 				f.timeMS += rapid.Int64Range(0, 1).Draw(t, "elapsed")
 				if index := rapid.IntRange(0, 2*len(ids)).Draw(t, "index"); index < len(ids) {
-					f.requireAccepted(&pb.CancelObligationCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: ids[index]})
+					f.requireAccepted(&pb.CancelObligationCommand{
+						RequestId: f.newRequestID(), Debtor: "alice", Id: ids[index],
+					})
 					continue
 				}
 				ids = append(ids, fmt.Sprint(len(ids)*37%1009))

@@ -30,10 +30,7 @@ func formatAllocations(allocations []*pb.Allocation) string {
 
 // expectReserve checks the result of command, with its allocations as formatAllocations gives them.
 func (f *fixture) expectReserve(
-	command *reserveCommand,
-	state pb.LegState,
-	reason pb.RefusalReason,
-	allocations string,
+	command *reserveCommand, state pb.LegState, reason pb.RefusalReason, allocations string,
 ) {
 	f.t.Helper()
 	status, actual := f.requireAccepted(command).Legs[0], formatAllocations(f.reportedAllocations)
@@ -103,8 +100,12 @@ func TestPairLegPaysOldestObligationsFirst(t *testing.T) {
 func TestEndedSwapNeverLocksAgain(t *testing.T) {
 	for _, prefix := range []string{"client-", swap.FinderPrefix + "a/"} {
 		f := newFundedFixture(t)
-		claimed, cancelled, unseen := buildPairLeg(prefix+"1", 10), buildPairLeg(prefix+"2", 10), buildPairLeg(prefix+"3", 10)
-		for _, command := range []any{claimed, buildClaim(prefix + "1"), cancelled, buildCancel(cancelled), buildCancel(unseen)} {
+		claimed := buildPairLeg(prefix+"1", 10)
+		cancelled := buildPairLeg(prefix+"2", 10)
+		unseen := buildPairLeg(prefix+"3", 10)
+		for _, command := range []any{
+			claimed, buildClaim(prefix + "1"), cancelled, buildCancel(cancelled), buildCancel(unseen),
+		} {
 			f.requireAccepted(command)
 		}
 		for _, step := range []func(){func() {}, f.restartLedger, func() { f.advanceTo(firstTimeoutMS + 2000) }} {
@@ -145,9 +146,9 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 		draw := func(label string, low, high int) int { return rapid.IntRange(low, high).Draw(t, label) }
 		postDebts := func(count int) {
 			for range count {
-				f.requireAccepted(
-					&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(postCount), Creditor: "bob", Amount: int64(1 + postCount*7%5)},
-				)
+				f.requireAccepted(&pb.PostCommand{
+					Debtor: "alice", Id: fmt.Sprint(postCount), Creditor: "bob", Amount: int64(1 + postCount*7%5),
+				})
 				postCount++
 			}
 		}

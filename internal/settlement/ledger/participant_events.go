@@ -28,7 +28,8 @@ func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result 
 		pageBytes := 0
 		hasRoom := func(cursor uint64) bool {
 			// The next page starts after the last batch, so a page that continues must have one.
-			if count := len(result.EventBatches); count == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes ||
+			count := len(result.EventBatches)
+			if count == pb.GetPageSize(query.Limit) || pageBytes >= maxEventPageBytes ||
 				count > 0 && view.IsBudgetSpent() {
 				result.NextPageToken = encodePageToken(&cursor)
 			}

@@ -44,9 +44,9 @@ func (l *Ledger) readParty(number int32, read func(*partyReader)) historyStep {
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		read(
-			&partyReader{state.ledger, firstPairs, pairs, state.obligations.records, state.obligations.texts, state.accounts},
-		)
+		read(&partyReader{
+			state.ledger, firstPairs, pairs, state.obligations.records, state.obligations.texts, state.accounts,
+		})
 		return nil
 	}
 }

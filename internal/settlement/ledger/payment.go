@@ -35,7 +35,8 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 		return rejection
 	}
 	l.moveFunds(transfer{
-		requestID: command.RequestId, obligationID: command.Id, payer: target.debtor, payee: target.creditor, amount: amount,
+		requestID: command.RequestId, obligationID: command.Id, payer: target.debtor,
+		payee: target.creditor, amount: amount,
 	})
 	nettableChange := l.changeObligation(index, func() { target.settled += amount })
 	l.emitObligation(index, obligationChange{

@@ -33,9 +33,8 @@ func TestPaymentSettlesItsObligationOnce(t *testing.T) {
 	}
 
 	f.requireAccepted(buildClaim("s"))
-	if rest := f.requireAccepted(
-		buildPayment("rest", "x", 0),
-	); rest.ObligationState != pb.ObligationState_OBLIGATION_STATE_SETTLED {
+	rest := f.requireAccepted(buildPayment("rest", "x", 0))
+	if rest.ObligationState != pb.ObligationState_OBLIGATION_STATE_SETTLED {
 		t.Errorf("payment of the rest has result={%v}, expected SETTLED", rest)
 	}
 	f.expectCode(buildPayment("closed", "x", 1), pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED)
@@ -44,7 +43,8 @@ func TestPaymentSettlesItsObligationOnce(t *testing.T) {
 
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: &pb.PaymentsQuery{Debtor: "alice", Id: "x"}}}
 	payments := f.executeQuery(query).Payments
-	if len(payments) != 3 || payments[0].Amount != 50 || payments[1].SubmissionId != "s" || payments[2].Unsettled != 70 {
+	if len(payments) != 3 || payments[0].Amount != 50 || payments[1].SubmissionId != "s" ||
+		payments[2].Unsettled != 70 {
 		t.Errorf("payments=%v, expected 50 in cash, 20 by the cycle and 30 in cash", payments)
 	}
 	f.advanceTo(startMS + 1)
@@ -90,7 +90,8 @@ func TestRestoredLedgerRefusesPaymentsUntilResumed(t *testing.T) {
 
 func (f *fixture) listParticipantEvents(participant string) (events []*pb.LedgerEvent) {
 	query := &pb.ParticipantEventsQuery{Participant: participant}
-	for _, batch := range f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}}).EventBatches {
+	kind := &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}
+	for _, batch := range f.executeQuery(&pb.LedgerQuery{Kind: kind}).EventBatches {
 		events = append(events, batch.Events...)
 	}
 	return events

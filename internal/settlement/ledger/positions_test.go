@@ -42,9 +42,8 @@ func TestPositionSeparatesDueHeldAndPendingAmounts(t *testing.T) {
 	if !proto.Equal(actual, expected) {
 		t.Errorf("result={%v}, expected {%v}", actual, expected)
 	}
-	if unknown := f.executeQuery(
-		buildPositionsQuery(&pb.PositionsQuery{Participant: "dave"}),
-	).Position; unknown.Payable.ObligationCount != 0 {
+	unknown := f.executeQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: "dave"})).Position
+	if unknown.Payable.ObligationCount != 0 {
 		t.Errorf("a participant without an account has position={%v}, expected none", unknown)
 	}
 }
@@ -52,9 +51,12 @@ func TestPositionSeparatesDueHeldAndPendingAmounts(t *testing.T) {
 func TestPositionReportsSumsBeyondItsRange(t *testing.T) {
 	f := newFixture(t)
 	for index := range 10 {
-		f.requireAccepted(&pb.PostCommand{Debtor: "alice", Id: fmt.Sprint(index), Creditor: "bob", Amount: swap.MaxAmount})
+		f.requireAccepted(&pb.PostCommand{
+			Debtor: "alice", Id: fmt.Sprint(index), Creditor: "bob", Amount: swap.MaxAmount,
+		})
 		actual := f.executeQuery(buildPositionsQuery(&pb.PositionsQuery{Participant: "bob"})).Position
-		if isCapped := index == 9; actual.IsCapped != isCapped || !isCapped && actual.Net != int64(index+1)*swap.MaxAmount {
+		isCapped := index == 9
+		if actual.IsCapped != isCapped || !isCapped && actual.Net != int64(index+1)*swap.MaxAmount {
 			t.Errorf("%d debts of the largest amount give position={%v}", index+1, actual)
 		}
 	}
@@ -79,7 +81,9 @@ func TestPositionPagesAgreeWithTheOpenState(t *testing.T) {
 		}
 		for _, command := range commands[:debtCount/2] {
 			post := command.(*pb.PostCommand)
-			commands = append(commands, &pb.CancelObligationCommand{RequestId: post.Id, Debtor: post.Debtor, Id: post.Id})
+			commands = append(commands, &pb.CancelObligationCommand{
+				RequestId: post.Id, Debtor: post.Debtor, Id: post.Id,
+			})
 		}
 		f.applyEntry(buildRequest(commands))
 		expectedNets, expectedTotal := map[string]int64{}, int64(0)
@@ -96,7 +100,8 @@ func TestPositionPagesAgreeWithTheOpenState(t *testing.T) {
 			result := f.executeQuery(buildPositionsQuery(query))
 			for _, actual := range result.CounterpartyPositions {
 				expected, isListed := expectedNets[actual.Counterparty]
-				if !isListed || actual.Net != expected || actual.Counterparty <= lastName || total.Net != expectedTotal {
+				if !isListed || actual.Net != expected || actual.Counterparty <= lastName ||
+					total.Net != expectedTotal {
 					t.Fatalf("position={%v} of total={%v} follows %q, expected net=%d of %d",
 						actual, total, lastName, expected, expectedTotal)
 				}

@@ -32,13 +32,8 @@ func (s *commandSource) drawSwap(timeMS int64) (commands []any) {
 	terms.RefundGuard = rapid.Bool().Draw(s.T, "guard")
 	for index, ledger := range ledgers {
 		if ledger == 1 {
-			reserve := buildReserve(
-				terms,
-				uint32(index),
-				participants[index],
-				participants[(index+1)%3],
-				fmt.Sprint(s.drawNumber("id", 0, 2)),
-			)
+			reserve := buildReserve(terms, uint32(index), participants[index], participants[(index+1)%3],
+				fmt.Sprint(s.drawNumber("id", 0, 2)))
 			reserve.Lock, reserve.WaitUntilMs = s.drawNumber("lock", 0, 3) > 0, timeMS+s.drawNumber("wait", 0, 1500)
 			reserve.Leg.SetOff = ledgers[(index+2)%3] == 1 && (index > 0 || ledgers[1] == 1)
 			if s.drawNumber("is_pair_leg", 0, 1) == 1 {
@@ -63,13 +58,17 @@ func (s *commandSource) drawCommands(timeMS int64, requestID string) []any {
 		&pb.LockCommand{Hashlock: terms.Hashlock, LegIndex: reserve.LegIndex},
 		buildClaim(terms.SubmissionId),
 		buildCancel(reserve),
-		&pb.RelayCommand{SourceLedger: uint32(2 + amount%2), ToMs: timeMS, Reveals: encodeReveal(terms.SubmissionId, timeMS-1)},
+		&pb.RelayCommand{
+			SourceLedger: uint32(2 + amount%2), ToMs: timeMS, Reveals: encodeReveal(terms.SubmissionId, timeMS-1),
+		},
 		&pb.AmendCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Amount: amount},
 		&pb.CancelObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id},
 		&pb.TransferCommand{RequestId: requestID, Payer: leg.Payer, Payee: leg.Payee, Amount: amount},
 		&pb.TransferCommand{RequestId: requestID, Payer: swap.Issuer, Payee: leg.Payer, Amount: amount},
 		&pb.PayObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Amount: amount % 50},
-		&pb.HoldObligationCommand{RequestId: requestID, Debtor: leg.Payer, Id: id, Party: leg.Payee, Held: amount%2 == 0},
+		&pb.HoldObligationCommand{
+			RequestId: requestID, Debtor: leg.Payer, Id: id, Party: leg.Payee, Held: amount%2 == 0,
+		},
 	}[kind-3]}
 }
 
@@ -100,14 +99,8 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		execute := func(command any) {
 			restarting.restartLedger()
 			restarting.timeMS = steady.timeMS
-			if expected, actual := steady.executeCommand(
-				command,
-			), restarting.executeCommand(
-				command,
-			); !proto.Equal(
-				expected,
-				actual,
-			) {
+			expected, actual := steady.executeCommand(command), restarting.executeCommand(command)
+			if !proto.Equal(expected, actual) {
 				t.Fatalf("restarted replica has result={%v}, expected {%v}", actual, expected)
 			}
 			if !bytes.Equal(steady.takeSnapshot(), restarting.takeSnapshot()) {
@@ -118,7 +111,9 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		for index, debtor := range participants {
 			execute(&pb.TransferCommand{RequestId: debtor, Payer: swap.Issuer, Payee: debtor, Amount: 100})
 			for id := range 3 {
-				execute(&pb.PostCommand{Debtor: debtor, Id: fmt.Sprint(id), Creditor: participants[(index+1)%3], Amount: 120})
+				execute(&pb.PostCommand{
+					Debtor: debtor, Id: fmt.Sprint(id), Creditor: participants[(index+1)%3], Amount: 120,
+				})
 			}
 		}
 		source := &commandSource{T: t}
@@ -131,7 +126,8 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		steady.timeMS += 60_000
 		execute(&pb.RelayCommand{SourceLedger: 2, ToMs: steady.timeMS})
 		execute(&pb.RelayCommand{SourceLedger: 3, ToMs: steady.timeMS})
-		if status := steady.ledger.GetStatus(); status.QueuedLegCount+status.ReservedLegCount+status.LockedLegCount+status.OverdueLegCount != 0 {
+		status := steady.ledger.GetStatus()
+		if status.QueuedLegCount+status.ReservedLegCount+status.LockedLegCount+status.OverdueLegCount != 0 {
 			t.Fatalf("status={%v}, expected no open leg after every timeout", status)
 		}
 		restarting.advanceTo(steady.timeMS + 1)

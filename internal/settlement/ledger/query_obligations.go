@@ -191,13 +191,8 @@ func (p *obligationPage) addOpenAtStart(open []*pb.Obligation) error {
 		return true
 	}
 	advanceTo := func(sequence uint64) bool { return addOpenBefore(sequence) && p.hasRoom() }
-	err := p.view.VisitClosedSince(
-		position.cursor,
-		position.nextSequence,
-		position.lastSequence,
-		advanceTo,
-		p.addIfMatching,
-	)
+	err := p.view.VisitClosedSince(position.cursor, position.nextSequence, position.lastSequence,
+		advanceTo, p.addIfMatching)
 	if err == nil && p.result.NextPageToken == nil {
 		addOpenBefore(position.lastSequence + 1)
 	}

@@ -30,12 +30,8 @@ func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err erro
 		return nil
 	}
 	// An obligation that was posted after the view may name accounts that the view lacks.
-	if o.found, o.cursor, err = readClosedObligation(
-		&o.view.Lookup,
-		o.number,
-		o.debtor,
-		o.id,
-	); o.cursor > o.view.LastCursor {
+	o.found, o.cursor, err = readClosedObligation(&o.view.Lookup, o.number, o.debtor, o.id)
+	if o.cursor > o.view.LastCursor {
 		o.found = nil
 	}
 	return err
@@ -88,12 +84,8 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 		if result.Obligations = []*pb.Obligation{lookup.found}; cursor == 0 {
 			cursor, unlistedAmount = lookup.cursor, uint64(lookup.found.Settled)
 		}
-		result.Payments, cursor, err = lookup.view.ListPayments(
-			cursor,
-			uint32(lookup.number),
-			query.Id,
-			pb.GetPageSize(query.Limit),
-		)
+		result.Payments, cursor, err = lookup.view.ListPayments(cursor, uint32(lookup.number), query.Id,
+			pb.GetPageSize(query.Limit))
 		for _, payment := range result.Payments {
 			unlistedAmount -= uint64(payment.Amount)
 		}

@@ -59,14 +59,22 @@ func TestStatementCoversItsPeriod(t *testing.T) {
 		expectedOpening, expectedClosing int64
 	}{
 		{name: "everything", expectedClosing: 200},
-		{name: "middle", fromMS: startMS + 50_001, untilMS: startMS + 120_000, expectedOpening: 51, expectedClosing: 120},
-		{name: "between entries", fromMS: startMS + 10_100, untilMS: startMS + 10_200, expectedOpening: 11, expectedClosing: 11},
+		{
+			name: "middle", fromMS: startMS + 50_001, untilMS: startMS + 120_000,
+			expectedOpening: 51, expectedClosing: 120,
+		},
+		{
+			name: "between entries", fromMS: startMS + 10_100, untilMS: startMS + 10_200,
+			expectedOpening: 11, expectedClosing: 11,
+		},
 		{name: "after the last entry", fromMS: startMS + 500_000, expectedOpening: 200, expectedClosing: 200},
 	}
 	for _, testCase := range testCases {
 		query := &pb.StatementQuery{Participant: "alice", FromMs: testCase.fromMS, UntilMs: testCase.untilMS, Limit: 23}
-		if opening, closing := sumStatement(f, query); opening != testCase.expectedOpening || closing != testCase.expectedClosing {
-			t.Errorf("%s: opening=%d closing=%d, expected %d and %d", testCase.name, opening, closing, testCase.expectedOpening, testCase.expectedClosing)
+		opening, closing := sumStatement(f, query)
+		if opening != testCase.expectedOpening || closing != testCase.expectedClosing {
+			t.Errorf("%s: opening=%d closing=%d, expected %d and %d",
+				testCase.name, opening, closing, testCase.expectedOpening, testCase.expectedClosing)
 		}
 	}
 }
@@ -98,10 +106,12 @@ func TestExpiredPeriodIsRefused(t *testing.T) {
 	f.depositFunds("alice", 2)
 	f.advanceTo(f.timeMS + 1)
 	f.history.BeginEntry(f.index+1, f.timeMS, startMS+5_000)
-	if code := f.getStatement(&pb.StatementQuery{Participant: "alice", FromMs: startMS}).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+	fromStart := &pb.StatementQuery{Participant: "alice", FromMs: startMS}
+	if code := f.getStatement(fromStart).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
 		t.Errorf("statement of an expired period has code=%s, expected CURSOR_EXPIRED", code)
 	}
-	if code := f.getStatement(&pb.StatementQuery{Participant: "alice", UntilMs: startMS}).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+	untilStart := &pb.StatementQuery{Participant: "alice", UntilMs: startMS}
+	if code := f.getStatement(untilStart).Error.GetCode(); code != pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
 		t.Errorf("a period that ends before an expired entry has code=%s, expected CURSOR_EXPIRED", code)
 	}
 	if opening, closing := sumStatement(f, &pb.StatementQuery{Participant: "alice"}); opening != 1 || closing != 3 {
@@ -115,7 +125,8 @@ func TestParticipantEventsExcludeOthers(t *testing.T) {
 	f.requireAccepted(withLock(buildLastLeg("s", "x", 60)))
 	query := &pb.ParticipantEventsQuery{Participant: "bob", AfterCursor: 2}
 	var cursors []uint64
-	for _, batch := range f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}}).EventBatches {
+	kind := &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}
+	for _, batch := range f.executeQuery(&pb.LedgerQuery{Kind: kind}).EventBatches {
 		cursors = append(cursors, batch.Cursor)
 	}
 	if expected := []uint64{3, 5}; !slices.Equal(cursors, expected) {

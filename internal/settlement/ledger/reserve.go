@@ -185,7 +185,8 @@ func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 	// Another participant's leg is reported as missing, so that a participant learns nothing about it.
 	if target == nil || isPayer && command.Payer != payer {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND,
-			"ledger=%d has no leg_index=%d of cycle_id=%x for this payer", l.config.ID, command.LegIndex, command.Terms.Hashlock)
+			"ledger=%d has no leg_index=%d of cycle_id=%x for this payer",
+			l.config.ID, command.LegIndex, command.Terms.Hashlock)
 	}
 	result := swapResult{leg: target}
 	switch legState := target.getState(); {
@@ -196,7 +197,8 @@ func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 		if l.timeMS >= state.leaseUntilMS {
 			code = pb.ErrorCode_ERROR_CODE_EXPIRED
 		}
-		result.err = pb.NewError(code, "leg_index=%d has state=%s, expected %s", target.legIndex, legState, pb.LegReserved)
+		result.err = pb.NewError(code, "leg_index=%d has state=%s, expected %s",
+			target.legIndex, legState, pb.LegReserved)
 	case target.awaitsPayer && !isPayer:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "payer=%q has given no mandate", payer)
 	default:

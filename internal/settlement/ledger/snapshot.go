@@ -58,7 +58,8 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		for ledger, source := range peers {
 			if source.watermarkMS != 0 || len(source.reveals) > 0 {
 				header.Peers = append(header.Peers, &pb.PeerSnapshot{
-					Ledger: uint32(ledger), WatermarkMs: source.watermarkMS, Reveals: wire.EncodeReveals(source.reveals...),
+					Ledger: uint32(ledger), WatermarkMs: source.watermarkMS,
+					Reveals: wire.EncodeReveals(source.reveals...),
 				})
 			}
 		}

@@ -25,7 +25,8 @@ var unstoredFields = []string{
 	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",
 	"obligation.children", "account.firstPairs", "accountTable.names",
 	// Indexes and sums that Restore rebuilds.
-	"obligation.debtDigest", "Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue", "account.openDebtCount",
+	"obligation.debtDigest", "Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue",
+	"account.openDebtCount",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.deadlineMS", "swapState.isHeld", "tombstoneBucket.hasEndedKey", "NameTable.checksums",
 	"totals.balance", "totals.escrow", "totals.reserved", "totals.overdueLegCount",

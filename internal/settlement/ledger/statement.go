@@ -121,7 +121,9 @@ func buildEntries(participant string, event *pb.LedgerEvent) []*pb.StatementEntr
 }
 
 func buildTransferEntry(participant string, transfer *pb.TransferEvent) *pb.StatementEntry {
-	entry := &pb.StatementEntry{Kind: pb.EntryKind_ENTRY_KIND_TRANSFER, Amount: transfer.Amount, RequestId: transfer.RequestId}
+	entry := &pb.StatementEntry{
+		Kind: pb.EntryKind_ENTRY_KIND_TRANSFER, Amount: transfer.Amount, RequestId: transfer.RequestId,
+	}
 	switch swap.Issuer {
 	case transfer.Payer:
 		entry.Kind = pb.EntryKind_ENTRY_KIND_DEPOSIT

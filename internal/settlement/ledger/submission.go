@@ -78,7 +78,8 @@ func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64) (*swapState, *pb.Err
 		return l.swaps.addSwap(owner, terms), nil
 	}
 	if existing.submission != owner.index || !existing.equalsTerms(terms) {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms", terms.Hashlock)
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms",
+			terms.Hashlock)
 	}
 	return existing, nil
 }
@@ -142,7 +143,8 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 	isCopy := command.Reason != noRefusal
 	for state := range l.swaps.listSwaps(target) {
 		// Another cycle that reuses the ID has another first timeout.
-		isCopy = isCopy && state.firstTimeoutMS == command.FirstTimeoutMs && l.swaps.selectLegs(state, pb.LegClaimed) == 0
+		isCopy = isCopy && state.firstTimeoutMS == command.FirstTimeoutMs &&
+			l.swaps.selectLegs(state, pb.LegClaimed) == 0
 	}
 	if isUnseen || isCopy {
 		target.setRefusal(cmp.Or(command.Reason, swap.ReasonAbandoned))

@@ -39,7 +39,8 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	if err := validateLeg(source.GetPayer(), source.GetPayee(), allocations, state.amount); err != nil {
 		return err
 	}
-	if status.GetLegIndex() >= uint32(state.hopCount) || status.GetState() < pb.LegQueued || status.State > pb.LegRefused {
+	if status.GetLegIndex() >= uint32(state.hopCount) || status.GetState() < pb.LegQueued ||
+		status.State > pb.LegRefused {
 		return fmt.Errorf("status={%v} does not suit a cycle of %d legs", status, state.hopCount)
 	}
 	added := l.swaps.addLeg(state, uint8(status.LegIndex))

@@ -115,7 +115,8 @@ func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
 func (l *Ledger) appendResult(response []byte, result swapResult) []byte {
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
 	response = wire.AppendResult(response, wire.Result{
-		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate, LegCount: uint8(len(legs)),
+		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
+		LegCount: uint8(len(legs)),
 	})
 	var status wire.LegStatus
 	for _, reported := range legs {

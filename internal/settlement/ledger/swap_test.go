@@ -29,7 +29,8 @@ func TestReserveLockClaimMovesFundsOnce(t *testing.T) {
 	lock := &pb.LockCommand{Hashlock: reserve.Terms.Hashlock, LegIndex: 1, SubmissionId: "s"}
 	f.requireAccepted(reserve)
 	f.expectFunds("alice", 100, 60, 0)
-	f.expectCode(&pb.TransferCommand{RequestId: "w", Payer: "alice", Payee: swap.Issuer, Amount: 41}, pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
+	f.expectCode(&pb.TransferCommand{RequestId: "w", Payer: "alice", Payee: swap.Issuer, Amount: 41},
+		pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS)
 	f.expectCode(buildClaim("s"), pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE)
 	f.requireAccepted(lock)
 	f.expectFunds("alice", 40, 0, 60)
@@ -50,13 +51,28 @@ func TestReserveNamesItsRefusal(t *testing.T) {
 		preparation any
 		expected    pb.RefusalReason
 	}{
-		{&pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bob", Amount: 41}, pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE},
-		{&pb.AmendCommand{RequestId: "r", Debtor: "alice", Id: "x", Amount: 59}, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION},
-		{&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "x"}, pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION},
+		{
+			&pb.TransferCommand{RequestId: "r", Payer: "alice", Payee: "bob", Amount: 41},
+			pb.RefusalReason_REFUSAL_REASON_STALE_BALANCE,
+		},
+		{
+			&pb.AmendCommand{RequestId: "r", Debtor: "alice", Id: "x", Amount: 59},
+			pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION,
+		},
+		{
+			&pb.CancelObligationCommand{RequestId: "r", Debtor: "alice", Id: "x"},
+			pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION,
+		},
 		{buildLastLeg("other", "y", 41), pb.RefusalReason_REFUSAL_REASON_CONTENTION},
 		{&pb.SetPausedCommand{RequestId: "r", Paused: true}, pb.RefusalReason_REFUSAL_REASON_LEDGER_PAUSED},
-		{configure(&pb.ConfigureAccountCommand{Participant: "bob", Suspended: proto.Bool(true)}), pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED},
-		{configure(&pb.ConfigureAccountCommand{Participant: "alice", EscrowCap: proto.Int64(59)}), pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP},
+		{
+			configure(&pb.ConfigureAccountCommand{Participant: "bob", Suspended: proto.Bool(true)}),
+			pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED,
+		},
+		{
+			configure(&pb.ConfigureAccountCommand{Participant: "alice", EscrowCap: proto.Int64(59)}),
+			pb.RefusalReason_REFUSAL_REASON_ESCROW_CAP,
+		},
 		{&pb.AbandonCommand{SubmissionId: "s"}, pb.RefusalReason_REFUSAL_REASON_COORDINATOR_UNAVAILABLE},
 		{buildCancel(buildLastLeg("s", "x", 60)), pb.RefusalReason_REFUSAL_REASON_CONTENTION},
 	}
@@ -64,8 +80,10 @@ func TestReserveNamesItsRefusal(t *testing.T) {
 		f := newFundedFixture(t)
 		f.requireAccepted(testCase.preparation)
 		f.restartLedger()
-		if status := f.requireAccepted(buildLastLeg("s", "x", 60)).Legs[0]; status.State != refused || status.Reason != testCase.expected {
-			t.Errorf("after %T the leg has status={%v}, expected reason=%s", testCase.preparation, status, testCase.expected)
+		status := f.requireAccepted(buildLastLeg("s", "x", 60)).Legs[0]
+		if status.State != refused || status.Reason != testCase.expected {
+			t.Errorf("after %T the leg has status={%v}, expected reason=%s",
+				testCase.preparation, status, testCase.expected)
 		}
 	}
 }
@@ -124,7 +142,8 @@ func TestTimeoutIsStrict(t *testing.T) {
 		f.requireAccepted(reserve)
 		f.timeMS = firstTimeoutMS + offsetMS
 		f.executeCommand(buildClaim("s"))
-		if status := f.expectLeg("s", expected); expected == refunded && status.ReleasedAtMs != firstTimeoutMS+offsetMS {
+		status := f.expectLeg("s", expected)
+		if expected == refunded && status.ReleasedAtMs != firstTimeoutMS+offsetMS {
 			t.Errorf("released_at_ms=%d, expected the commit time %d", status.ReleasedAtMs, firstTimeoutMS+offsetMS)
 		}
 	}
@@ -171,7 +190,9 @@ func TestGuardHoldsEscrowUntilTheSourceIsHeard(t *testing.T) {
 			if awaited := f.expectLeg("s", locked).AwaitedLedgers; !slices.Equal(awaited, []uint32{2}) {
 				t.Errorf("awaited_ledgers=%v, expected [2]", awaited)
 			}
-			f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, FromMs: firstTimeoutMS - 1, ToMs: firstTimeoutMS + 1, Reveals: testCase.reveals})
+			f.requireAccepted(&pb.RelayCommand{
+				SourceLedger: 2, FromMs: firstTimeoutMS - 1, ToMs: firstTimeoutMS + 1, Reveals: testCase.reveals,
+			})
 			f.expectLeg("s", testCase.expected)
 			if count := f.ledger.GetStatus().OverdueLegCount; count != 0 {
 				t.Errorf("overdue_leg_count=%d, expected 0", count)
@@ -199,7 +220,8 @@ func TestRevealIsKeptUntilAcknowledged(t *testing.T) {
 	f.restartLedger()
 	unacknowledged, unrelated := countReveals(2), countReveals(3)
 	f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: 2, AcknowledgedMs: startMS + 1})
-	if actual := []int{atSameTime, unacknowledged, unrelated, countReveals(2)}; !slices.Equal(actual, []int{0, 1, 0, 0}) {
+	actual := []int{atSameTime, unacknowledged, unrelated, countReveals(2)}
+	if !slices.Equal(actual, []int{0, 1, 0, 0}) {
 		t.Errorf("reveal counts=%v, expected [0 1 0 0]", actual)
 	}
 }

@@ -98,7 +98,10 @@ type swapView struct {
 // captureSwaps copies no record. The caller calls releaseViews, and releases accounts itself.
 func (l *Ledger) captureSwaps(accounts accountView) *swapView {
 	t := &l.swaps
-	submissions, records, legs, texts := t.submissions.Capture(), t.records.Capture(), t.legs.Capture(), t.texts.Capture()
+	submissions := t.submissions.Capture()
+	records := t.records.Capture()
+	legs := t.legs.Capture()
+	texts := t.texts.Capture()
 	return &swapView{
 		swapReader: swapReader{l.config.ID, submissions, records, legs, texts, accounts},
 		slotCount:  submissions.GetLength(),

@@ -116,7 +116,9 @@ func (l *Ledger) applyOnce(
 	if !isUsed {
 		result := execute()
 		if !result.Error.GetRetryable() {
-			l.history.PutID(key, machine.IDRecord{Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode())})
+			l.history.PutID(key, machine.IDRecord{
+				Digest: digest, Cursor: l.cursor, Verdict: uint16(result.Error.GetCode()),
+			})
 			l.storeMessage(l.buildKey(keyRequest, owner, requestID), &pb.RequestRecord{Result: result})
 		}
 		if result.Error == nil && l.version >= 3 {
@@ -153,7 +155,8 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 	case *pb.LedgerCommand_Amend:
 		result.Obligation, result.ObligationState = l.findObligation(kind.Amend.Debtor, kind.Amend.Id)
 	case *pb.LedgerCommand_CancelObligation:
-		result.Obligation, result.ObligationState = l.findObligation(kind.CancelObligation.Debtor, kind.CancelObligation.Id)
+		result.Obligation, result.ObligationState = l.findObligation(kind.CancelObligation.Debtor,
+			kind.CancelObligation.Id)
 	case *pb.LedgerCommand_PayObligation:
 		result.Obligation, result.ObligationState = l.findObligation(kind.PayObligation.Debtor, kind.PayObligation.Id)
 		reported = l.accounts.findNumber(kind.PayObligation.Debtor)

@@ -14,12 +14,14 @@ type IDImporter struct {
 // ImportClosedObligation needs the debtor, ID, creditor, posted amount and state of closed, and its closing cursor.
 func (i IDImporter) ImportClosedObligation(closed *pb.Obligation, cursor uint64) {
 	i.History.PutID(machine.NewIDKey(idObligation, closed.Debtor, closed.Id),
-		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount, wire.Attributes{}), closed.State, cursor))
+		buildClosedRecord(computeDebtDigest(closed.Creditor, closed.PostedAmount, wire.Attributes{}),
+			closed.State, cursor))
 }
 
 // ImportRequest takes the first 8 bytes, little-endian, of the SHA-256 of the encoded LedgerCommand.
 func (i IDImporter) ImportRequest(owner, requestID string, digest uint64, code pb.ErrorCode) {
-	i.History.PutID(machine.NewIDKey(idRequest, owner, requestID), machine.IDRecord{Digest: digest, Verdict: uint16(code)})
+	i.History.PutID(machine.NewIDKey(idRequest, owner, requestID),
+		machine.IDRecord{Digest: digest, Verdict: uint16(code)})
 }
 
 // ImportRejectedPost records attempt 0, with the digest of the encoded PostCommand.

@@ -25,7 +25,9 @@ func (f *fixture) expireAllHistory() {
 
 func (f *fixture) setSuspended(participant string, isSuspended bool) {
 	f.t.Helper()
-	f.requireAccepted(&pb.ConfigureAccountCommand{RequestId: f.newRequestID(), Participant: participant, Suspended: &isSuspended})
+	f.requireAccepted(&pb.ConfigureAccountCommand{
+		RequestId: f.newRequestID(), Participant: participant, Suspended: &isSuspended,
+	})
 }
 
 func (f *fixture) expectDuplicate(message any, expected pb.ErrorCode) *pb.LedgerResult {
@@ -52,7 +54,9 @@ func TestObligationIDOutlivesHistory(t *testing.T) {
 	if listed := f.listObligations(&pb.ObligationsQuery{Debtor: "alice", Id: "x"}).Obligations; len(listed) != 0 {
 		t.Fatalf("obligations=%v, expected x to have expired", listed)
 	}
-	for id, expectedState := range map[string]pb.ObligationState{"x": stateSettled, "y": stateCancelled, "open": stateOpen} {
+	for id, expectedState := range map[string]pb.ObligationState{
+		"x": stateSettled, "y": stateCancelled, "open": stateOpen,
+	} {
 		for attempt := range uint32(2) {
 			if state := f.expectDuplicate(buildPost(id, 100, attempt), 0).ObligationState; state != expectedState {
 				t.Errorf("id=%q has obligation_state=%s, expected %s", id, state, expectedState)
@@ -115,7 +119,8 @@ func TestNewAttemptFollowsRejectedPost(t *testing.T) {
 	f.expireAllHistory()
 	for attempt := range uint32(2) {
 		results := []*pb.LedgerResult{
-			f.expectDuplicate(buildPost("x", 1, attempt), codeSuspended), f.expectCode(buildPost("x", 2, attempt), codeConflict),
+			f.expectDuplicate(buildPost("x", 1, attempt), codeSuspended),
+			f.expectCode(buildPost("x", 2, attempt), codeConflict),
 		}
 		for _, result := range results {
 			if result.Error.NextAttempt != 2 {
@@ -123,7 +128,8 @@ func TestNewAttemptFollowsRejectedPost(t *testing.T) {
 			}
 		}
 	}
-	f.expectCode(&pb.CancelObligationCommand{RequestId: "early", Debtor: "alice", Id: "x"}, pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+	f.expectCode(&pb.CancelObligationCommand{RequestId: "early", Debtor: "alice", Id: "x"},
+		pb.ErrorCode_ERROR_CODE_NOT_FOUND)
 	f.expectCode(buildPost("x", 2, 1<<32-1), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 	if f.requireAccepted(buildPost("x", 2, 2)).Duplicate {
 		t.Error("attempt=2 has duplicate=true, expected a new obligation")
@@ -138,15 +144,18 @@ func TestOnlyOperatorReducesSuspendedDebts(t *testing.T) {
 	f.setSuspended("alice", true)
 	f.expectCode(&pb.CancelObligationCommand{RequestId: "1", Debtor: "alice", Id: "x"}, codeSuspended)
 	f.expectCode(&pb.AmendCommand{RequestId: "2", Debtor: "alice", Id: "y", Amount: 1}, codeSuspended)
-	f.expectCode(&pb.AmendCommand{RequestId: "3", Debtor: "alice", Id: "y", Amount: 101, Operator: "root"}, codeSuspended)
+	f.expectCode(&pb.AmendCommand{RequestId: "3", Debtor: "alice", Id: "y", Amount: 101, Operator: "root"},
+		codeSuspended)
 	cursor := f.index
 	f.requireAccepted(&pb.CancelObligationCommand{RequestId: "4", Debtor: "alice", Id: "x", Operator: "root"})
 	f.requireAccepted(&pb.AmendCommand{RequestId: "5", Debtor: "alice", Id: "y", Amount: 1, Operator: "root"})
 
 	query := &pb.ParticipantEventsQuery{Participant: "bob", AfterCursor: cursor}
-	batches := f.executeQuery(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}}).EventBatches
+	kind := &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}
+	batches := f.executeQuery(&pb.LedgerQuery{Kind: kind}).EventBatches
 	for index, expectedWriteOff := range []int64{100, 99} {
-		if event := batches[index].Events[0].GetObligation(); event.Operator != "root" || event.Obligation.Cancelled != expectedWriteOff {
+		event := batches[index].Events[0].GetObligation()
+		if event.Operator != "root" || event.Obligation.Cancelled != expectedWriteOff {
 			t.Errorf("event={%v}, expected operator=root and cancelled=%d", event, expectedWriteOff)
 		}
 	}
@@ -180,11 +189,15 @@ func TestReductionIsWriteOff(t *testing.T) {
 			f.requireAccepted(withLock(buildLastLeg("s", "x", 15)))
 			f.requireAccepted(buildClaim("s"))
 			for _, amount := range testCase.amounts {
-				f.requireAccepted(&pb.AmendCommand{RequestId: f.newRequestID(), Debtor: "alice", Id: "x", Amount: amount})
+				f.requireAccepted(&pb.AmendCommand{
+					RequestId: f.newRequestID(), Debtor: "alice", Id: "x", Amount: amount,
+				})
 			}
 			f.restartLedger()
-			if actual := f.getObligation("alice", "x"); actual.State != testCase.expectedState || actual.Cancelled != testCase.expectedCancelled {
-				t.Errorf("obligation={%v}, expected %s with cancelled=%d", actual, testCase.expectedState, testCase.expectedCancelled)
+			actual := f.getObligation("alice", "x")
+			if actual.State != testCase.expectedState || actual.Cancelled != testCase.expectedCancelled {
+				t.Errorf("obligation={%v}, expected %s with cancelled=%d",
+					actual, testCase.expectedState, testCase.expectedCancelled)
 			}
 		})
 	}

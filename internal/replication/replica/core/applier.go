@@ -156,7 +156,9 @@ func (a *Applier) applyEntry(raftEntry *raftpb.Entry, needsResponses bool) ([][]
 		NeedsResponses: needsResponses,
 	}
 	for index, request := range logEntry.GetRequests() {
-		entry.Requests[index] = machine.Request{Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload()}
+		entry.Requests[index] = machine.Request{
+			Caller: machine.Role(request.GetCaller()), Payload: request.GetPayload(),
+		}
 	}
 	if !isMigrated(version) {
 		return nil, a.applyOldEntry(entry, logEntry.GetHorizonMs())

@@ -191,7 +191,9 @@ func (c *Core) encodeBatch(sealed *batch) []byte {
 		c.err = fmt.Errorf("read entropy: %w", err)
 	}
 	for index, command := range sealed.commands {
-		logEntry.Requests[index] = &pb.LoggedRequest{Caller: uint32(command.Request.Caller), Payload: command.Request.Payload}
+		logEntry.Requests[index] = &pb.LoggedRequest{
+			Caller: uint32(command.Request.Caller), Payload: command.Request.Payload,
+		}
 	}
 	c.addUnloggedSettings(logEntry)
 	return encodeEntry(c.GetLoggedVersion(), logEntry)

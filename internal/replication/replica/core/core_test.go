@@ -136,7 +136,9 @@ func TestClockStopsWithoutQuorumAndCatchesUpBeforeACommand(t *testing.T) {
 func TestDelayedAnswerDoesNotWorsenClockEstimate(t *testing.T) {
 	var estimate peer
 	answer := func(askedAt, answeredAt, receivedAt, clockError time.Duration) time.Duration {
-		estimate.observeWallTime(&pb.MemberReport{AskedAtNs: int64(askedAt), WallTimeNs: int64(testEpoch + answeredAt + clockError)}, receivedAt)
+		estimate.observeWallTime(&pb.MemberReport{
+			AskedAtNs: int64(askedAt), WallTimeNs: int64(testEpoch + answeredAt + clockError),
+		}, receivedAt)
 		return estimate.wallOffset - testEpoch
 	}
 	if actual := answer(0, time.Millisecond, 2*time.Millisecond, 0); actual != -time.Millisecond {
@@ -151,7 +153,9 @@ func TestDelayedAnswerDoesNotWorsenClockEstimate(t *testing.T) {
 }
 
 func TestFailoverTime(t *testing.T) {
-	for name, limit := range map[string]time.Duration{"paused": 4 * testElectionTimeout / 3, "disconnected": 3 * campaignStagger} {
+	for name, limit := range map[string]time.Duration{
+		"paused": 4 * testElectionTimeout / 3, "disconnected": 3 * campaignStagger,
+	} {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, Config{})
 			leader, followers := g.getRoles()
@@ -194,7 +198,8 @@ func TestWipedFollowerCatchesUpWithoutDisturbingClients(t *testing.T) {
 	}
 	g.runFor(time.Second)
 	if wiped.core.IsFenced() || len(wiped.state.requests) != 200 {
-		t.Errorf("is_fenced=%t with %d requests, expected false and 200", wiped.core.IsFenced(), len(wiped.state.requests))
+		t.Errorf("is_fenced=%t with %d requests, expected false and 200",
+			wiped.core.IsFenced(), len(wiped.state.requests))
 	}
 	if !slices.Equal(leader.leadershipCalls, []bool{true}) {
 		t.Errorf("OnLeadership calls = %v, expected [true]", leader.leadershipCalls)
@@ -238,7 +243,9 @@ func TestFencedMemberSupportsOnlyACompleteLog(t *testing.T) {
 func TestSurveyRestartsWhenAPeerDoes(t *testing.T) {
 	g := startGroup(t, Config{})
 	leader, followers := g.getRoles()
-	leaderID, wipedID, otherID := leader.core.config.MemberID, followers[0].core.config.MemberID, followers[1].core.config.MemberID
+	leaderID := leader.core.config.MemberID
+	wipedID := followers[0].core.config.MemberID
+	otherID := followers[1].core.config.MemberID
 	var delayed []Message
 	g.observe = func(message Message) bool {
 		if message.To == otherID && message.Raft.GetType() == raftpb.MsgApp {
@@ -264,7 +271,8 @@ func TestSurveyRestartsWhenAPeerDoes(t *testing.T) {
 	}
 	g.startMember(leaderID, leader.disk)
 	g.runFor(time.Second)
-	if awaited := wiped.core.GetStatus(g.getInstant()).GetAwaitedMemberIds(); !slices.Equal(awaited, []uint64{otherID}) {
+	awaited := wiped.core.GetStatus(g.getInstant()).GetAwaitedMemberIds()
+	if !slices.Equal(awaited, []uint64{otherID}) {
 		t.Errorf("awaited members = %v, expected [%d]", awaited, otherID)
 	}
 }

@@ -165,7 +165,8 @@ func (c *Core) raiseTerm(term uint64) {
 // the followers' leases and takes two disk writes. It keeps its queues
 // meanwhile, so clients and hooks notice nothing.
 func (c *Core) startReelection(asker *peer, requiredTerm uint64) {
-	c.config.Logger.Info("starting a new term for a restarted member", "member_id", asker.id, "required_term", requiredTerm)
+	c.config.Logger.Info("starting a new term for a restarted member", "member_id", asker.id,
+		"required_term", requiredTerm)
 	c.leadership.reelectionExpiresAt = c.now.Monotonic + c.config.ElectionTimeout
 	c.raiseTerm(requiredTerm)
 	c.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(asker.id), Term: new(requiredTerm)})

@@ -101,7 +101,8 @@ func (c *Core) askPeers() {
 		c.fence.nextQuestionAt = c.now.Monotonic + fencedQuestionInterval
 	}
 	for _, receiver := range c.peers {
-		c.output.Messages = append(c.output.Messages, Message{From: c.config.MemberID, To: receiver.id, Report: question})
+		c.output.Messages = append(c.output.Messages,
+			Message{From: c.config.MemberID, To: receiver.id, Report: question})
 	}
 }
 
@@ -128,25 +129,26 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 }
 
 func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
-	c.output.Messages = append(c.output.Messages, Message{From: c.config.MemberID, To: asker.id, Report: &pb.MemberReport{
-		IsAnswer:         true,
-		Incarnation:      c.fence.incarnation,
-		AskerIncarnation: question.GetAskerIncarnation(),
-		AskedAtNs:        question.GetAskedAtNs(),
-		Term:             c.hardState.GetTerm(),
-		LastTerm:         c.last.term,
-		LastIndex:        max(c.last.index, c.getMinimumLog().index),
-		ExcludedMembers:  uint32(c.exclusions.getLast().excluded),
-		AbsentMembers:    uint32(c.selectPeers(c.isAbsent)),
-		IsFenced:         c.IsFenced(),
-		MedianWallTimeNs: int64(c.getMedianWallTime()),
-		WallTimeNs:       int64(c.now.Wall),
-		InitialSettings:  c.getReportedSettings(),
-		MaxVersion:       uint32(c.config.MaxVersion),
-		CheckpointIndex:  c.getLastCheckpoint().Index,
-		CheckpointDigest: c.getLastCheckpoint().Digest,
-		ConfirmedIndex:   c.getConfirmedIndex(),
-	}})
+	c.output.Messages = append(c.output.Messages,
+		Message{From: c.config.MemberID, To: asker.id, Report: &pb.MemberReport{
+			IsAnswer:         true,
+			Incarnation:      c.fence.incarnation,
+			AskerIncarnation: question.GetAskerIncarnation(),
+			AskedAtNs:        question.GetAskedAtNs(),
+			Term:             c.hardState.GetTerm(),
+			LastTerm:         c.last.term,
+			LastIndex:        max(c.last.index, c.getMinimumLog().index),
+			ExcludedMembers:  uint32(c.exclusions.getLast().excluded),
+			AbsentMembers:    uint32(c.selectPeers(c.isAbsent)),
+			IsFenced:         c.IsFenced(),
+			MedianWallTimeNs: int64(c.getMedianWallTime()),
+			WallTimeNs:       int64(c.now.Wall),
+			InitialSettings:  c.getReportedSettings(),
+			MaxVersion:       uint32(c.config.MaxVersion),
+			CheckpointIndex:  c.getLastCheckpoint().Index,
+			CheckpointDigest: c.getLastCheckpoint().Digest,
+			ConfirmedIndex:   c.getConfirmedIndex(),
+		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {
 	case requiredTerm <= c.hardState.GetTerm():
@@ -235,7 +237,8 @@ func (c *Core) completeSurvey() {
 	c.raiseTerm(highestTerm)
 	c.scheduleEarlyElection()
 	if c.fence.requiredLog.term == 0 && !c.fenceAllowsCampaign() {
-		c.config.Logger.Error("every member of the group has lost its data; the group stays fenced until a backup is restored")
+		c.config.Logger.Error("every member of the group has lost its data; " +
+			"the group stays fenced until a backup is restored")
 	}
 	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,
 		"required_index", c.fence.requiredLog.index, "last_index", c.last.index)

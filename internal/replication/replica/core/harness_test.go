@@ -95,7 +95,9 @@ func (g *testGroup) startMember(id uint64, disk vfs.FS) *testMember {
 	}
 	m := &testMember{disk: disk, state: &recordingMachine{group: g}}
 	var err error
-	m.store, err = storage.Open(storage.Options{FS: disk, Directory: "data", Group: "group", Member: id, Synchronous: true})
+	m.store, err = storage.Open(storage.Options{
+		FS: disk, Directory: "data", Group: "group", Member: id, Synchronous: true,
+	})
 	g.requireNoError(err)
 	m.applier, err = NewApplier(ApplierConfig{
 		StateMachine: m.state,
@@ -143,7 +145,8 @@ func (g *testGroup) stepMember(m *testMember) []Message {
 	if g.stopOnError(m, err) {
 		return nil
 	}
-	m.pending.Writes, m.pending.Tasks = append(m.pending.Writes, output.Writes...), append(m.pending.Tasks, output.Tasks...)
+	m.pending.Writes = append(m.pending.Writes, output.Writes...)
+	m.pending.Tasks = append(m.pending.Tasks, output.Tasks...)
 	if !m.isApplyStalled {
 		tasks := m.takeAffordableTasks()
 		for _, task := range tasks {

@@ -79,6 +79,7 @@ func (c *Core) releaseReads() {
 
 func (c *Core) failReads() {
 	r := &c.reads
-	c.output.Tasks = append(c.output.Tasks, Task{kind: taskFail, reads: slices.Concat(r.confirmed, r.confirming, r.waiting)})
+	c.output.Tasks = append(c.output.Tasks,
+		Task{kind: taskFail, reads: slices.Concat(r.confirmed, r.confirming, r.waiting)})
 	r.waiting, r.confirming, r.confirmed = nil, nil, nil
 }

@@ -44,13 +44,16 @@ func (c *Core) handleReady(ready raft.Ready) {
 		c.state = *ready.SoftState
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
-		if ready.GetVote() != raft.None && (ready.GetVote() != c.hardState.GetVote() || ready.GetTerm() != c.hardState.GetTerm()) {
+		if ready.GetVote() != raft.None &&
+			(ready.GetVote() != c.hardState.GetVote() || ready.GetTerm() != c.hardState.GetTerm()) {
 			c.observeVote()
 		}
 		c.hardState = ready.HardState
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		c.last = logPosition{term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex()}
+		c.last = logPosition{
+			term: ready.Snapshot.GetMetadata().GetTerm(), index: ready.Snapshot.GetMetadata().GetIndex(),
+		}
 		c.exclusions = exclusionLog{{decodeConfState(c.incoming.Metadata.GetConfState()), c.last.index}}
 	}
 	if count := len(ready.Entries); count > 0 {
@@ -79,7 +82,8 @@ func (c *Core) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageApply:
 			// FinishTasks answers it in parts, as its entries fall due.
 		case raftpb.MsgSnap:
-			c.output.Transfers = append(c.output.Transfers, SnapshotTransfer{To: message.GetTo(), Term: message.GetTerm()})
+			c.output.Transfers = append(c.output.Transfers,
+				SnapshotTransfer{To: message.GetTo(), Term: message.GetTerm()})
 		default:
 			c.sendRaft(message)
 		}
@@ -118,7 +122,8 @@ func (c *Core) FinishWrites(now Instant, writes []Write) {
 
 func (c *Core) sendRaft(message *raftpb.Message) {
 	if !c.isWithheld(message) && !c.isRedundant(c.getPeer(message.GetTo()), message) {
-		c.output.Messages = append(c.output.Messages, Message{From: c.config.MemberID, To: message.GetTo(), Raft: message})
+		c.output.Messages = append(c.output.Messages,
+			Message{From: c.config.MemberID, To: message.GetTo(), Raft: message})
 	}
 }
 

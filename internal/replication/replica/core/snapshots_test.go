@@ -21,7 +21,8 @@ func TestMemberCampaignsAfterSnapshotsAheadOfReportedTasks(t *testing.T) {
 			g.requireNoError(err)
 			previousIndex := follower.store.GetSnapshotMetadata().GetIndex()
 			g.requireNoError(follower.applier.BeginSnapshot()())
-			g.requireNoError(follower.store.Log.Compact(follower.core.GetCompactionIndex(g.getInstant(), previousIndex)))
+			compactionIndex := follower.core.GetCompactionIndex(g.getInstant(), previousIndex)
+			g.requireNoError(follower.store.Log.Compact(compactionIndex))
 		}
 	}
 	leader.isPaused = true
