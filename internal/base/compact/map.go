@@ -7,9 +7,6 @@ package compact
 type Map[V any] struct {
 	shards [shardCount]mapShard[V]
 	count  int
-	// LocalBitCount is the number of low key bits that the hash ignores. Keys that
-	// differ only in those bits are stored together.
-	LocalBitCount uint8
 }
 
 type mapShard[V any] struct {
@@ -28,7 +25,7 @@ func (m *Map[V]) GetCount() int {
 }
 
 func (m *Map[V]) hashKey(key uint64) uint64 {
-	return HashPair(key>>(m.LocalBitCount&63), 0)
+	return HashPair(key, 0)
 }
 
 // findSlot returns the slot of key, or else the empty slot at which it belongs. The shard must have slots.

@@ -8,24 +8,22 @@ import (
 )
 
 func TestMapAgreesWithBuiltInMap(t *testing.T) {
-	for _, localBitCount := range []uint8{0, 6} {
-		random, expected := rand.New(rand.NewPCG(1, 0)), map[uint64]int{}
-		actual := compact.Map[int]{LocalBitCount: localBitCount}
-		for step := 1; step < 200_000; step++ {
-			key := 1 + random.Uint64N(5000)
-			value := actual.Find(key)
-			if (value == nil) != (expected[key] == 0) || value != nil && *value != expected[key] {
-				t.Fatalf("Find(%d) = %v at step=%d, expected %d", key, value, step, expected[key])
-			}
-			if expected[key] != 0 && random.IntN(2) == 0 {
-				actual.Remove(key)
-				delete(expected, key)
-			} else {
-				*actual.Insert(key), expected[key] = step, step
-			}
+	random, expected := rand.New(rand.NewPCG(1, 0)), map[uint64]int{}
+	actual := compact.Map[int]{}
+	for step := 1; step < 200_000; step++ {
+		key := 1 + random.Uint64N(5000)
+		value := actual.Find(key)
+		if (value == nil) != (expected[key] == 0) || value != nil && *value != expected[key] {
+			t.Fatalf("Find(%d) = %v at step=%d, expected %d", key, value, step, expected[key])
 		}
-		if actual.GetCount() != len(expected) {
-			t.Errorf("GetCount() = %d, expected %d", actual.GetCount(), len(expected))
+		if expected[key] != 0 && random.IntN(2) == 0 {
+			actual.Remove(key)
+			delete(expected, key)
+		} else {
+			*actual.Insert(key), expected[key] = step, step
 		}
+	}
+	if actual.GetCount() != len(expected) {
+		t.Errorf("GetCount() = %d, expected %d", actual.GetCount(), len(expected))
 	}
 }
