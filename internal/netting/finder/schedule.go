@@ -37,6 +37,9 @@ const (
 	// An import lasts maxImportMS from a large burst, while minImportCount searches or postings wait.
 	minImportCount, maxImportMS = 1_000, 30_000
 
+	// A backlog of maxBacklogCount searches takes about two seconds. Beyond it, large amounts go first again.
+	minBacklogCount, maxBacklogCount = 1_000, 200_000
+
 	reservedTaskCount = 32
 	// oldestFirstInterval makes every fourth step start with the oldest searches and with the plan.
 	oldestFirstInterval = 4
@@ -137,6 +140,10 @@ func (f *Finder) takeLimitedTasks(tasks []task, share capacityShare, takesOldest
 	}
 	if share == shareAll {
 		taskCount = reservedTaskCount
+	}
+	// A short backlog drains in arrival order, or its small amounts would wait several times as long as the rest.
+	if count := schedule.getLimitedCount(); count > max(taskCount, minBacklogCount) && count < maxBacklogCount {
+		takesOldest = takesOldest || !schedule.isImporting
 	}
 	busyShare := share
 	if schedule.isImporting {
