@@ -105,7 +105,8 @@ func (a *Agent) loadOpenLegs(ctx context.Context, ledger uint32, reconcile func(
 	listLegs := func(ctx context.Context, request *pb.ListOpenLegsRequest) (*pb.ListOpenLegsResponse, error) {
 		response, err := a.client.ListOpenLegs(ctx, request)
 		for ctx.Err() == nil && GetError(err).GetRetryable() {
-			if err = new(backoff{delay: maxRetryDelay}).waitForRetry(ctx); err == nil {
+			err = new(backoff{delay: maxRetryDelay}).waitForRetry(ctx)
+			if err == nil {
 				response, err = a.client.ListOpenLegs(ctx, request)
 			}
 		}

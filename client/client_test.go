@@ -43,7 +43,8 @@ type scriptedGateway struct {
 func (g *scriptedGateway) recordAttempt(id string) *pb.Error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.attemptedIDs = append(g.attemptedIDs, id); len(g.attemptedIDs) > len(g.failures) {
+	g.attemptedIDs = append(g.attemptedIDs, id)
+	if len(g.attemptedIDs) > len(g.failures) {
 		return nil
 	}
 	return pb.NewError(g.failures[len(g.attemptedIDs)-1], "scripted failure")

@@ -40,7 +40,8 @@ func (c *Client) IterateDays(ctx context.Context, fromDate string) iter.Seq2[*pb
 					return
 				}
 			}
-			if request.FromDate = page.NextFromDate; request.FromDate == "" {
+			request.FromDate = page.NextFromDate
+			if request.FromDate == "" {
 				return
 			}
 		}

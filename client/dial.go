@@ -121,7 +121,8 @@ func (c *monitoredConnection) enableDeadline(isEnabled bool) {
 		return
 	}
 	var deadline time.Time
-	if c.hasDeadline = isEnabled; isEnabled {
+	c.hasDeadline = isEnabled
+	if isEnabled {
 		deadline = time.Now().Add(c.timeout)
 	}
 	// The only error reports a closed connection, as the next read or write will.

@@ -168,10 +168,12 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 		return ErrClosed
 	}
 	entry := &pipelineEntry[Result]{encoded: p.encodeItemLocked(item, size), ledger: p.getLedger(item), handle: handle}
-	if p.activeCount++; p.activeCount == 1 {
+	p.activeCount++
+	if p.activeCount == 1 {
 		p.idle = make(chan struct{})
 	}
-	if p.queued = append(p.queued, entry); len(p.queued) == 1 {
+	p.queued = append(p.queued, entry)
+	if len(p.queued) == 1 {
 		p.wakeSender()
 	}
 	return nil
@@ -283,7 +285,8 @@ func (p *Pipeline[Item, Result]) deliverFailures(entries []*pipelineEntry[Result
 func (p *Pipeline[Item, Result]) countResults(resultCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.activeCount -= resultCount; p.activeCount == 0 && p.idle != nil {
+	p.activeCount -= resultCount
+	if p.activeCount == 0 && p.idle != nil {
 		close(p.idle)
 		p.idle = nil
 	}

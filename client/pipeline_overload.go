@@ -30,7 +30,8 @@ type overloadQueue[Result any] struct {
 
 // countResult takes the result of an entry that the queue has released.
 func (q *overloadQueue[Result]) countResult(err *pb.Error) {
-	if q.inFlightCount--; !err.GetRetryable() {
+	q.inFlightCount--
+	if !err.GetRetryable() {
 		q.window, q.pause = q.window+1, 0
 	}
 }

@@ -35,7 +35,8 @@ func (g *overloadedGateway) WriteStream(
 		response, isOverloaded := &pb.WriteBatchResponse{}, g.isOverloaded.Load()
 		for _, write := range request.Writes {
 			result := &pb.WriteResult{Index: index}
-			if index++; isOverloaded && write.GetPost().Ledger == 1 {
+			index++
+			if isOverloaded && write.GetPost().Ledger == 1 {
 				result.Error = pb.NewError(codeOverloaded, "ledger=1 is overloaded")
 			}
 			if write.GetPost().Debtor == fullDebtor {

@@ -90,7 +90,8 @@ func (s *sentEntries[Result]) takeEntryLocked(index uint64) *pipelineEntry[Resul
 	}
 	entry := block.entries[index%sentBlockSize]
 	block.entries[index%sentBlockSize] = nil
-	if block.answeredCount++; block.answeredCount == sentBlockSize {
+	block.answeredCount++
+	if block.answeredCount == sentBlockSize {
 		delete(s.blocks, index/sentBlockSize)
 	}
 	return entry
@@ -175,7 +176,8 @@ func sendEntries[Result any](
 		stream.buffer, itemCount = append(stream.buffer, entry.encoded...), itemCount+1
 		if itemCount == pipelineBatchItems || len(stream.buffer) >= pipelineBatchBytes || index == len(entries)-1 {
 			err := stream.send(stream.buffer)
-			if stream.buffer, itemCount = stream.buffer[:0], 0; err != nil {
+			stream.buffer, itemCount = stream.buffer[:0], 0
+			if err != nil {
 				return err
 			}
 		}

@@ -61,7 +61,8 @@ func (r *encodedSubmitResponse) UnmarshalVT(encoded []byte) error {
 		if err != nil {
 			return err
 		}
-		if r.results[index] = result; len(cycles) > 0 {
+		r.results[index] = result
+		if len(cycles) > 0 {
 			result.EncodedCycle = cycles[0]
 		}
 	}

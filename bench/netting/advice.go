@@ -43,7 +43,8 @@ func (s *stream) measureAdvice(loaded *day, quoteCount int) error {
 		if err != nil {
 			return err
 		}
-		if durations = append(durations, trial.duration); trial.result.IsTruncated {
+		durations = append(durations, trial.duration)
+		if trial.result.IsTruncated {
 			truncatedCount++
 		}
 		if len(trial.result.Options) > 0 {
@@ -69,7 +70,8 @@ func printAdviceSummary(durations []time.Duration, ratios []float64, truncatedCo
 	slices.Sort(durations)
 	fmt.Printf("  advice: requests=%d truncated=%d time: p50=%s p99=%s max=%s\n", len(durations), truncatedCount,
 		durations[len(durations)/2], durations[len(durations)*99/100], durations[len(durations)-1])
-	if slices.Sort(ratios); len(ratios) == 0 {
+	slices.Sort(ratios)
+	if len(ratios) == 0 {
 		return
 	}
 	countWithin := func(tolerance float64) int {
@@ -105,7 +107,8 @@ func (s *stream) copyBook(printsTimes bool) *advice.Book {
 func (s *stream) followAdvice(book *advice.Book, loaded *day, firm int32) (trial adviceTrial, err error) {
 	request, startTime := s.finder.BuildAdviceRequest(loaded.names.GetString(firm)), time.Now()
 	trial.result = book.ComputeAdvice(request)
-	if trial.duration = time.Since(startTime); len(trial.result.Options) == 0 {
+	trial.duration = time.Since(startTime)
+	if len(trial.result.Options) == 0 {
 		return trial, nil
 	}
 	if err := s.commitEvents(); err != nil {

@@ -47,7 +47,8 @@ func (l *modelLedger) addObligation(added posting) int64 {
 	} else {
 		l.obligations.Get(pair.newest).next = index
 	}
-	if pair.newest = index; pair.waiting == compact.None {
+	pair.newest = index
+	if pair.waiting == compact.None {
 		pair.waiting = index
 	}
 	return l.extendNettable(pair)
@@ -101,7 +102,8 @@ func (l *modelLedger) lockLeg(leg *journal.Leg, cycle *settlement) error {
 }
 
 func (l *modelLedger) claimLeg(leg *journal.Leg) {
-	if leg.PreviousState, leg.State = pb.LegState_LEG_STATE_LOCKED, pb.LegClaimed; leg.IsCredited {
+	leg.PreviousState, leg.State = pb.LegState_LEG_STATE_LOCKED, pb.LegClaimed
+	if leg.IsCredited {
 		l.balances[leg.Payee] += leg.Terms.Amount
 	}
 	l.encoder.AddLeg(leg)

@@ -85,7 +85,8 @@ func run(parsed *options) error {
 		return err
 	}
 	finished, err := measureFinder(finderConfig, loaded)
-	if stopProfile(); err != nil {
+	stopProfile()
+	if err != nil {
 		return err
 	}
 	result := &finished.result
@@ -127,7 +128,8 @@ func (m *measurement) printDetails() {
 		fmt.Printf("  discharged/s=%d after the first minute\n",
 			1000*int64(m.steadyDischargedCount)/(m.trafficMS-steadyStateMS))
 	}
-	if slices.Sort(m.delaysMS); len(m.delaysMS) > 0 {
+	slices.Sort(m.delaysMS)
+	if len(m.delaysMS) > 0 {
 		getQuantile := func(share float64) int32 { return m.delaysMS[int(share*float64(len(m.delaysMS)))] }
 		fmt.Printf("  planned_after_ms: p50=%d p99=%d p99.5=%d p99.9=%d idle_after_ms=%d\n",
 			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), m.idleAfterMS)

@@ -131,7 +131,8 @@ func (s *stream) commitEvents() error {
 		s.ledgers[index].encoder.BeginBatch(journal.Header{TimeMS: s.nowMS})
 	}
 	events := s.due[s.nowMS/tickMS]
-	if delete(s.due, s.nowMS/tickMS); events == nil {
+	delete(s.due, s.nowMS/tickMS)
+	if events == nil {
 		return nil
 	}
 	for _, posted := range events.postings {
@@ -176,7 +177,8 @@ func (s *stream) scheduleClaims(cycle *settlement) {
 	result.cycleCount++
 	result.legCount += int(cycle.HopCount)
 	result.value += float64(cycle.Amount) * float64(cycle.HopCount)
-	if result.dischargedCount += int(cycle.dischargedCount); settledAtMS >= steadyStateMS && settledAtMS < s.endMS {
+	result.dischargedCount += int(cycle.dischargedCount)
+	if settledAtMS >= steadyStateMS && settledAtMS < s.endMS {
 		result.steadyDischargedCount += int(cycle.dischargedCount)
 	}
 	result.delaysMS = append(result.delaysMS, int32(cycle.plannedAtMS)-cycle.lastPostingMS)

@@ -127,12 +127,14 @@ func (d *driver) finishBatch(sender *writer) error {
 		refused.cycle.refusedLegs |= 1 << refused.legIndex
 	}
 	for _, lock := range committed.locks {
-		if lock.cycle.awaitedCount--; lock.cycle.awaitedCount == 0 {
+		lock.cycle.awaitedCount--
+		if lock.cycle.awaitedCount == 0 {
 			d.releaseLegs(lock.cycle, now)
 		}
 	}
 	for _, release := range append(committed.claims, committed.refunds...) {
-		if release.cycle.awaitedCount--; release.cycle.awaitedCount == 0 {
+		release.cycle.awaitedCount--
+		if release.cycle.awaitedCount == 0 {
 			d.finishCycle(release.cycle, now)
 		}
 	}

@@ -99,7 +99,8 @@ func runBenchmark(ctx context.Context, parsed options) (result *measurement, err
 	if err := loadLedgers(ctx, database, data); err != nil {
 		return nil, err
 	}
-	if result, err = settleCycles(ctx, database, data, parsed); err != nil {
+	result, err = settleCycles(ctx, database, data, parsed)
+	if err != nil {
 		return nil, err
 	}
 	return result, verifyLedgers(ctx, database, data)

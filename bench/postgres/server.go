@@ -98,7 +98,8 @@ func startServer(ctx context.Context, parsed options) (*server, error) {
 }
 
 func (s *server) launch(ctx context.Context, binaryDirectory string, settings []string) (err error) {
-	if s.directory, err = filepath.Abs(s.directory); err != nil {
+	s.directory, err = filepath.Abs(s.directory)
+	if err != nil {
 		return err
 	}
 	credential, err := prepareOwner(s.directory)

@@ -47,7 +47,8 @@ func settleCycle(ctx context.Context, config client.Config, output io.Writer) er
 	}
 	firms := map[string]*client.Client{}
 	for _, debt := range debts {
-		if firms[debt.Debtor], err = enrollFirm(ctx, operator, debt); err != nil {
+		firms[debt.Debtor], err = enrollFirm(ctx, operator, debt)
+		if err != nil {
 			return err
 		}
 	}

@@ -105,7 +105,8 @@ func (c *convertedLedger) executeQuery(t *testing.T, query *pb.LedgerQuery) *pb.
 	encoded, err := c.Query(newGatewayRequest(query))(c.after.GetReader())
 	require.NoError(t, err)
 	result := &pb.LedgerQueryResult{}
-	if require.NoError(t, result.UnmarshalVT(encoded)); result.Error != nil {
+	require.NoError(t, result.UnmarshalVT(encoded))
+	if result.Error != nil {
 		t.Fatalf("query={%v} has error={%v}", query, result.Error)
 	}
 	return result
@@ -130,7 +131,8 @@ func (c *convertedLedger) checkEvents(t *testing.T) {
 			AppendBatch(nil, expected.Cursor, c.after.GetRecord(machine.StreamEvents, expected.Cursor))
 		require.NoError(t, err)
 		actual := &pb.LedgerEventBatch{}
-		if require.NoError(t, actual.UnmarshalVT(rendered)); !proto.Equal(actual, expected) {
+		require.NoError(t, actual.UnmarshalVT(rendered))
+		if !proto.Equal(actual, expected) {
 			t.Fatalf("batch={%v}, expected {%v}", actual, expected)
 		}
 		for _, event := range expected.Events {
@@ -200,7 +202,8 @@ func (c *convertedLedger) checkPayments(t *testing.T) {
 	for _, listed := range c.listObligations(t, &pb.ObligationsQuery{}) {
 		query := &pb.PaymentsQuery{Debtor: listed.Debtor, Id: listed.Id}
 		payments := c.executeQuery(t, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Payments{Payments: query}}).Payments
-		if maxCount = max(maxCount, len(payments)); 2*int64(len(payments)) != listed.Settled {
+		maxCount = max(maxCount, len(payments))
+		if 2*int64(len(payments)) != listed.Settled {
 			t.Errorf("obligation={%v} has payments=%v, expected one for each 2 settled", listed, payments)
 		}
 	}

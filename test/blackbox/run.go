@@ -44,12 +44,14 @@ func recordRun(ctx context.Context, o options) error {
 	var cluster *localcluster.Cluster
 	if o.clusterFile == "" {
 		o.clusterFile = cmp.Or(o.dataDirectory, filepath.Join(temporaryDirectory, "cluster"))
-		if cluster, err = localcluster.StartCluster(ctx, o.binary, o.clusterFile, o.settings); err != nil {
+		cluster, err = localcluster.StartCluster(ctx, o.binary, o.clusterFile, o.settings)
+		if err != nil {
 			return err
 		}
 		defer cluster.StopProcesses()
 	}
-	if o.load.Connection, err = loadConnection(ctx, o.binary, o.clusterFile); err != nil {
+	o.load.Connection, err = loadConnection(ctx, o.binary, o.clusterFile)
+	if err != nil {
 		return err
 	}
 	return recordPhases(ctx, o, cluster)

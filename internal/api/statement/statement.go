@@ -47,11 +47,13 @@ func WriteFile(
 		if err != nil {
 			return partCount, err
 		}
-		if partCount++; partCount == 1 {
+		partCount++
+		if partCount == 1 {
 			buffer = renderer.AppendHeader(buffer, part, lastDate)
 		}
 		var rejection *pb.Error
-		if buffer, rejection = renderer.AppendPart(buffer, part); rejection != nil {
+		buffer, rejection = renderer.AppendPart(buffer, part)
+		if rejection != nil {
 			return partCount, rejection
 		}
 		if _, err := writer.Write(buffer); err != nil {

@@ -50,7 +50,8 @@ func (h *HashIndex) Reserve(count int) {
 
 // Insert adds an index that is not present.
 func (h *HashIndex) Insert(hash uint64, index int32) {
-	if h.count++; 3*h.count > 2*len(h.slots) {
+	h.count++
+	if 3*h.count > 2*len(h.slots) {
 		h.growSlots()
 	}
 	h.fillSlot(hashSlot{hash: uint32(hash), number: index + 1})

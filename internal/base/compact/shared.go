@@ -61,7 +61,8 @@ func (a *SharedArray[T]) unshareChunk(chunkIndex int32) {
 	if a.chunkGenerations[chunkIndex] == a.generation {
 		return
 	}
-	if a.mayBeShared = a.openViewCount.Load() > 0; a.mayBeShared {
+	a.mayBeShared = a.openViewCount.Load() > 0
+	if a.mayBeShared {
 		chunk := &a.chunks[chunkIndex]
 		chunk.first = &slices.Clone(unsafe.Slice(chunk.first, sharedChunkSize))[0]
 		a.chunkGenerations[chunkIndex] = a.generation

@@ -67,7 +67,8 @@ func (s *StringSet) FindStrings(prefetcher *Prefetcher, values []string, numbers
 		}
 		prefetcher.Flush()
 		for index := range values {
-			if numbers[index] = s.index.FindFirst(hashes[index]); numbers[index] != None {
+			numbers[index] = s.index.FindFirst(hashes[index])
+			if numbers[index] != None {
 				Prefetch(prefetcher, &s.endOffsets[numbers[index]])
 			}
 		}
@@ -88,7 +89,8 @@ func (s *StringSet) FindStrings(prefetcher *Prefetcher, values []string, numbers
 
 // AddString returns the number of value, which it inserts if it is absent.
 func (s *StringSet) AddString(value string) (number int32, isAdded bool) {
-	if number = s.FindString(value); number != None {
+	number = s.FindString(value)
+	if number != None {
 		return number, false
 	}
 	number = s.AppendString(value)

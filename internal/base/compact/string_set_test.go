@@ -13,7 +13,8 @@ func TestFindStringsEqualsFindString(t *testing.T) {
 	var set compact.StringSet
 	values, numbers := make([]string, valueCount), make([]int32, valueCount)
 	for index := range values {
-		if values[index] = strconv.Itoa(index); index%2 == 0 {
+		values[index] = strconv.Itoa(index)
+		if index%2 == 0 {
 			set.AddString(values[index])
 		}
 	}

@@ -43,7 +43,8 @@ func (d *Decoder) ReadUint8() (value byte) {
 func (d *Decoder) ReadUint() (value uint64) {
 	for shift, offset := uint(0), d.Offset; uint(offset) < uint(len(d.Data)); shift, offset = shift+7, offset+1 {
 		digit := d.Data[offset]
-		if value |= uint64(digit&0x7f) << (shift & 63); digit < 0x80 {
+		value |= uint64(digit&0x7f) << (shift & 63)
+		if digit < 0x80 {
 			d.Offset = offset + 1
 			return value
 		}

@@ -56,7 +56,8 @@ func DetectMark(text string) DecimalMark {
 }
 
 func cutSign(text string) (unsigned string, isNegative bool) {
-	if unsigned, isNegative = strings.CutPrefix(text, "-"); isNegative {
+	unsigned, isNegative = strings.CutPrefix(text, "-")
+	if isNegative {
 		return unsigned, true
 	}
 	return strings.TrimPrefix(text, "+"), false

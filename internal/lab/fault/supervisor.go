@@ -85,7 +85,8 @@ func (c supervisorClient) StartFault(ctx context.Context, fault Fault) (Injectio
 	}
 	injection := Injection{ID: response.FaultId, Nodes: make([]config.NodeID, len(response.Nodes))}
 	for index, name := range response.Nodes {
-		if injection.Nodes[index], err = config.ParseNodeID(name); err != nil {
+		injection.Nodes[index], err = config.ParseNodeID(name)
+		if err != nil {
 			return Injection{}, err
 		}
 	}

@@ -19,13 +19,16 @@ func (r *run) getTokenLifetime() time.Duration {
 func (r *run) connectClients() (err error) {
 	clientConfig := client.Config{Addresses: r.access.GetGatewayAddresses(), CAFile: r.access.GetCAFile()}
 	clientConfig.CompressStreams = !r.access.IsLocal()
-	if clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime()); err != nil {
+	clientConfig.Token, _, err = r.access.IssueToken(auth.ScopeOperator, r.id, r.getTokenLifetime())
+	if err != nil {
 		return err
 	}
-	if r.client, err = client.New(clientConfig); err != nil {
+	r.client, err = client.New(clientConfig)
+	if err != nil {
 		return err
 	}
-	if r.streamClients, err = connectToEachGateway(clientConfig); err != nil {
+	r.streamClients, err = connectToEachGateway(clientConfig)
+	if err != nil {
 		return err
 	}
 	clientConfig.RetryTimeout = r.day.getFaultPeriod() + writeRetryTimeout

@@ -98,7 +98,8 @@ func LoadDay(directory string, settings config.Settings) (*Day, error) {
 	}
 	accounts, err := reader.LoadAccounts(filepath.Join(directory, dayfile.AccountsFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		if accounts, err = dayfile.FundGrossDebts(book.Obligations); err != nil {
+		accounts, err = dayfile.FundGrossDebts(book.Obligations)
+		if err != nil {
 			err = fmt.Errorf("%s: %w", obligationsPath, err)
 		}
 	}

@@ -36,7 +36,8 @@ func TestDeferredAuditKeepsTheFiguresOfPostedTraffic(t *testing.T) {
 	var postedCount, settledCount int64
 	for _, second := range report.Series {
 		postedCount += second.ObligationsPosted
-		if settledCount += second.CyclesSettled; settledCount > 0 && postedCount == 0 {
+		settledCount += second.CyclesSettled
+		if settledCount > 0 && postedCount == 0 {
 			t.Fatalf("second=%d has settled cycles before any posting", second.Second)
 		}
 	}

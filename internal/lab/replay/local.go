@@ -18,7 +18,8 @@ import (
 func WithLocalCluster(ctx context.Context, options cluster.Options, use func(*cluster.Local) error) (err error) {
 	isTemporary := options.Directory == ""
 	if isTemporary {
-		if options.Directory, err = os.MkdirTemp("", "cervane-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "cervane-")
+		if err != nil {
 			return err
 		}
 	} else if _, err := os.Stat(filepath.Join(options.Directory, config.ClusterFileName)); err == nil {
@@ -58,7 +59,8 @@ func RunLocal(
 				return err
 			}
 		}
-		if report, err = Run(ctx, local.Access, day, options); err == nil && options.After != nil {
+		report, err = Run(ctx, local.Access, day, options)
+		if err == nil && options.After != nil {
 			err = options.After(ctx, local)
 		}
 		for _, crash := range local.GetCrashes() {

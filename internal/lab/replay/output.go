@@ -57,10 +57,12 @@ func createOutput(
 			return isKnown
 		})
 	}
-	if created.cycles, err = format.CreateCycleFile(directory); err != nil {
+	created.cycles, err = format.CreateCycleFile(directory)
+	if err != nil {
 		return nil, err
 	}
-	if created.legs, err = format.CreateLegFile(directory); err != nil {
+	created.legs, err = format.CreateLegFile(directory)
+	if err != nil {
 		return nil, errors.Join(err, created.cycles.Close())
 	}
 	for index := range created.legParts {

@@ -65,7 +65,8 @@ func (t *postingTable) iterateEvents(yield func(dayfile.Event) bool) {
 			AtMS: int64(row.atMS), Action: dayfile.ActionPost, ID: ids[:row.idSize], Ledger: uint32(row.ledger),
 			Participant: t.names[row.debtor], Counterparty: t.names[row.creditor], Amount: row.amount,
 		}
-		if ids = ids[row.idSize:]; !yield(event) {
+		ids = ids[row.idSize:]
+		if !yield(event) {
 			return
 		}
 	}
@@ -80,7 +81,8 @@ func (t *postingTable) hashIdentity(ledger uint32, debtor, id string) uint64 {
 func (t *postingTable) findSlot(hash uint64) *uint64 {
 	index, _ := bits.Mul64(hash, uint64(len(t.slots)))
 	for t.slots[index] != 0 && t.slots[index]>>32 != hash<<32>>32 {
-		if index++; index == uint64(len(t.slots)) {
+		index++
+		if index == uint64(len(t.slots)) {
 			index = 0
 		}
 	}

@@ -118,7 +118,8 @@ func Run(ctx context.Context, access *cluster.Access, day *Day, options Options)
 		return r.readDecimalPlaces(context.WithoutCancel(ctx), ledger)
 	}
 	var err error
-	if r.output, err = createOutput(options.OutputDirectory, r.recorder.format, readDecimalPlaces); err != nil {
+	r.output, err = createOutput(options.OutputDirectory, r.recorder.format, readDecimalPlaces)
+	if err != nil {
 		return nil, err
 	}
 	report, accounts, err := r.playAndAudit(ctx)

@@ -70,7 +70,8 @@ func (r *run) connectRunners(ctx context.Context) (err error) {
 	runners := r.options.Runners
 	meshConfig := mesh.Config{Addresses: runners.Addresses, Index: runners.Index, Handle: r.auditor.ObserveForwarded}
 	meshConfig.ServerTLS, meshConfig.ClientTLS = r.access.NewOperatorTLS()
-	if r.mesh, err = mesh.Connect(ctx, r.fail, meshConfig); err != nil {
+	r.mesh, err = mesh.Connect(ctx, r.fail, meshConfig)
+	if err != nil {
 		return err
 	}
 	r.exchange = r.mesh.Exchange
@@ -96,7 +97,8 @@ type runnerResult struct {
 // createReport combines the runners' measurements. The audit is not a part of it.
 func (r *run) createReport(ctx context.Context, samples []usageSample) (*Report, error) {
 	report := r.recorder.createReport()
-	if addUsage(report, samples); !r.isDivided() {
+	addUsage(report, samples)
+	if !r.isDivided() {
 		return report, nil
 	}
 	results, err := live.ExchangeValues(ctx, r.exchange, runnerResult{

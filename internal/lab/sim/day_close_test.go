@@ -295,7 +295,8 @@ func TestClosesUnderFaults(t *testing.T) {
 	for _, name := range []string{
 		"cycles in statements", "payments of a close", "legs claimed after their cut-off", "snapshots installed",
 	} {
-		if t.Logf("%10d %s", totals[name], name); totals[name] == 0 && *seedCount >= defaultSeedCount {
+		t.Logf("%10d %s", totals[name], name)
+		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("no run reached %q", name)
 		}
 	}

@@ -102,7 +102,8 @@ func (w *world) killMembers(targets []*member, damagesDisk bool) (end func()) {
 	isPowerLoss := w.drawPercent(50)
 	w.recordFault(map[bool]string{false: "kill", true: "power loss"}[isPowerLoss], formatMembers(targets))
 	for _, m := range targets {
-		if m.killCount++; m.isUp {
+		m.killCount++
+		if m.isUp {
 			m.stopIncarnation(isPowerLoss)
 		}
 	}

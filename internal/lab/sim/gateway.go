@@ -101,7 +101,8 @@ func (g *gateway) awaitCompletion(timeout time.Duration, start func(complete fun
 	if timeout > 0 {
 		g.runAfter(timeout, complete)
 	}
-	if start(complete); !blocked.yield(struct{}{}) {
+	start(complete)
+	if !blocked.yield(struct{}{}) {
 		panic(errTaskStopped)
 	}
 }
@@ -131,7 +132,8 @@ func (g *gateway) RunConcurrently(taskCount, limit int, run func(index int)) {
 					nextIndex++
 					run(nextIndex - 1)
 				}
-				if workerCount--; workerCount == 0 {
+				workerCount--
+				if workerCount == 0 {
 					complete()
 				}
 			})

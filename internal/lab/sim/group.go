@@ -255,7 +255,8 @@ func (m *member) publishRecords() {
 			return true
 		})
 		if errors.Is(err, machine.ErrCursorExpired) {
-			if s.cursor = m.applier.GetPosition().Index; s.onRestart != nil {
+			s.cursor = m.applier.GetPosition().Index
+			if s.onRestart != nil {
 				s.onRestart()
 			}
 			continue

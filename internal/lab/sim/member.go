@@ -82,7 +82,8 @@ func (m *member) startIncarnation() {
 	m.isUp = true
 	m.incarnationState = &incarnationState{role: m.group.newRole(m), startIndex: m.group.reference.index}
 	var err error
-	if m.store, err = storage.Open(m.getStorageOptions()); m.checkStorage(err) {
+	m.store, err = storage.Open(m.getStorageOptions())
+	if m.checkStorage(err) {
 		return
 	}
 	m.applier, err = core.NewApplier(core.ApplierConfig{
@@ -98,7 +99,8 @@ func (m *member) startIncarnation() {
 	config := m.group.config
 	config.MemberID, config.Entropy, config.Logger = m.id, w.entropy, w.logger.With("process", m.name)
 	config.MaxVersion = machine.NewestVersion
-	if m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks()); !m.checkStorage(err) {
+	m.core, err = core.New(config, m.store, m.applier.GetPosition(), m.readClocks())
+	if !m.checkStorage(err) {
 		m.wakeCore()
 	}
 }
@@ -150,7 +152,8 @@ func (m *member) checkStorage(err error) (hasFailed bool) {
 
 // endDowntime ends one of the reasons for which the member is down.
 func (m *member) endDowntime() {
-	if m.killCount--; m.killCount == 0 {
+	m.killCount--
+	if m.killCount == 0 {
 		m.startIncarnation()
 	}
 }

@@ -169,7 +169,8 @@ func (r *coordinatorRole) wakeDriver() {
 	}
 	r.isWoken = true
 	r.runAfter(r.world.drawDuration(0, r.world.maxWakeLatency), func() {
-		if r.isWoken = false; r.driver != nil {
+		r.isWoken = false
+		if r.driver != nil {
 			r.runDriver(r.state.TakeChanges())
 		}
 	})

@@ -39,7 +39,8 @@ type scheduler struct {
 }
 
 func (s *scheduler) scheduleEvent(delay time.Duration, run func()) {
-	if s.eventCount++; s.eventCount > maxEventCount {
+	s.eventCount++
+	if s.eventCount > maxEventCount {
 		panic(&Violation{
 			Rule: "liveness", Time: s.now, Message: fmt.Sprintf("the run has over %d events", maxEventCount),
 		})
@@ -114,7 +115,8 @@ func (p *process) crashIncarnation() {
 
 // endPause ends one pause. Timers and sockets then compete in any order.
 func (p *process) endPause() {
-	if p.pauseCount--; p.pauseCount > 0 {
+	p.pauseCount--
+	if p.pauseCount > 0 {
 		return
 	}
 	for _, action := range p.deferred {

@@ -142,7 +142,8 @@ func (l *workload) postRing() {
 		}
 		submission.Legs = append(submission.Legs, leg)
 		l.postDebt(leg, submission.Amount+int64(w.random.IntN(2))*w.random.Int64N(maxDebt), func() {
-			if unansweredCount--; unansweredCount == 0 && !w.isDraining && (len(w.finders) == 0 || w.drawPercent(40)) {
+			unansweredCount--
+			if unansweredCount == 0 && !w.isDraining && (len(w.finders) == 0 || w.drawPercent(40)) {
 				l.submitCycle(submission)
 			}
 		})

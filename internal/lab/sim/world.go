@@ -116,7 +116,8 @@ func (w *world) drawConfiguration() {
 		"lock_timeout=1s", "reservation_timeout=2s",
 	}
 	// Without the guard, atomicity holds only if the stagger outlasts the fault period.
-	if w.maxHopCount = 8; w.drawPercent(10) {
+	w.maxHopCount = 8
+	if w.drawPercent(10) {
 		w.maxHopCount = 3
 		overrides = append(overrides, "refund_guard=false", "stagger=40s")
 	} else {
@@ -124,7 +125,8 @@ func (w *world) drawConfiguration() {
 	}
 	w.applySettings(overrides...)
 	w.drawAddedShards()
-	if w.reachesHorizon = w.settings.RefundGuard && w.drawPercent(30); w.reachesHorizon {
+	w.reachesHorizon = w.settings.RefundGuard && w.drawPercent(30)
+	if w.reachesHorizon {
 		w.settings.HistoryRetention = w.settings.GetMinRetention()
 	}
 

@@ -25,7 +25,8 @@ func newAliasTable(count int, getWeight func(index int) float64) aliasTable {
 	var light, heavy []int32
 	for index := range weights {
 		table[index] = aliasEntry{threshold: 1, alias: int32(index)}
-		if weights[index] *= float64(count) / totalWeight; weights[index] < 1 {
+		weights[index] *= float64(count) / totalWeight
+		if weights[index] < 1 {
 			light = append(light, int32(index))
 		} else {
 			heavy = append(heavy, int32(index))
@@ -33,7 +34,8 @@ func newAliasTable(count int, getWeight func(index int) float64) aliasTable {
 	}
 	for ; len(light) > 0 && len(heavy) > 0; light = light[1:] {
 		table[light[0]] = aliasEntry{threshold: float32(weights[light[0]]), alias: heavy[0]}
-		if weights[heavy[0]] -= 1 - weights[light[0]]; weights[heavy[0]] < 1 {
+		weights[heavy[0]] -= 1 - weights[light[0]]
+		if weights[heavy[0]] < 1 {
 			light, heavy = append(light, heavy[0]), heavy[1:]
 		}
 	}
@@ -92,7 +94,8 @@ func newAmountSet(expectedCount float64) *amountSet {
 // claimAmount returns an unused amount at or slightly above amount.
 func (s *amountSet) claimAmount(amount int64, random *rand.Rand) int64 {
 	bitCount := int64(len(s.words) * 64)
-	if s.usedCount++; int64(s.usedCount) > bitCount/2 {
+	s.usedCount++
+	if int64(s.usedCount) > bitCount/2 {
 		clear(s.words)
 		s.usedCount = 1
 	}

@@ -85,7 +85,8 @@ func (s *sampler) drawChance(probability float64) bool {
 func (s *sampler) drawHopCount() int {
 	remainder := s.random.Float64() * s.totalWeight
 	for index, weight := range s.HopWeights {
-		if remainder -= weight; remainder < 0 {
+		remainder -= weight
+		if remainder < 0 {
 			return swap.MinHops + index
 		}
 	}

@@ -121,7 +121,8 @@ func TestScarceFundsAreAShareOfGrossDebts(t *testing.T) {
 	})
 	grossDebts, actionCounts := map[dayfile.Account]float64{}, map[dayfile.Action]float64{}
 	for event := range generator.GenerateEvents() {
-		if actionCounts[event.Action]++; event.Action == dayfile.ActionPost {
+		actionCounts[event.Action]++
+		if event.Action == dayfile.ActionPost {
 			grossDebts[dayfile.Account{Participant: event.Participant, Ledger: event.Ledger}] += float64(event.Amount)
 		}
 	}

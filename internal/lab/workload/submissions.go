@@ -112,7 +112,8 @@ func (p *CyclePool) ScheduleSubmissions() iter.Seq[int64] {
 				submissions.setRate(draws.Rate, nowMS, draws.random)
 			}
 			for ; submissions.nextMS < float64(nowMS+1); submissions.advance(draws.random) {
-				if remainingCount--; remainingCount < 0 || !yield(nowMS) {
+				remainingCount--
+				if remainingCount < 0 || !yield(nowMS) {
 					return
 				}
 			}

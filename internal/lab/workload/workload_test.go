@@ -103,7 +103,8 @@ func TestBacklogHasNoCycle(t *testing.T) {
 		for ; len(sources) > 0; sources = sources[1:] {
 			for _, creditor := range creditors[sources[0]] {
 				removedCount++
-				if debtCounts[creditor]--; debtCounts[creditor] == 0 {
+				debtCounts[creditor]--
+				if debtCounts[creditor] == 0 {
 					sources = append(sources, creditor)
 				}
 			}

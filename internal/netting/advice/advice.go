@@ -103,7 +103,8 @@ func (b *Book) addOptions(result *Result, request *Request, account graph.Accoun
 	for _, option := range options {
 		// The deposit is the participant's own figure, so rounding does not take a quote below it.
 		isDepositCleared := option.Cleared >= option.Deposit
-		if option.Cleared = roundDown(option.Cleared); isDepositCleared {
+		option.Cleared = roundDown(option.Cleared)
+		if isDepositCleared {
 			option.Cleared = max(option.Cleared, option.Deposit)
 		}
 		result.Options = append(result.Options, option)

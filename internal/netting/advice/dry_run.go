@@ -55,7 +55,8 @@ func (b *Book) newDryRun(request *Request) *dryRun {
 func (r *dryRun) creditAccount(account graph.Account, amount int64) {
 	state, hadCash := r.book.getAccount(account), r.book.network.GetCash(account) > 0
 	state.funds = addCapped(state.funds, amount)
-	if r.book.setAccount(account, state); !hadCash && r.book.network.GetCash(account) > 0 {
+	r.book.setAccount(account, state)
+	if !hadCash && r.book.network.GetCash(account) > 0 {
 		r.queue = append(r.queue, account)
 	}
 }
@@ -88,7 +89,8 @@ func (r *dryRun) settleAccount(account graph.Account) {
 	if start, end := r.book.getEdgeRange(account.Participant); end-start >= minHubEdgeCount {
 		for _, scanLimit := range []int{firstEdgeScanLimit, int(end - start)} {
 			for edge := start; edge < end && r.canPay(account); edge++ {
-				if r.scanCount++; r.book.problem.Edges[edge].Ledger == account.Ledger {
+				r.scanCount++
+				if r.book.problem.Edges[edge].Ledger == account.Ledger {
 					r.payCycles(account, edge, scanLimit)
 				}
 			}
@@ -113,7 +115,8 @@ func (r *dryRun) payCycles(account graph.Account, edge int32, scanLimit int) {
 	}
 	for r.canPay(account) && (edge == compact.None || r.book.network.GetEdge(edge).Capacity > 0) {
 		found := r.book.searcher.FindCycle(query)
-		if r.scanCount += min(found.ScanCount, query.ScanLimit); found.Outcome != graph.OutcomeFound {
+		r.scanCount += min(found.ScanCount, query.ScanLimit)
+		if found.Outcome != graph.OutcomeFound {
 			return
 		}
 		if edges := found.Cycle.GetEdges(); account == r.funded {
@@ -130,7 +133,8 @@ func (r *dryRun) payCycle(cycle *graph.Cycle) {
 	r.scanCount += hopScanCount * len(edges)
 	for hopIndex, index := range edges {
 		edge := network.GetEdge(index)
-		if r.book.reduceDebt(index, amount); edge.Debtor == r.request.Participant {
+		r.book.reduceDebt(index, amount)
+		if edge.Debtor == r.request.Participant {
 			r.cleared = addCapped(r.cleared, amount)
 		}
 		if network.NeedsCash(cycle, hopIndex) {
@@ -145,10 +149,12 @@ func (r *dryRun) payCycle(cycle *graph.Cycle) {
 // debitAccount takes amount for a cycle whose smallest debt is debtLimit.
 func (r *dryRun) debitAccount(account graph.Account, amount, debtLimit int64) {
 	state := r.book.getAccount(account)
-	if state.funds -= amount; state.funds == 0 && graph.IsDust(amount, debtLimit) {
+	state.funds -= amount
+	if state.funds == 0 && graph.IsDust(amount, debtLimit) {
 		state.dust = state.dust.AddCycle(debtLimit)
 	}
-	if r.book.setAccount(account, state); account == r.funded {
+	r.book.setAccount(account, state)
+	if account == r.funded {
 		r.minFunds = min(r.minFunds, state.funds)
 	}
 }

@@ -94,7 +94,8 @@ func (f *Finder) publishAccount(account graph.Account) {
 	record.isUnfunded = isUnfunded
 	constraints := f.graph.GetConstraints(account.Participant)
 	constraints.Unfunded ^= account.Ledger.AsSet()
-	if f.graph.SetConstraints(account.Participant, constraints); !isUnfunded {
+	f.graph.SetConstraints(account.Participant, constraints)
+	if !isUnfunded {
 		f.queueAccount(account)
 	}
 }

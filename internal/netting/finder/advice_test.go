@@ -54,7 +54,8 @@ func newScarceBook(t *testing.T, random *rand.Rand, firmCount int) *fixture {
 	for range 3 * firmCount {
 		debtor, ledgerID, amount := random.IntN(firmCount), 1+random.Uint32N(3), 10_000+random.Int64N(1_000_000)
 		creditor := (debtor + 1 + random.IntN(firmCount-1)) % firmCount
-		if f.postObligation(ledgerID, fmt.Sprint(debtor), fmt.Sprint(creditor), amount); random.IntN(2) == 0 {
+		f.postObligation(ledgerID, fmt.Sprint(debtor), fmt.Sprint(creditor), amount)
+		if random.IntN(2) == 0 {
 			f.depositFunds(ledgerID, fmt.Sprint(debtor), 1+random.Int64N(amount))
 		}
 	}

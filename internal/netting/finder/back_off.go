@@ -128,7 +128,8 @@ func (f *Finder) advanceBackOffs() {
 	for _, report := range f.backOffs.reports {
 		f.applyLockReport(report)
 	}
-	if f.backOffs.reports = f.backOffs.reports[:0]; f.nowMS < f.backOffs.nextChangeMS {
+	f.backOffs.reports = f.backOffs.reports[:0]
+	if f.nowMS < f.backOffs.nextChangeMS {
 		return
 	}
 	f.backOffs.nextChangeMS = neverMS

@@ -71,7 +71,8 @@ func (f *Finder) TakeJob() *Job {
 // ApplyJobResult accepts the next part of the result of the running job.
 func (f *Finder) ApplyJobResult(result JobResult) {
 	batch := &f.batch
-	if batch.cycles = append(batch.cycles, result.cycles...); !result.isLast {
+	batch.cycles = append(batch.cycles, result.cycles...)
+	if !result.isLast {
 		return
 	}
 	if batch.job.sweep != nil {
@@ -130,7 +131,8 @@ func (f *Finder) startJobIfDue() {
 		batch.job = f.chooseSweep()
 		return
 	}
-	if batch.exclusiveUntilMS = f.nowMS; batch.backlogCount < minSlowBurstCount {
+	batch.exclusiveUntilMS = f.nowMS
+	if batch.backlogCount < minSlowBurstCount {
 		batch.exclusiveUntilMS += maxPlanWaitMS
 	}
 	batch.job, batch.backlogCount, batch.needsCover = job, 0, false
@@ -143,7 +145,8 @@ func (f *Finder) queueUnchecked() {
 	for _, added := range f.batch.unchecked[:count] {
 		f.deferSearch(added)
 	}
-	if f.batch.unchecked = f.batch.unchecked[count:]; len(f.batch.unchecked) == 0 {
+	f.batch.unchecked = f.batch.unchecked[count:]
+	if len(f.batch.unchecked) == 0 {
 		f.batch.unchecked = nil
 	}
 }
@@ -170,7 +173,8 @@ func (f *Finder) followPlan(share capacityShare, maxCount int) {
 			batch.inFlightCount++
 		}
 		batch.roundEndNumber, batch.roundDeadlineMS = f.cycles.getNextNumber(), f.nowMS+maxReceiptWaitMS
-		if batch.cycles = batch.cycles[1:]; len(batch.cycles) == 0 {
+		batch.cycles = batch.cycles[1:]
+		if len(batch.cycles) == 0 {
 			batch.cycles = nil
 		}
 	}

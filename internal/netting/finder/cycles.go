@@ -52,7 +52,8 @@ func (c *cycleRecord) setHeld(hop hopSet, isHeld bool, change *legChange) {
 	if isHeld {
 		amount = c.amount
 	}
-	if change.debt -= amount; c.cashHops&hop != 0 {
+	change.debt -= amount
+	if c.cashHops&hop != 0 {
 		change.addGrant(amount)
 	}
 }
@@ -90,7 +91,8 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 		cashHops: f.getCashHops(route),
 	}
 	exposedHops, isProbe := f.assessRisk(route)
-	if record.exposedHops = exposedHops & record.cashHops; exposedHops == 0 {
+	record.exposedHops = exposedHops & record.cashHops
+	if exposedHops == 0 {
 		record.roundedHops = f.getRoundedHops(&record)
 	}
 	for hopIndex := range record.exposedHops.listHops() {
@@ -150,7 +152,8 @@ func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *legChange) {
 // finishCycle forgets a cycle in flight, and frees whatever it still holds.
 func (f *Finder) finishCycle(number uint64) {
 	record := f.cycles.findCycle(number)
-	if f.cycles.inFlightCount--; record.isFromPlan {
+	f.cycles.inFlightCount--
+	if record.isFromPlan {
 		f.batch.inFlightCount--
 	}
 	for record.openHops != 0 {

@@ -43,7 +43,8 @@ func (f *Finder) changeDebt(changed debt, change int64) (isOpened bool) {
 		amount = f.debts.Insert(changed.getKey())
 	}
 	before, after := max(*amount, 0), max(*amount+change, 0)
-	if *amount += change; *amount == 0 {
+	*amount += change
+	if *amount == 0 {
 		f.debts.Remove(changed.getKey())
 	}
 	f.getAccount(changed.getPayer()).addOwed(after - before)

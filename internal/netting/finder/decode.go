@@ -94,7 +94,8 @@ func EncodeOpenStateQuery() []byte {
 // DecodeOpenState passes the ledger's open state to visit, and returns the cursor after which its events follow.
 func (d *Decoder) DecodeOpenState(answer []byte, visit func(*Input)) (cursor uint64, err error) {
 	result := &pb.LedgerQueryResult{}
-	if err = result.UnmarshalVT(answer); err == nil && result.Error != nil {
+	err = result.UnmarshalVT(answer)
+	if err == nil && result.Error != nil {
 		err = result.Error
 	}
 	if err != nil {
@@ -119,7 +120,8 @@ func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, vis
 		}
 		var err error
 		for hasMore && err == nil && len(input.events) < maxInputEventCount {
-			if hasMore = d.reader.ReadRecord(); hasMore {
+			hasMore = d.reader.ReadRecord()
+			if hasMore {
 				err = d.decodeRecord()
 			}
 		}
@@ -130,7 +132,8 @@ func (d *Decoder) decodeBatch(cursor uint64, isOpenState bool, batch []byte, vis
 			return fmt.Errorf("decode the journal of ledger %d at cursor=%d: %w", getLedgerID(d.ledger), cursor, err)
 		}
 		d.translateAccounts()
-		if input.participantCount = d.participantCount; !hasMore {
+		input.participantCount = d.participantCount
+		if !hasMore {
 			input.cursor, input.isLast = cursor, true
 		}
 		visit(input)
@@ -171,7 +174,8 @@ func (d *Decoder) decodeRecord() error {
 		input.accounts = append(input.accounts, journal.Account{})
 		reader.DecodeAccount(&input.accounts[decoded.number])
 	case journal.KindPaused:
-		if decoded.kind = kindResume; reader.DecodePaused() {
+		decoded.kind = kindResume
+		if reader.DecodePaused() {
 			decoded.kind = kindPause
 		}
 	}

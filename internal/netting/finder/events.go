@@ -79,7 +79,8 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.updateUsable(input.ledger)
 	case e.Debtor == compact.None:
 	case e.kind == kindDebt:
-		if f.changeDebt(changed, e.debtChange); e.debtChange > 0 {
+		f.changeDebt(changed, e.debtChange)
+		if e.debtChange > 0 {
 			f.resetDust(changed.getPayer())
 			f.addPosting(changed, e.debtChange)
 		} else if amount := f.debts.Find(changed.getKey()); amount != nil {
@@ -92,7 +93,8 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.addToBacklog(changed)
 	case e.kind == kindTransfer:
 		record := f.getAccount(changed.getPayer())
-		if record.free += e.amount; e.amount > 0 {
+		record.free += e.amount
+		if e.amount > 0 {
 			f.resetDust(changed.getPayer())
 		}
 		f.noteShortfall(newAccountSearch(changed.getPayer()).debt, e, record.free, e.amount)
@@ -150,7 +152,8 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 	var own *cycleRecord
 	var hop hopSet
 	if e.isOwn {
-		if own = f.cycles.findCycle(e.number); own != nil {
+		own = f.cycles.findCycle(e.number)
+		if own != nil {
 			hop = own.findHop(paid.Debtor)
 		}
 	}
@@ -194,7 +197,8 @@ func (f *Finder) applyLegChange(paid debt, change legChange) {
 	record.free += change.free
 	record.committed += change.committed
 	isOpened := f.changeDebt(paid, change.debt)
-	if f.publishAccount(paid.getPayer()); isOpened {
+	f.publishAccount(paid.getPayer())
+	if isOpened {
 		f.linkDebt(paid, f.getDebtAmount(paid), false)
 	}
 }

@@ -175,7 +175,8 @@ func (f *Finder) updateUsable(ledger graph.Ledger) {
 	if isUsable == f.usableLedgers.Contains(ledger) {
 		return
 	}
-	if f.usableLedgers ^= ledger.AsSet(); isUsable {
+	f.usableLedgers ^= ledger.AsSet()
+	if isUsable {
 		f.repeatIncompleteSearches()
 	}
 	f.noteIncompleteSweep()

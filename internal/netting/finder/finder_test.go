@@ -76,7 +76,8 @@ func TestIncompleteChainWaitsBeyondWindow(t *testing.T) {
 				}
 				f.planCycles()
 			}
-			if f.expectQueued(7); f.nowMS-startMS != testCase.expectedWaitMS {
+			f.expectQueued(7)
+			if f.nowMS-startMS != testCase.expectedWaitMS {
 				t.Errorf("the chain was sliced after %d ms, expected %d", f.nowMS-startMS, testCase.expectedWaitMS)
 			}
 		})
@@ -203,7 +204,8 @@ func TestCirculatingDustStops(t *testing.T) {
 	f.depositFunds(2, "b", 1)
 	f.depositFunds(2, "c", 1)
 	f.restartFinder()
-	if f.runUntilIdle(); len(f.settled) == 0 || len(f.settled) > 100 {
+	f.runUntilIdle()
+	if len(f.settled) == 0 || len(f.settled) > 100 {
 		t.Fatalf("%d cycles settled, expected 1 to 100", len(f.settled))
 	}
 	dustCount := len(f.settled)
@@ -211,7 +213,8 @@ func TestCirculatingDustStops(t *testing.T) {
 		f.depositFunds(1, participant, 1e12)
 		f.depositFunds(2, participant, 1e12)
 	}
-	if f.expectCleared(6e12); len(f.settled) > dustCount+10 {
+	f.expectCleared(6e12)
+	if len(f.settled) > dustCount+10 {
 		t.Errorf("%d more cycles settled after funding, expected at most 10", len(f.settled)-dustCount)
 	}
 }

@@ -339,7 +339,8 @@ func (f *fixture) runUntilIdle() {
 	f.t.Helper()
 	for range 5000 {
 		f.settleQueued()
-		if f.runStep(); f.finder.GetStatus().Idle {
+		f.runStep()
+		if f.finder.GetStatus().Idle {
 			return
 		}
 	}

@@ -56,7 +56,8 @@ func (f *Finder) prefetchPostings(indexes []int32) {
 	prefetcher.Flush()
 	for _, index := range indexes {
 		due := window.postings.Get(index)
-		if f.debts.Prefetch(prefetcher, due.getKey()); due.amount == 0 {
+		f.debts.Prefetch(prefetcher, due.getKey())
+		if due.amount == 0 {
 			continue
 		}
 		if due.hasEqual {

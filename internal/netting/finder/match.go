@@ -49,11 +49,13 @@ func (w *windowState) indexPosting(index int32) {
 			if other.amount != added.amount || other.getParty(entry%2) != party {
 				continue
 			}
-			if equalCount++; entry%2 != direction {
+			equalCount++
+			if entry%2 != direction {
 				hasNeighbor[direction], added.hasNeighbor, other.hasNeighbor = true, true, true
 			}
 		}
-		if added.isIndexed[direction] = equalCount < maxEqualKeyCount; added.isIndexed[direction] {
+		added.isIndexed[direction] = equalCount < maxEqualKeyCount
+		if added.isIndexed[direction] {
 			w.index.Insert(hash, 2*index+direction)
 		}
 	}
@@ -111,7 +113,8 @@ func (m *matchSearch) extendPath(index int32) bool {
 			if entry%2 != 0 || next.Debtor != last.Creditor || next.amount != m.amount {
 				continue
 			}
-			if m.stepCount++; m.stepCount > matchStepLimit {
+			m.stepCount++
+			if m.stepCount > matchStepLimit {
 				break
 			}
 			if m.extendPath(entry / 2) {

@@ -52,7 +52,8 @@ func (f *Finder) updateBlocked(participant int32) {
 	constraints := f.graph.GetConstraints(participant)
 	previous := constraints.Blocked
 	constraints.Blocked = f.participants.suspended[participant] | f.getBackOffLedgers(participant)
-	if f.graph.SetConstraints(participant, constraints); previous&^constraints.Blocked != 0 {
+	f.graph.SetConstraints(participant, constraints)
+	if previous&^constraints.Blocked != 0 {
 		for ledger := range graph.Ledger(len(f.ledgers)) {
 			f.queueAccount(graph.Account{Participant: participant, Ledger: ledger})
 		}

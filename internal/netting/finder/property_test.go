@@ -140,7 +140,8 @@ func (r *randomRun) finishRun() {
 		for _, account := range state.Accounts {
 			accounts[fmt.Sprint(account.Participant, "/", account.Ledger)] = account
 		}
-		if open = append(open, state.Obligations...); !state.Status.Paused {
+		open = append(open, state.Obligations...)
+		if !state.Status.Paused {
 			usable = append(usable, state.Obligations...)
 		}
 	}
@@ -192,7 +193,8 @@ func TestFinderNeverCompetesWithItself(t *testing.T) {
 			for range 400 {
 				run.takeOrderlyStep()
 			}
-			if run.finishRun(); run.refusedCount > 0 {
+			run.finishRun()
+			if run.refusedCount > 0 {
 				t.Errorf("%d cycles were refused, expected 0", run.refusedCount)
 			}
 		})
@@ -202,7 +204,8 @@ func TestFinderNeverCompetesWithItself(t *testing.T) {
 func runWithDisruptions(t *testing.T, seed uint64) *randomRun {
 	run := newRandomRun(t, seed)
 	for range 500 {
-		if run.takeOrderlyStep(); run.random.IntN(6) == 0 {
+		run.takeOrderlyStep()
+		if run.random.IntN(6) == 0 {
 			run.takeDisruptiveStep()
 		}
 	}

@@ -48,7 +48,8 @@ type fairQueue[T any] struct {
 }
 
 func (q *fairQueue[T]) popElement(takesOldest bool) T {
-	if q.popCount++; takesOldest || q.popCount%oldestPopInterval == 0 {
+	q.popCount++
+	if takesOldest || q.popCount%oldestPopInterval == 0 {
 		return q.PopOldest()
 	}
 	return q.PopLargest()
@@ -115,7 +116,8 @@ func (f *Finder) removeMark(marked search, mark searchMarks) bool {
 // countQueued adds change to the counts of a search's participants, and returns the larger count.
 func (f *Finder) countQueued(counted search, change int32) int32 {
 	debtor := &f.participants.queued[counted.Debtor]
-	if debtor.pairCount += change; counted.Creditor == compact.None {
+	debtor.pairCount += change
+	if counted.Creditor == compact.None {
 		return debtor.pairCount
 	}
 	creditor := &f.participants.queued[counted.Creditor]

@@ -17,12 +17,14 @@ func TestRemainderFollowsOnlyALockedCycle(t *testing.T) {
 	}
 	first := f.lockLegs(f.queued[0], 0)
 	f.queued = nil
-	if f.runStep(); len(f.queued) != 1 || first.submission.Amount+f.queued[0].Amount != victimBalance {
+	f.runStep()
+	if len(f.queued) != 1 || first.submission.Amount+f.queued[0].Amount != victimBalance {
 		t.Fatalf("planned %v after the lock of %d, expected the rest of %d",
 			f.queued, first.submission.Amount, victimBalance)
 	}
 	f.claimLegs(first)
-	if f.expectCleared(2 * victimBalance); len(f.settled) != 2 {
+	f.expectCleared(2 * victimBalance)
+	if len(f.settled) != 2 {
 		t.Errorf("%d cycles settled, expected 2", len(f.settled))
 	}
 }

@@ -104,7 +104,8 @@ func (f *Finder) countRetraction(refused *cycleRecord, stale debt) {
 			continue
 		}
 		pair := retractionKey{retractor: retractor, affected: payer}
-		if table.shares[pair] += share; table.shares[pair] > maxRetractedShare {
+		table.shares[pair] += share
+		if table.shares[pair] > maxRetractedShare {
 			f.queueLockReport(retractor, lockReport{missCount: 1})
 		}
 	}

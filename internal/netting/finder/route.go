@@ -58,7 +58,8 @@ func (f *Finder) getLimitsExcept(route *Route, ignoredHops hopSet) (debtLimit, c
 		if !(ledgers &^ f.getBlocked(hop.Debtor) &^ f.getBlocked(hop.Creditor)).Contains(hop.ledger) {
 			return 0, 0
 		}
-		if debtLimit = min(debtLimit, f.getDebtAmount(hop)); cashHops&getHop(hopIndex) != 0 {
+		debtLimit = min(debtLimit, f.getDebtAmount(hop))
+		if cashHops&getHop(hopIndex) != 0 {
 			cashLimit = min(cashLimit, f.getCash(hop.getPayer()))
 		}
 	}

@@ -88,7 +88,8 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.updateInFlightLimit()
 	f.advanceBackOffs()
 	f.maintainStandbyQueue()
-	if schedule.stepCount++; schedule.stepCount%oldestFirstInterval == 0 {
+	schedule.stepCount++
+	if schedule.stepCount%oldestFirstInterval == 0 {
 		f.runSearches(f.takeLimitedTasks(schedule.tasks[:0], shareAll, true))
 		f.followPlan(shareAll, reservedTaskCount)
 	}

@@ -214,7 +214,8 @@ func TestOnlyAnOperatorEndsABackOff(t *testing.T) {
 	f.approveLock = func(*pb.CycleSubmission) bool { return true }
 	settledCount := len(f.settled)
 	f.setSelfLocking("member", false)
-	if f.runFor(time.Minute); len(f.settled) != settledCount {
+	f.runFor(time.Minute)
+	if len(f.settled) != settledCount {
 		t.Fatalf("%d cycles settled during the back-off, expected 0", len(f.settled)-settledCount)
 	}
 	f.configureAccount(2, &pb.ConfigureAccountCommand{Participant: "member", Suspended: new(false)})

@@ -21,7 +21,8 @@ func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
 	config := newConfig()
 	config.WorkerCount, config.MaxInFlight = 8, 100_000
 	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
-	if f.finder.UseEveryWorker(); hubDegree > 0 {
+	f.finder.UseEveryWorker()
+	if hubDegree > 0 {
 		f.finder.ForceSweeps(hubDegree)
 	}
 	drawParticipant := func() string {
@@ -42,13 +43,15 @@ func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
 		f.runStep()
 		f.settleQueued()
 	}
-	if f.runUntilIdle(); f.refusedCount > 0 || len(f.settled) < 2000 {
+	f.runUntilIdle()
+	if f.refusedCount > 0 || len(f.settled) < 2000 {
 		t.Fatalf("%d cycles were refused and %d settled, expected 0 and at least 2000", f.refusedCount, len(f.settled))
 	}
 	settledCount := len(f.settled)
 	f.config.WorkerCount = 1
 	f.restartFinder()
-	if f.runUntilIdle(); len(f.settled) != settledCount {
+	f.runUntilIdle()
+	if len(f.settled) != settledCount {
 		t.Errorf("a new finder settled %d more cycles, expected 0", len(f.settled)-settledCount)
 	}
 }
@@ -91,7 +94,8 @@ func TestStandbyFindsOldAndRecentCyclesAfterTakeover(t *testing.T) {
 	f.postObligation(1, "d", "c", 2)
 	f.runStep()
 	f.finder.SetActive(true)
-	if f.expectCleared(22); f.settled[0].Amount != 1 {
+	f.expectCleared(22)
+	if f.settled[0].Amount != 1 {
 		t.Errorf("the first cycle has amount=%d, expected the recent one of 1", f.settled[0].Amount)
 	}
 }

@@ -212,7 +212,8 @@ func (w *worker) runSweepItems(step *sweepStep) {
 			path := current.MutualPairs[item.index].GetMutualPath()
 			item.isFinished = w.CommitPath(&path, ledgers, nil)
 		}
-		if step.scanCount.Add(int64(passScanCost * w.sweeper.ScanCount)); !item.isFinished {
+		step.scanCount.Add(int64(passScanCost * w.sweeper.ScanCount))
+		if !item.isFinished {
 			return
 		}
 	}

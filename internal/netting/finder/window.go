@@ -92,7 +92,8 @@ func (f *Finder) closeWindow() {
 	window, windowMS := &f.window, f.config.NettingWindow.Milliseconds()
 	// Chains that wait for capacity stay whole: the general search would take several times the legs.
 	extensionMS := f.getExtensionMS()
-	if window.dueIndexes = window.dueIndexes[:0]; window.candidates.GetLength() == 0 {
+	window.dueIndexes = window.dueIndexes[:0]
+	if window.candidates.GetLength() == 0 {
 		window.dueIndexes = window.takeDuePostings(window.dueIndexes, &window.extensions, f.nowMS-extensionMS)
 	}
 	oldestMS := int64(math.MaxInt64)

@@ -155,12 +155,14 @@ func (w *worker) findRoute(current *runningTask) bool {
 		}
 		// Around hubs, a sweep finds an account's longer cycles for less.
 		query.IsMutualOnly = f.sweeps.isEnabled && !current.isDeferred && current.Creditor == compact.None
-		if w.searcher.ScanCount = 0; current.isDeferred {
+		w.searcher.ScanCount = 0
+		if current.isDeferred {
 			query.ScanLimit = max(minDeferredScanLimit, f.graph.GetPairCount())
 		}
 		outcome := w.searcher.FindCycle(query)
 		current.hubScanCount += w.searcher.TakeHubScanCount()
-		switch current.scanCount += w.searcher.ScanCount; outcome {
+		current.scanCount += w.searcher.ScanCount
+		switch outcome {
 		case graph.OutcomeFound:
 			current.route.Path = w.searcher.Path
 			return true

@@ -107,7 +107,8 @@ func assignAccountNodes(problem *Problem, amounts []int64) accountNodes {
 		for ledger := 0; ledger < problem.LedgerCount && problem.Cash != nil; ledger++ {
 			account := Account{participant, Ledger(ledger)}
 			index := problem.GetAccountIndex(account)
-			if nodes.byAccount[index] = nodes.byParticipant[participant]; debts[index] > problem.Cash[index] {
+			nodes.byAccount[index] = nodes.byParticipant[participant]
+			if debts[index] > problem.Cash[index] {
 				nodes.byAccount[index] = int32(nodes.count)
 				nodes.count++
 				nodes.constrained = append(nodes.constrained, account)

@@ -22,7 +22,8 @@ func IsDust(amount, debtLimit int64) bool {
 
 // AddCycle returns the record after one more dust cycle, whose smallest debt is debtLimit.
 func (r DustRecord) AddCycle(debtLimit int64) DustRecord {
-	if r.cycleCount = min(r.cycleCount+1, maxDustCount); r.cycleCount == maxDustCount {
+	r.cycleCount = min(r.cycleCount+1, maxDustCount)
+	if r.cycleCount == maxDustCount {
 		r.minCash = max(r.minCash, debtLimit/DustRatio)
 	}
 	return r

@@ -40,7 +40,8 @@ func (s *Searcher) extendPath(path []int32, via arc) Outcome {
 		return OutcomeNone
 	}
 	arcs := s.network.getArcs(via.neighbor, forward)
-	if s.scanCount += visitCost + len(arcs); s.scanCount > s.query.ScanLimit {
+	s.scanCount += visitCost + len(arcs)
+	if s.scanCount > s.query.ScanLimit {
 		return OutcomeLimited
 	}
 	path = append(path, via.neighbor)

@@ -106,7 +106,8 @@ func (f *hopFilter) takeSources() (sources []int32) {
 		if !f.isIsolated[f.nextSource] && len(f.network.getArcs(f.nextSource, backward)) > 0 {
 			sources = append(sources, f.nextSource)
 		}
-		if f.nextSource = (f.nextSource + 1) % int32(len(f.network.participants)); f.nextSource == 0 {
+		f.nextSource = (f.nextSource + 1) % int32(len(f.network.participants))
+		if f.nextSource == 0 {
 			break
 		}
 	}

@@ -73,7 +73,8 @@ func (m *matchSearch) extendPath(index int32) bool {
 				candidate.Capacity != m.amount {
 				continue
 			}
-			if m.stepCount++; m.stepCount > matchStepLimit {
+			m.stepCount++
+			if m.stepCount > matchStepLimit {
 				break
 			}
 			if m.extendPath(next) {

@@ -170,7 +170,8 @@ func (n *Network) GetCash(account Account) int64 {
 func (n *Network) SetCash(account Account, amount int64) {
 	n.getCashRow(account.Participant)[account.Ledger] = amount
 	record := &n.participants[account.Participant]
-	if record.funded &^= account.Ledger.AsSet(); amount >= n.fundedAmount {
+	record.funded &^= account.Ledger.AsSet()
+	if amount >= n.fundedAmount {
 		record.funded |= account.Ledger.AsSet()
 	}
 }
@@ -241,7 +242,8 @@ func (n *Network) setHidden(index int32, isHidden bool) {
 	if edge.isLinked() {
 		n.unlinkEdge(index)
 	}
-	if edge.isHidden = isHidden; edge.isLinked() {
+	edge.isHidden = isHidden
+	if edge.isLinked() {
 		n.linkEdge(index)
 	}
 }

@@ -99,7 +99,8 @@ func (s *Searcher) prefetchArcs(side direction, visits []visit) {
 		for position := arcsPerCacheLine; position < min(len(arcs), maxPrefetchArcCount); position += arcsPerCacheLine {
 			compact.Prefetch(&s.prefetcher, &arcs[position])
 		}
-		if compact.PrefetchEnds(&s.prefetcher, arcs); len(arcs) > 0 && s.readsCash() {
+		compact.PrefetchEnds(&s.prefetcher, arcs)
+		if len(arcs) > 0 && s.readsCash() {
 			compact.PrefetchEnds(&s.prefetcher, s.network.getCashRow(participant))
 		}
 	}

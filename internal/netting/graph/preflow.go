@@ -132,7 +132,8 @@ func (p *preflowPusher) dischargeNode(node int32) {
 			p.active.Push(next.head)
 		}
 		p.excess[next.head] += amount
-		if p.excess[node] -= amount; p.excess[node] == 0 {
+		p.excess[node] -= amount
+		if p.excess[node] == 0 {
 			return
 		}
 	}

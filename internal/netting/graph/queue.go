@@ -54,7 +54,8 @@ func (q *SizeQueue[T]) PopOldest() T {
 
 func (q *SizeQueue[T]) popLevel(level int) T {
 	element := q.levels[level].Pop().element
-	if q.popCount++; q.levels[level].GetLength() == 0 {
+	q.popCount++
+	if q.levels[level].GetLength() == 0 {
 		q.occupied &^= 1 << level
 	}
 	return element

@@ -204,7 +204,8 @@ func (s *Searcher) chooseSide() direction {
 		if len(frontiers[side]) == 0 {
 			return side
 		}
-		if readCounts[side]++; readCounts[side]%prefetchVisitCount == 1 {
+		readCounts[side]++
+		if readCounts[side]%prefetchVisitCount == 1 {
 			s.prefetchRecords(frontiers[side][:min(prefetchVisitCount, len(frontiers[side]))])
 		}
 		costs[side] += s.network.participants[frontiers[side][0].participant].arcs[side].GetLength()
@@ -217,7 +218,8 @@ func (s *Searcher) expandVisit(side direction, index int32) Outcome {
 	own, other := &s.trees[side], &s.trees[1-side]
 	from := &own.visits[index]
 	arcs := s.network.getArcs(from.participant, side)
-	if s.scanCount += visitCost; len(arcs) == 0 {
+	s.scanCount += visitCost
+	if len(arcs) == 0 {
 		return OutcomeNone
 	}
 	first := &own.visits[own.firstVisits[from.participant]]
@@ -226,7 +228,8 @@ func (s *Searcher) expandVisit(side direction, index int32) Outcome {
 		return OutcomeNone
 	}
 	first.scanned |= ledgers
-	if s.scanCount += len(arcs); s.scanCount > s.query.ScanLimit {
+	s.scanCount += len(arcs)
+	if s.scanCount > s.query.ScanLimit {
 		return OutcomeLimited
 	}
 	for start := 0; start < len(arcs); start += 64 {

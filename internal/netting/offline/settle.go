@@ -76,7 +76,8 @@ func (p *planner) payLeg(legs []*pair, legIndex int) {
 		paid := book.obligations.Get(leg.oldest)
 		payment.ObligationID, payment.Amount = book.getID(leg.oldest), min(amount, paid.remainder)
 		paid.remainder -= payment.Amount
-		if payment.IsDischarged = paid.remainder == 0; payment.IsDischarged {
+		payment.IsDischarged = paid.remainder == 0
+		if payment.IsDischarged {
 			leg.oldest = paid.next
 		}
 		p.settled.Payments = append(p.settled.Payments, payment)

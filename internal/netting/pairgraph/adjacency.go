@@ -73,7 +73,8 @@ func (a *adjacency) resizeArcs(owner int32, length int) {
 	}
 	line.length = int32(length)
 	wordIndex, shift := getBitPosition(owner)
-	if a.traits[wordIndex] &^= traitHasArcs << shift; length > 0 {
+	a.traits[wordIndex] &^= traitHasArcs << shift
+	if length > 0 {
 		a.traits[wordIndex] |= traitHasArcs << shift
 	}
 }

@@ -27,7 +27,8 @@ func (s *Searcher) enumeratePaths(scanCount int) (outcome graph.Outcome) {
 	for direction := range Backward + 1 {
 		s.Path = Path{}
 		e := enumeration{Searcher: s, direction: direction, scanLimit: min(s.ScanCount+scanCount, s.scanLimit)}
-		if outcome = e.extendPath(s.query.First.Debtor, s.endLedgers[direction]); outcome == graph.OutcomeLimited {
+		outcome = e.extendPath(s.query.First.Debtor, s.endLedgers[direction])
+		if outcome == graph.OutcomeLimited {
 			continue
 		}
 		if outcome == graph.OutcomeFound && direction == Backward {
@@ -45,11 +46,13 @@ func (e enumeration) extendPath(participant int32, ledgers graph.LedgerSet) grap
 	first, hopCount := e.query.First, int(e.Path.HopCount)
 	e.ScanCount += visitCost
 	for next, arcLedgers := range e.graph.ListArcs(participant, e.direction) {
-		if e.ScanCount++; e.ScanCount > e.scanLimit {
+		e.ScanCount++
+		if e.ScanCount > e.scanLimit {
 			return graph.OutcomeLimited
 		}
 		debtor, creditor := Pair{Debtor: participant, Creditor: next}.getEnds(e.direction)
-		if arcLedgers &= ledgers; arcLedgers == 0 ||
+		arcLedgers &= ledgers
+		if arcLedgers == 0 ||
 			debtor == first.Debtor && first.Creditor != compact.None && creditor != first.Creditor {
 			continue
 		}

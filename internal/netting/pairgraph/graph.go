@@ -161,7 +161,8 @@ func (g *Graph) GetDegree(pair Pair) int32 {
 // AddLedger adds ledger to pair, and returns the pair's previous ledgers.
 func (g *Graph) AddLedger(pair Pair, ledger graph.Ledger) (previous graph.LedgerSet) {
 	record := g.pairs.Insert(pair.getKey())
-	if previous = graph.LedgerSet(record.ledgers); previous.Contains(ledger) {
+	previous = graph.LedgerSet(record.ledgers)
+	if previous.Contains(ledger) {
 		return previous
 	}
 	g.usedLedgers |= ledger.AsSet()
@@ -198,7 +199,8 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 			record.positions[direction] = int32(position)
 		}
 	}
-	if atomic.StoreUint64(&record.ledgers, ledgers); ledgers == 0 {
+	atomic.StoreUint64(&record.ledgers, ledgers)
+	if ledgers == 0 {
 		g.emptied = append(g.emptied, pair)
 	}
 }
@@ -224,7 +226,8 @@ func (g *Graph) RemoveEmptyPairs() {
 			}
 			g.removeArc(Forward, pair.Debtor, int(record.positions[Forward]))
 			g.removeArc(Backward, pair.Creditor, int(record.positions[Backward]))
-			if record.isListed = false; record.marks == 0 {
+			record.isListed = false
+			if record.marks == 0 {
 				g.pairs.Remove(pair.getKey())
 			}
 		}
@@ -265,7 +268,8 @@ func (g *Graph) AddMark(pair Pair, mark Marks) bool {
 // RemoveMark clears a mark that pair has, and reports whether the pair has a ledger.
 func (g *Graph) RemoveMark(pair Pair, mark Marks) (hasLedger bool) {
 	record := g.pairs.Find(pair.getKey())
-	if record.marks &^= mark; record.marks == 0 && !record.isListed {
+	record.marks &^= mark
+	if record.marks == 0 && !record.isListed {
 		g.pairs.Remove(pair.getKey())
 		return false
 	}
@@ -305,7 +309,8 @@ func (g *Graph) PrefetchPair(prefetcher *compact.Prefetcher, pair Pair) {
 
 // PrefetchSearch queues what a search through first reads first.
 func (g *Graph) PrefetchSearch(prefetcher *compact.Prefetcher, first Pair) {
-	if compact.Prefetch(prefetcher, &g.arcs[Backward].lines[first.Debtor]); first.Creditor != compact.None {
+	compact.Prefetch(prefetcher, &g.arcs[Backward].lines[first.Debtor])
+	if first.Creditor != compact.None {
 		compact.Prefetch(prefetcher, &g.arcs[Forward].lines[first.Creditor])
 		g.PrefetchPair(prefetcher, first)
 		g.PrefetchPair(prefetcher, first.Reverse())

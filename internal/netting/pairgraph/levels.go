@@ -14,7 +14,8 @@ func (s *Searcher) testLevel(direction Direction) graph.Outcome {
 		number := len(own.arcs)
 		s.ScanCount += own.copyArcs(source, s.scanLimit-s.ScanCount)
 		for ; ; number++ {
-			if number += findMember(own.arcs[number:], s.members, 1-direction); number == len(own.arcs) {
+			number += findMember(own.arcs[number:], s.members, 1-direction)
+			if number == len(own.arcs) {
 				break
 			}
 			index, member := own.findOwner(number), own.arcs[number]
@@ -72,7 +73,8 @@ func (s *Searcher) storeRun(direction Direction, index, end int, ledgers graph.L
 	var arcLedgers []uint64
 	for number, arcEnd := own.getArcStart(index), own.getArcStart(end); number < arcEnd; number++ {
 		if !isFiltered {
-			if number += s.addPlainVisits(direction, number, arcEnd); number == arcEnd {
+			number += s.addPlainVisits(direction, number, arcEnd)
+			if number == arcEnd {
 				return
 			}
 		}
@@ -139,7 +141,8 @@ func (s *Searcher) getOnwardLedgers(
 ) (reached, onward graph.LedgerSet) {
 	constraints := s.graph.GetConstraints(participant)
 	usable := s.query.Ledgers &^ constraints.Blocked
-	if reached = ledgers & usable; s.graph.setOff {
+	reached = ledgers & usable
+	if s.graph.setOff {
 		onward = reached
 	}
 	if direction == Forward {
@@ -157,7 +160,8 @@ func (s *Searcher) addVisit(direction Direction, added visit, ledgers graph.Ledg
 	if s.members[wordIndex]>>shift>>direction&1 != 0 {
 		denied = own.getDenied(added.participant)
 	}
-	if ledgers &= denied; ledgers == 0 {
+	ledgers &= denied
+	if ledgers == 0 {
 		return
 	}
 	if ledgers != s.query.Ledgers {

@@ -142,7 +142,8 @@ func (s *Searcher) addRoots(firstLedgers, lastLedgers graph.LedgerSet) {
 		return
 	}
 	for creditor, ledgers := range s.graph.ListArcs(first.Debtor, Forward) {
-		if s.ScanCount++; ledgers&firstLedgers != 0 {
+		s.ScanCount++
+		if ledgers&firstLedgers != 0 {
 			s.followArc(Forward, visit{participant: creditor, arcNumber: compact.None}, ledgers&firstLedgers)
 		}
 	}

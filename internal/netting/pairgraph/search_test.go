@@ -33,7 +33,8 @@ func newModel(participantCount int, setOff bool) *model {
 }
 
 func (m *model) setLedger(pair pairgraph.Pair, ledger graph.Ledger, isPresent bool) {
-	if m.ledgers[pair.Debtor][pair.Creditor] &^= ledger.AsSet(); isPresent {
+	m.ledgers[pair.Debtor][pair.Creditor] &^= ledger.AsSet()
+	if isPresent {
 		m.ledgers[pair.Debtor][pair.Creditor] |= ledger.AsSet()
 		m.graph.AddLedger(pair, ledger)
 	} else {

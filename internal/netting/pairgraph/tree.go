@@ -71,7 +71,8 @@ func (t *tree) copyArcs(source *adjacency, maxCost int) (cost int) {
 	arcs := slices.Grow(t.arcs, gatherCount*inlineArcCount)
 	for _, next := range visits {
 		line := &source.lines[next.participant]
-		if cost += visitCost + int(line.length); line.length <= inlineArcCount {
+		cost += visitCost + int(line.length)
+		if line.length <= inlineArcCount {
 			line.copyNeighbors((*[inlineArcCount]int32)(arcs[count : count+inlineArcCount]))
 		} else if cost <= maxCost {
 			neighbors := source.getNeighbors(next.participant)

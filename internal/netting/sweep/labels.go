@@ -66,10 +66,12 @@ func (w *Worker) addVisit(direction pairgraph.Direction, node int32, ledgers gra
 	} else {
 		ledgers = getReceivable(ledgers, funded, w.setOffLedgers)
 	}
-	if ledgers &= w.ledgers &^ state.ledgers[direction]; ledgers == 0 {
+	ledgers &= w.ledgers &^ state.ledgers[direction]
+	if ledgers == 0 {
 		return
 	}
-	if state.ledgers[direction] |= ledgers; state.depths[direction] == 0 {
+	state.ledgers[direction] |= ledgers
+	if state.depths[direction] == 0 {
 		state.depths[direction] = uint8(own.depth)
 	}
 	starts := w.network.starts[direction]

@@ -92,7 +92,8 @@ func (s *Sweep) numberNodes(target *network, minHubDegree int32) (hubCount int32
 			degrees[participant] = compact.None
 			continue
 		}
-		if participants = append(participants, int32(participant)); degree >= minHubDegree {
+		participants = append(participants, int32(participant))
+		if degree >= minHubDegree {
 			participants[hubCount], participants[len(participants)-1] = int32(participant), participants[hubCount]
 			hubCount++
 		}

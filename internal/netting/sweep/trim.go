@@ -86,7 +86,8 @@ func (s *Sweep) filterEdges() {
 			kept.ledgers[side] &= getPayable(otherReceipts, debtor.funded, setOffLedgers) &
 				getReceivable(creditor.getOthers(pairgraph.Forward, reverse), creditor.funded, setOffLedgers)
 		}
-		if s.edges[keptCount] = kept; kept.ledgers[0]|kept.ledgers[1] != 0 {
+		s.edges[keptCount] = kept
+		if kept.ledgers[0]|kept.ledgers[1] != 0 {
 			keptCount++
 		}
 	}
@@ -97,7 +98,8 @@ func (s *Sweep) filterEdges() {
 func (s *Sweep) removeHubs(hubCount int32) {
 	keptCount := 0
 	for _, e := range s.edges {
-		if s.edges[keptCount] = e; min(s.core.nodes[e.ends[0]], s.core.nodes[e.ends[1]]) >= hubCount {
+		s.edges[keptCount] = e
+		if min(s.core.nodes[e.ends[0]], s.core.nodes[e.ends[1]]) >= hubCount {
 			keptCount++
 		}
 	}

@@ -74,7 +74,8 @@ type memo [maxHopCount]struct {
 func (w *Worker) RunPass(s *Sweep, pass *Pass, ledgers graph.LedgerSet, committer Committer) (isFinished bool) {
 	w.network, w.pivot, w.firstNode, w.committer = pass.network, pass.pivot, 0, committer
 	w.ledgers, w.setOffLedgers, w.hopLimit, w.isInterrupted = ledgers, s.getSetOffLedgers(), pass.hopLimit, false
-	if w.scanLimit = w.ScanCount + graph.MaxScanLimit; pass.changes == nil {
+	w.scanLimit = w.ScanCount + graph.MaxScanLimit
+	if pass.changes == nil {
 		w.firstNode = pass.pivot
 	}
 	if len(w.labels) < len(w.network.participants) {
@@ -110,7 +111,8 @@ func (w *Worker) listFirstArcs(changes []Change) (firstLedgers graph.LedgerSet) 
 		if isChanged {
 			ledgers = graph.AllLedgers
 		}
-		if ledgers &= w.ledgers & arcs[index].getLedgers(); ledgers != 0 && w.isInterior(arcs[index].neighbor) {
+		ledgers &= w.ledgers & arcs[index].getLedgers()
+		if ledgers != 0 && w.isInterior(arcs[index].neighbor) {
 			w.firstArcs = append(w.firstArcs, firstArc{start + int32(index), ledgers})
 			firstLedgers |= ledgers
 		}
@@ -123,7 +125,8 @@ func (w *Worker) listFirstArcs(changes []Change) (firstLedgers graph.LedgerSet) 
 func (w *Worker) clearCycles(firstLedgers, lastLedgers graph.LedgerSet) {
 	w.endLedgers = [2]graph.LedgerSet{firstLedgers, lastLedgers}
 	w.startTrees()
-	if w.growTrees(); w.haveTreesMet && !w.isInterrupted {
+	w.growTrees()
+	if w.haveTreesMet && !w.isInterrupted {
 		// The backward labels now get every node of every cycle, so that they can guide the search.
 		for backward := &w.trees[pairgraph.Backward]; backward.depth < w.hopLimit-1 && backward.frontierCost > 0; {
 			w.expandWithin(pairgraph.Backward)
@@ -184,7 +187,8 @@ func (w *Worker) extendPath(depth, leftCount int, payable graph.LedgerSet) (bloc
 	entry := w.memos[memoIndex][leftCount]
 	blockingDepth = unblocked
 	for position := entry.start; position < entry.end && payable&^entry.failed != 0; position++ {
-		if w.ScanCount++; w.isInterrupted || w.ScanCount > w.scanLimit {
+		w.ScanCount++
+		if w.isInterrupted || w.ScanCount > w.scanLimit {
 			return 0
 		}
 		commitCount := w.commitCount

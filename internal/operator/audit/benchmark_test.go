@@ -102,7 +102,8 @@ func BenchmarkAuditor(b *testing.B) {
 				auditor.ObserveOutcome(cycle, testStartMS)
 			}
 		}
-		if eventCount += auditor.GetCounts().Events; auditor.GetViolationCount() > 0 {
+		eventCount += auditor.GetCounts().Events
+		if auditor.GetViolationCount() > 0 {
 			b.Fatal(auditor.Finish(testStartMS).GetError())
 		}
 	}

@@ -62,7 +62,8 @@ func (e *decodedEvent) decodeEvent(encoded []byte, keys *chunkKeys) error {
 		err = e.leg.decodeEvent(body)
 		keys.legs = append(keys.legs, e.leg.key)
 		keys.obligations = append(keys.obligations, e.leg.obligationKeys...)
-		if keys.accounts = append(keys.accounts, e.leg.payer); e.leg.status.State == pb.LegState_LEG_STATE_CLAIMED {
+		keys.accounts = append(keys.accounts, e.leg.payer)
+		if e.leg.status.State == pb.LegState_LEG_STATE_CLAIMED {
 			keys.accounts = append(keys.accounts, e.leg.payee)
 		}
 	case fieldObligation:

@@ -100,7 +100,8 @@ func (a *Auditor) BuildReport(nowMS int64, ledgers []LedgerResult, parts []PartR
 		if ledger.Ledger == 0 {
 			combined.addFinding(checkStream, "no part has audited ledger=%d", index+1)
 		}
-		if report.Counts.Add(ledger.Counts); !ledger.IsComplete {
+		report.Counts.Add(ledger.Counts)
+		if !ledger.IsComplete {
 			report.UnreadLedgers = append(report.UnreadLedgers, uint32(index+1))
 		}
 	}

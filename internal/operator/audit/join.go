@@ -36,7 +36,8 @@ func (l *ledgerAudit) queueLegUpdate(event *legEvent, termsDigest fingerprint) {
 	}
 	updates := &l.queue.updates[update.submissionKey%cycleShardCount]
 	*updates = append(*updates, update)
-	if l.queue.count++; l.queue.count == maxQueuedUpdates {
+	l.queue.count++
+	if l.queue.count == maxQueuedUpdates {
 		l.joinQueuedLegs()
 	}
 }

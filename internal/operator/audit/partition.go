@@ -103,7 +103,8 @@ func (a *Auditor) observeForwardedLegs(encoded []byte, cursor uint64, timeMS int
 	for text := string(encoded); len(encoded) > 0; {
 		count := 0
 		for ; count < chunkSize && len(encoded) > 0; count++ {
-			if encoded, err = updates[count].decodeUpdate(encoded, text); err != nil {
+			encoded, err = updates[count].decodeUpdate(encoded, text)
+			if err != nil {
 				return err
 			}
 		}

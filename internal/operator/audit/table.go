@@ -63,7 +63,8 @@ func (t *table[Value]) findOrAddValue(key fingerprint) (value *Value, isNew bool
 		t.doubleSize()
 	}
 	slot := &t.slots[t.findIndex(key)]
-	if isNew = slot.key == 0; isNew {
+	isNew = slot.key == 0
+	if isNew {
 		slot.key = max(key, 1)
 		t.count++
 	}

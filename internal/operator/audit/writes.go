@@ -80,7 +80,8 @@ func (m *writeMatcher) observeAcknowledgement(acknowledged write) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if count := m.unacknowledged.findValue(key); count != nil {
-		if *count--; *count == 0 {
+		*count--
+		if *count == 0 {
 			m.unacknowledged.removeKey(key)
 		}
 		return
@@ -101,13 +102,15 @@ func (m *writeMatcher) observeEvent(applied write) (isRepeat bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if applied.kind != writeAmendment {
-		if _, isRepeat = m.applied.getValue(key); isRepeat {
+		_, isRepeat = m.applied.getValue(key)
+		if isRepeat {
 			return true
 		}
 		m.applied.putValue(key, struct{}{})
 	}
 	if waiting := m.unapplied.findValue(key); waiting != nil {
-		if waiting.count--; waiting.count == 0 {
+		waiting.count--
+		if waiting.count == 0 {
 			m.unapplied.removeKey(key)
 		}
 	} else if m.expectsAcknowledgements {

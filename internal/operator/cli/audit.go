@@ -108,10 +108,12 @@ func parseOutage(s *session, text string) (outage audit.Outage, err error) {
 		return outage, fmt.Errorf("--outage %q: expected LEDGER,START[,END]", text)
 	}
 	outage = audit.Outage{Kind: audit.OutageLedger, Ledger: uint32(ledger), Description: "outage " + text}
-	if _, err = s.getLedger(outage.Ledger); err != nil {
+	_, err = s.getLedger(outage.Ledger)
+	if err != nil {
 		return outage, fmt.Errorf("--outage %q: %w", text, err)
 	}
-	if outage.StartMS, err = parseTimeFlag("outage", fields[1]); err != nil {
+	outage.StartMS, err = parseTimeFlag("outage", fields[1])
+	if err != nil {
 		return outage, err
 	}
 	outage.EndMS, err = parseTimeFlag("outage", fields[2])

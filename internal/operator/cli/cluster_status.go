@@ -101,7 +101,8 @@ func buildNodeRows(nodes []config.Node, statuses map[config.NodeID]*pb.NodeStatu
 		if status == nil {
 			row.NotReadyReason = "unreachable"
 		}
-		if row.Ready = row.NotReadyReason == ""; !row.Ready {
+		row.Ready = row.NotReadyReason == ""
+		if !row.Ready {
 			notReadyCount++
 		}
 		rows = append(rows, row)

@@ -31,7 +31,8 @@ If it holds a cluster already, that cluster restarts with its data and settings.
 			if len(arguments) == 1 {
 				location.path = arguments[0]
 			}
-			if options.Directory = location.getPath(); filepath.Base(options.Directory) == config.ClusterFileName {
+			options.Directory = location.getPath()
+			if filepath.Base(options.Directory) == config.ClusterFileName {
 				options.Directory = filepath.Dir(options.Directory)
 			}
 			options.HasTrueClocks = !options.EnableFaults

@@ -32,10 +32,12 @@ The exit status is 0 only if the cycle is SETTLED.`,
 	command.Flags().BoolVar(&submission.NoWait, "no-wait", false, "refuse on contention instead of queueing for funds")
 	markFlagsRequired(command, "leg")
 	command.RunE = connection.withSession(func(s *session) (err error) {
-		if submission.Legs, err = parseLegs(legTexts); err != nil {
+		submission.Legs, err = parseLegs(legTexts)
+		if err != nil {
 			return err
 		}
-		if submission.Amount, err = s.parseAmount(submission.Legs[0].Ledger, amountText); err != nil {
+		submission.Amount, err = s.parseAmount(submission.Legs[0].Ledger, amountText)
+		if err != nil {
 			return err
 		}
 		for _, leg := range submission.Legs {

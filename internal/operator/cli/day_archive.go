@@ -76,7 +76,8 @@ func selectDates(closedDates []string, fromDate, throughDate string) ([]string, 
 	_, fromError := swap.ParseDate("date", fromDate)
 	_, throughError := swap.ParseDate("date", throughDate)
 	first, end, err := archive.SelectDates(closedDates, fromDate, throughDate)
-	if err = cmp.Or(fromError, throughError, err); err != nil {
+	err = cmp.Or(fromError, throughError, err)
+	if err != nil {
 		return nil, err
 	}
 	return closedDates[first:end], nil

@@ -97,12 +97,14 @@ func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantRespon
 	for index, account := range response.Accounts {
 		encode := encodeMessage
 		if slices.Contains(response.DuplicateLedgers, account.Ledger) {
-			if response.Accounts[index], err = readPresentAccount(s, account); err != nil {
+			response.Accounts[index], err = readPresentAccount(s, account)
+			if err != nil {
 				return err
 			}
 			encode = encodeDuplicate
 		}
-		if encoded[index], err = encode(response.Accounts[index]); err != nil {
+		encoded[index], err = encode(response.Accounts[index])
+		if err != nil {
 			return err
 		}
 	}

@@ -56,13 +56,15 @@ func (f *fileFlags) getReadOptions() (dayfile.ReadOptions, error) {
 	}
 	marks := map[string]money.DecimalMark{"": money.MarkUnknown, "point": money.MarkPoint, "comma": money.MarkComma}
 	var isKnown bool
-	if options.DecimalMark, isKnown = marks[f.decimalMark]; !isKnown {
+	options.DecimalMark, isKnown = marks[f.decimalMark]
+	if !isKnown {
 		return options, fmt.Errorf("--decimal-mark %q: expected point or comma", f.decimalMark)
 	}
 	orders := map[string]dayfile.DateOrder{
 		"": 0, "dmy": dayfile.OrderDayFirst, "mdy": dayfile.OrderMonthFirst, "ymd": dayfile.OrderYearFirst,
 	}
-	if options.DateOrder, isKnown = orders[strings.ToLower(f.dateOrder)]; !isKnown {
+	options.DateOrder, isKnown = orders[strings.ToLower(f.dateOrder)]
+	if !isKnown {
 		return options, fmt.Errorf("--date-order %q: expected dmy, mdy or ymd", f.dateOrder)
 	}
 	for _, kind := range f.skippedKinds {

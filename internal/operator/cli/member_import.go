@@ -58,14 +58,16 @@ and the others are added. The import can be repeated.`,
 		} else if err != nil {
 			return err
 		}
-		if members, err = job.addMembers(members); err != nil {
+		members, err = job.addMembers(members)
+		if err != nil {
 			return err
 		}
 		summary := memberImportSummary{
 			MemberCount: len(members), ErrorCount: len(job.rowErrors),
 			UnusedColumns: reader.UnusedColumns, SkippedRows: reader.SkippedRows,
 		}
-		if summary.ConfiguredCount, err = job.setControls(members); err != nil {
+		summary.ConfiguredCount, err = job.setControls(members)
+		if err != nil {
 			return fmt.Errorf("%w; the members are added, so repeat the command to set their controls", err)
 		}
 		return errors.Join(printResult(command, summary, summary.writeText), job.joinErrors())

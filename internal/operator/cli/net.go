@@ -24,10 +24,12 @@ func newNetCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.ObligationsFile = arguments[0]
-			if options.Settings, err = config.NewSettings(overrides...); err != nil {
+			options.Settings, err = config.NewSettings(overrides...)
+			if err != nil {
 				return err
 			}
-			if options.ReadOptions, err = flags.getReadOptions(); err != nil {
+			options.ReadOptions, err = flags.getReadOptions()
+			if err != nil {
 				return err
 			}
 			heap.LimitGrowth()

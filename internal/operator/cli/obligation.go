@@ -137,7 +137,8 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 	markFlagsRequired(command, "ledger", "creditor")
 	command.RunE = connection.withSession(func(s *session) (err error) {
 		request.Id = s.arguments[0]
-		if request.Amount, err = s.parseAmount(request.Ledger, amount); err != nil {
+		request.Amount, err = s.parseAmount(request.Ledger, amount)
+		if err != nil {
 			return err
 		}
 		result, err := s.api.PostObligation(s.ctx, request)

@@ -17,7 +17,8 @@ func newObligationAmendCommand(connection *connectionFlags) *cobra.Command {
 			request.Ledger, request.Debtor, request.Id = key.Ledger, key.Debtor, key.Id
 			request.RequestId, request.Currency = requestID.getValue(), s.command.Flag("currency").Value.String()
 			if s.command.Flags().Changed("amount") {
-				if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
+				request.Amount, err = s.parseAmount(key.Ledger, amountText)
+				if err != nil {
 					return err
 				}
 				// Beside a value date, the API reads 0 as no change.

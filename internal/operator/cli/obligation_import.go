@@ -52,7 +52,8 @@ type importError struct {
 }
 
 func (s *importSummary) addError(rowError *dayfile.RowError) {
-	if s.ErrorCount++; s.ErrorCount <= maxListedRowErrors {
+	s.ErrorCount++
+	if s.ErrorCount <= maxListedRowErrors {
 		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: explainFileError(rowError).Error()})
 	}
 }
@@ -116,7 +117,8 @@ func (j *importJob) loadFile(flags *fileFlags, debtor string) ([]dayfile.Obligat
 	}
 	options.OnRowError, options.HasAttributes, options.Debtor = j.summary.addError, true, debtor
 	if identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
-		if options.Debtor = identity.Subject; debtor != "" && debtor != identity.Subject {
+		options.Debtor = identity.Subject
+		if debtor != "" && debtor != identity.Subject {
 			return nil, fmt.Errorf("--debtor %q: the token can post only the debts of %q", debtor, identity.Subject)
 		}
 	}

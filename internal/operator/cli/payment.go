@@ -21,7 +21,8 @@ func newObligationPayCommand(connection *connectionFlags) *cobra.Command {
 			request.Id = key.Id
 			request.RequestId = requestID.getValue()
 			if !request.InFull {
-				if request.Amount, err = s.parseAmount(key.Ledger, amountText); err != nil {
+				request.Amount, err = s.parseAmount(key.Ledger, amountText)
+				if err != nil {
 					return err
 				}
 			}

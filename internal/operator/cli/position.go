@@ -52,7 +52,8 @@ func newPositionCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.ByCounterparty, "by-counterparty", false, "show a row for each counterparty")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
 		// A mistyped name would otherwise look like a firm without debts.
-		if request.Participant, request.Limit = s.getArgument(0), getPageLimit(0); request.Participant != "" {
+		request.Participant, request.Limit = s.getArgument(0), getPageLimit(0)
+		if request.Participant != "" {
 			if err := requireParticipant(s, request.Participant); err != nil {
 				return err
 			}

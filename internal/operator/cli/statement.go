@@ -39,10 +39,12 @@ A statement is final, so a period that has not ended is refused.`,
 			return errors.New("--csv and --json exclude each other")
 		}
 		request.Participant = s.getArgument(0)
-		if request.FromMs, err = parseTimeFlag("from", from); err != nil {
+		request.FromMs, err = parseTimeFlag("from", from)
+		if err != nil {
 			return err
 		}
-		if request.UntilMs, err = parseTimeFlag("until", until); err != nil {
+		request.UntilMs, err = parseTimeFlag("until", until)
+		if err != nil {
 			return err
 		}
 		// The API answers a mistyped name with an empty statement.

@@ -182,7 +182,8 @@ func (a *Access) WaitUntilReady(ctx context.Context, ids ...config.NodeID) error
 				reasons[id] = cmp.Or(status.GetNotReadyReason(), reasons[id], "no answer")
 			}
 		}
-		if ids = pendingIDs; len(ids) == 0 {
+		ids = pendingIDs
+		if len(ids) == 0 {
 			return nil
 		}
 		if !wait.SleepUnlessDone(ctx, pollInterval) {

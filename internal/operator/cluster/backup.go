@@ -51,7 +51,8 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		return nil, err
 	}
 	job := &backupJob{manifest: newManifest(a.Config), ledgerCount: a.Config.Settings.LedgerCount}
-	if job.api, err = client.New(clientConfig); err != nil {
+	job.api, err = client.New(clientConfig)
+	if err != nil {
 		return nil, err
 	}
 	defer job.api.Close()
@@ -66,7 +67,8 @@ func (a *Access) CreateBackup(ctx context.Context, directory string, maxPause ti
 		}
 		// The operator's file may hold a change that is not stored.
 		described := *a.Config
-		if described.Settings, err = a.GetStoredSettings(ctx); err != nil {
+		described.Settings, err = a.GetStoredSettings(ctx)
+		if err != nil {
 			return err
 		}
 		return errors.Join(described.Save(filepath.Join(staging, config.ClusterFileName)),

@@ -35,7 +35,8 @@ func closeDay(t *testing.T, api *client.Client, date string, payDue bool) *pb.Bu
 
 func (s *writeSubject) describeClosedDay() string {
 	response, err := s.api.ListDays(s.ctx, &pb.ListDaysRequest{})
-	if requireNoError(s.t, err); len(response.Days) == 0 {
+	requireNoError(s.t, err)
+	if len(response.Days) == 0 {
 		return "not closed"
 	}
 	closeDay(s.t, s.api, closedDate, false)

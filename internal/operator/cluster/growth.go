@@ -117,7 +117,8 @@ func (a *Access) writeLocalAddition(
 	for index := range added {
 		node := &added[index]
 		for _, address := range listAddressFields(node) {
-			if *address, err = ports.reserveAddress("", false); err != nil {
+			*address, err = ports.reserveAddress("", false)
+			if err != nil {
 				return err
 			}
 		}
@@ -135,7 +136,8 @@ func (a *Access) writeHostAddition(grown *config.Cluster, added []config.Node, h
 	if err != nil {
 		return err
 	}
-	if hosts, err = chooseHosts(a.Config, hosts, len(added)); err != nil {
+	hosts, err = chooseHosts(a.Config, hosts, len(added))
+	if err != nil {
 		return err
 	}
 	dataDirectory := filepath.Dir(existing.DataDirectory)

@@ -265,7 +265,8 @@ func superviseNode(t *testing.T, directory string, node config.Node) {
 		for t.Context().Err() == nil {
 			command := exec.CommandContext(t.Context(), os.Args[0], "node", "--config", nodeFile, "--supervised")
 			_, err := command.StdinPipe()
-			if err = errors.Join(err, command.Run()); err != nil && t.Context().Err() == nil {
+			err = errors.Join(err, command.Run())
+			if err != nil && t.Context().Err() == nil {
 				t.Errorf("node %s failed: %v", node.ID, err)
 				return
 			}

@@ -68,7 +68,8 @@ func (d Deployment) placeNodes(cluster *config.Cluster) error {
 
 // validateHosts returns the normalized hosts.
 func (d Deployment) validateHosts(settings config.Settings) (hosts []string, err error) {
-	switch hosts, err = normalizeHosts(d.Hosts); {
+	hosts, err = normalizeHosts(d.Hosts)
+	switch {
 	case err != nil:
 		return nil, err
 	case len(hosts) < settings.ReplicaCount:
@@ -86,7 +87,8 @@ func (d Deployment) validateHosts(settings config.Settings) (hosts []string, err
 
 func normalizeHosts(listed []string) (hosts []string, err error) {
 	for _, host := range listed {
-		if host, err = normalizeHost(host); err != nil {
+		host, err = normalizeHost(host)
+		if err != nil {
 			return nil, err
 		}
 		if slices.Contains(hosts, host) {

@@ -91,7 +91,8 @@ func startHost(t *testing.T, directory, host string) (kill func()) {
 	for _, nodeFile := range nodeFiles {
 		command := exec.Command(os.Args[0], "node", "--config", nodeFile, "--supervised")
 		_, err := command.StdinPipe()
-		if err = errors.Join(err, command.Start()); err != nil {
+		err = errors.Join(err, command.Start())
+		if err != nil {
 			t.Fatal(err)
 		}
 		commands = append(commands, command)

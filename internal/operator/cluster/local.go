@@ -102,7 +102,8 @@ func Start(ctx context.Context, options Options) (*Local, error) {
 
 func (l *Local) launchNodes() (err error) {
 	if l.options.Executable == "" {
-		if l.options.Executable, err = os.Executable(); err != nil {
+		l.options.Executable, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -113,7 +114,8 @@ func (l *Local) launchNodes() (err error) {
 	if err := l.prepareDirectory(layout); err != nil {
 		return err
 	}
-	if l.Access, err = Open(layout.clusterFile); err != nil {
+	l.Access, err = Open(layout.clusterFile)
+	if err != nil {
 		return err
 	}
 	l.supervisedSettings.Store(&l.Config.Settings)

@@ -123,7 +123,8 @@ func (a *Access) readJournal(ctx context.Context, ledgerID uint32, collector *wr
 				if err := collector.collectBatch(cursor, record); err != nil {
 					return err
 				}
-				if afterCursor = cursor; cursor >= status.Cursor {
+				afterCursor = cursor
+				if cursor >= status.Cursor {
 					return errEndOfRead
 				}
 				return nil
@@ -145,7 +146,8 @@ func findRetainedCursor(ctx context.Context, ledger *replica.Client, low, high u
 		probe := low + (high-low)/2
 		err := ledger.Subscribe(ctx, machine.StreamEvents, probe,
 			func(uint64, int64, []byte) error { return errEndOfRead })
-		if onAnswer(); errors.Is(err, machine.ErrCursorExpired) {
+		onAnswer()
+		if errors.Is(err, machine.ErrCursorExpired) {
 			low = probe + 1
 		} else {
 			high = probe

@@ -35,7 +35,8 @@ type lostWriteFiles struct {
 }
 
 func (f *lostWriteFiles) appendWrite(ledger uint32, write *LostWrite) {
-	if f.writeCounts[ledger]++; f.writeCounts[ledger] == 1 && f.closeFile() == nil {
+	f.writeCounts[ledger]++
+	if f.writeCounts[ledger] == 1 && f.closeFile() == nil {
 		f.file, f.err = os.OpenFile(getLostWritesPath(f.directory, ledger), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		f.buffer = bufio.NewWriter(f.file)
 	}

@@ -100,7 +100,8 @@ func readMembers(executeQuery func(query []byte) ([]byte, error)) (names []strin
 		if page.Error != nil {
 			return nil, page.Error
 		}
-		if names = append(names, page.Members...); len(names) >= int(page.MemberCount) {
+		names = append(names, page.Members...)
+		if len(names) >= int(page.MemberCount) {
 			// A removed member keeps its index, with an empty name.
 			return subtractNames(names, []string{""}), nil
 		}

@@ -104,7 +104,8 @@ func (c *writeCollector) collectRecord(reader *journal.Reader, fallbackID string
 		return nil, err
 	}
 	if change := event.GetObligation(); change != nil {
-		if c.lastChange = change; change.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED {
+		c.lastChange = change
+		if change.Action == pb.ObligationAction_OBLIGATION_ACTION_POSTED {
 			return []*pb.LedgerCommand{buildPost(change.Obligation)}, nil
 		}
 	}
@@ -175,7 +176,8 @@ func (c *writeCollector) updateCancellation(key obligationKey, pending, settled 
 	if write == nil {
 		return
 	}
-	if write.settledAmount = settled; pending > 0 {
+	write.settledAmount = settled
+	if pending > 0 {
 		return
 	}
 	delete(c.cancellations, key)

@@ -26,7 +26,8 @@ func (l *Local) prepareDirectory(layout layout) error {
 	if err != nil {
 		return err
 	}
-	if l.lockFile, err = lockDirectory(layout.getDirectory()); err != nil {
+	l.lockFile, err = lockDirectory(layout.getDirectory())
+	if err != nil {
 		return err
 	}
 	if err := l.reserveAddresses(cluster); err != nil {
@@ -50,7 +51,8 @@ func writeLocalFiles(layout layout, cluster *config.Cluster, isNew bool) (err er
 	if isNew {
 		authority, err = auth.CreateAuthority(layout.getOperatorCredentials())
 	} else if authority, err = auth.LoadAuthority(layout.getOperatorCredentials()); err == nil {
-		if _, err = authority.ReplaceIfExpired(); err == nil {
+		_, err = authority.ReplaceIfExpired()
+		if err == nil {
 			err = authority.RenewAdminCredentials()
 		}
 	}
@@ -129,7 +131,8 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 		})
 		fixedAddress = &cluster.Nodes[index].APIAddress
 		// This comes first, so that no other node is given the port.
-		if *fixedAddress, err = l.ports.reservePort(int(l.options.APIPort), true); err != nil {
+		*fixedAddress, err = l.ports.reservePort(int(l.options.APIPort), true)
+		if err != nil {
 			return err
 		}
 	}
@@ -141,13 +144,15 @@ func (l *Local) reserveAddresses(cluster *config.Cluster) (err error) {
 				if address == fixedAddress || (address == &node.APIAddress) != isPublic {
 					continue
 				}
-				if *address, err = l.ports.reserveAddress(*address, isPublic); err != nil {
+				*address, err = l.ports.reserveAddress(*address, isPublic)
+				if err != nil {
 					return err
 				}
 			}
 		}
 	}
-	if cluster.SupervisorAddress = ""; l.options.EnableFaults {
+	cluster.SupervisorAddress = ""
+	if l.options.EnableFaults {
 		cluster.SupervisorAddress, err = l.ports.reserveAddress("", false)
 	}
 	return err

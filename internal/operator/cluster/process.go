@@ -137,7 +137,8 @@ func (p *process) pauseChild() (release func()) {
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.pauseCount--; p.pauseCount == 0 {
+		p.pauseCount--
+		if p.pauseCount == 0 {
 			p.signalLocked(syscall.SIGCONT)
 		}
 	}

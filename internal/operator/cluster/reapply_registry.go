@@ -46,7 +46,8 @@ func (a *Access) reapplyRegistry(
 	for _, step := range steps {
 		var rejections map[string]*pb.Error
 		if !isDryRun {
-			if rejections, err = step.apply(ctx, api, step.pendingNames); err != nil {
+			rejections, err = step.apply(ctx, api, step.pendingNames)
+			if err != nil {
 				return err
 			}
 		}

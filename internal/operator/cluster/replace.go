@@ -44,7 +44,8 @@ func planSuccessor(cluster *config.Cluster, id config.NodeID, host string) error
 	if err != nil {
 		return err
 	}
-	if host, err = normalizeHost(cmp.Or(host, predecessor.GetHost())); err != nil {
+	host, err = normalizeHost(cmp.Or(host, predecessor.GetHost()))
+	if err != nil {
 		return err
 	}
 	successor := &cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.ID == id })]

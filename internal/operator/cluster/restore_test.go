@@ -114,7 +114,8 @@ func requireCursorUndone(t *testing.T, api *client.Client, cursor uint64) (backu
 	for _, isOwnStream := range []bool{false, true} {
 		_, err := readTransferIDs(t.Context(), api, isOwnStream, cursor, cursor+1)
 		requireErrorCode(t, err, pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED)
-		if backupCursor = client.GetError(err).BackupCursor; backupCursor == 0 || backupCursor >= cursor {
+		backupCursor = client.GetError(err).BackupCursor
+		if backupCursor == 0 || backupCursor >= cursor {
 			t.Fatalf("backup_cursor=%d, expected 1 to %d", backupCursor, cursor-1)
 		}
 	}

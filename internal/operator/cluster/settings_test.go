@@ -24,7 +24,8 @@ func setOwnClusterFile(t *testing.T, started *clustertest.Cluster, name string, 
 		t.Fatal(err)
 	}
 	own := *started.Config
-	if own.Settings, err = own.Settings.WithOverrides(overrides...); err != nil {
+	own.Settings, err = own.Settings.WithOverrides(overrides...)
+	if err != nil {
 		t.Fatal(err)
 	}
 	nodeFile.ClusterFile = filepath.Join(directory, config.ClusterFileName)

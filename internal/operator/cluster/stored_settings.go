@@ -93,7 +93,8 @@ func OpenRunning(ctx context.Context, path string) (*Access, error) {
 		return nil, err
 	}
 	running := *access.Config
-	if running.Settings, err = access.GetStoredSettings(ctx); err != nil {
+	running.Settings, err = access.GetStoredSettings(ctx)
+	if err != nil {
 		access.Close()
 		return nil, err
 	}

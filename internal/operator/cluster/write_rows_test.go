@@ -329,7 +329,8 @@ func (s *writeSubject) describeState() string {
 			describeFlag("held_by_debtor", debt.HeldByDebtor), describeFlag("held_by_creditor", debt.HeldByCreditor)))
 	}
 	for member, err := range s.api.IterateMembers(s.ctx, &pb.ListMembersRequest{}) {
-		if requireNoError(s.t, err); member.Participant == s.thirdParty {
+		requireNoError(s.t, err)
+		if member.Participant == s.thirdParty {
 			parts = append(parts, "member")
 		}
 	}

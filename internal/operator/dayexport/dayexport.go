@@ -60,7 +60,8 @@ func (d *Directory) ReadContent(
 		return d.readIndex(date, ledger)
 	}
 	if d.index == nil || d.index.Date != date || d.index.Ledger != ledger {
-		if d.index, err = archive.Source(d.ReadContent).ReadIndex(ctx, date, ledger); err != nil {
+		d.index, err = archive.Source(d.ReadContent).ReadIndex(ctx, date, ledger)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -52,7 +52,8 @@ func (r *Reader) LoadMembers(path string) ([]Member, error) {
 				continue
 			}
 			key := controlKey{accountKey{member.Participant, member.Ledger}, column}
-			if firstRows[key] = cmp.Or(firstRows[key], r.number); firstRows[key] != r.number {
+			firstRows[key] = cmp.Or(firstRows[key], r.number)
+			if firstRows[key] != r.number {
 				r.rejectColumn(column, fmt.Errorf("row %d already sets it for this participant", firstRows[key]))
 			}
 		}

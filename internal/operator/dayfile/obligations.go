@@ -123,7 +123,8 @@ func (r *Reader) LoadObligations(path string) (*Book, error) {
 		if err != nil {
 			return nil, err
 		}
-		if chunk = append(chunk, obligation); len(chunk) == chunkSize {
+		chunk = append(chunk, obligation)
+		if len(chunk) == chunkSize {
 			chunks, chunk = append(chunks, chunk), make([]Obligation, 0, chunkSize)
 		}
 	}

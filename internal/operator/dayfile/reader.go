@@ -108,7 +108,8 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 		records, current := input.newRecordReader(), row{source: source, table: input}
 		for err == nil {
 			startOffset := records.reader.InputOffset()
-			if current.cells, current.number, err = records.readRecord(); err != nil {
+			current.cells, current.number, err = records.readRecord()
+			if err != nil {
 				break
 			}
 			current.text, current.err = input.body[startOffset:records.reader.InputOffset()], nil

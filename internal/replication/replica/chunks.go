@@ -39,7 +39,8 @@ type chunkReader struct {
 
 func (r *chunkReader) Read(buffer []byte) (count int, err error) {
 	for len(r.data) == 0 {
-		if r.data, err = r.receive(); err != nil {
+		r.data, err = r.receive()
+		if err != nil {
 			return 0, err
 		}
 	}

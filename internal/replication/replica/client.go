@@ -127,7 +127,8 @@ func (c *Client) ExportSnapshot(ctx context.Context, writer io.Writer) error {
 			return err
 		}
 		// Another attempt cannot take back what has been written.
-		if _, copyErr = writer.Write(first.GetData()); copyErr == nil {
+		_, copyErr = writer.Write(first.GetData())
+		if copyErr == nil {
 			copyErr = copyChunks(writer, stream)
 		}
 		return nil
@@ -202,7 +203,8 @@ func (c *Client) retryCall(
 // connection to a member.
 func (c *Client) newUnavailableError(cause, lastErr error) error {
 	err := fmt.Errorf("%s: %w: %w", c.config.Group, ErrUnavailable, cause)
-	if lastErr = cmp.Or(lastErr, c.leaders.getLastError()); lastErr != nil {
+	lastErr = cmp.Or(lastErr, c.leaders.getLastError())
+	if lastErr != nil {
 		return fmt.Errorf("%w (last failure: %s)", err, lastErr.Error())
 	}
 	return err

@@ -67,7 +67,8 @@ func (t *leaderTracker) watchMember(index int) {
 		stream, err := t.members[index].WatchLeadership(t.ctx, &pb.GroupEmpty{}, grpc.WaitForReady(true))
 		for err == nil {
 			var claim *pb.GroupLeadership
-			if claim, err = stream.Recv(); err == nil {
+			claim, err = stream.Recv()
+			if err == nil {
 				t.recordClaim(index, claim, nil)
 			}
 		}

@@ -83,7 +83,8 @@ func (c *Client) writeCommands(ctx context.Context, stream pb.GroupService_Submi
 	var commands []*pb.GroupCommand
 	for nextID := uint64(0); ctx.Err() == nil; {
 		copyCount := c.config.Faults.getCopyCount()
-		if commands, nextID = c.commands.takeUnsent(nextID, copyCount); len(commands) == 0 {
+		commands, nextID = c.commands.takeUnsent(nextID, copyCount)
+		if len(commands) == 0 {
 			select {
 			case <-c.commands.added:
 			case <-ctx.Done():

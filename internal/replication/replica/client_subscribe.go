@@ -82,7 +82,8 @@ func (s *subscriber) deliverRecords(records []*pb.GroupRecord) (isHandled bool) 
 			// A heartbeat shows that no backlog is in transit.
 			s.silenceTimeout = minSilenceTimeout
 		}
-		if s.handlerErr = s.handle(record.GetCursor(), record.GetTimeMs(), record.GetData()); s.handlerErr != nil {
+		s.handlerErr = s.handle(record.GetCursor(), record.GetTimeMs(), record.GetData())
+		if s.handlerErr != nil {
 			return false
 		}
 		s.cursor = record.GetCursor()

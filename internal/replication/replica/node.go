@@ -105,7 +105,8 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openStorage() (err error) {
 	config := &n.config
-	if n.store, err = storage.Open(config.getStorageOptions()); err != nil {
+	n.store, err = storage.Open(config.getStorageOptions())
+	if err != nil {
 		return err
 	}
 	n.applier, err = core.NewApplier(core.ApplierConfig{

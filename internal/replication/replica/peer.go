@@ -139,7 +139,8 @@ func (s *service) Exchange(stream pb.GroupService_ExchangeServer) error {
 				return err
 			}
 			if sender == nil {
-				if sender, err = n.acceptPeer(batch); err != nil {
+				sender, err = n.acceptPeer(batch)
+				if err != nil {
 					return err
 				}
 			}

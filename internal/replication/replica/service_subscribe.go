@@ -39,7 +39,8 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 			isComplete := true
 			if cursor != CursorTip && cursor < index {
 				var err error
-				if records, isComplete, err = n.readRecords(machine.Stream(request.GetStream()), cursor); err != nil {
+				records, isComplete, err = n.readRecords(machine.Stream(request.GetStream()), cursor)
+				if err != nil {
 					return err
 				}
 			}

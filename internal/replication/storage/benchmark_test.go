@@ -111,7 +111,8 @@ func (s pebbleStore) getValue(key []byte) (value []byte) {
 	if err == nil && iterator.SeekPrefixGE(key) {
 		value = append(value, iterator.Value()...)
 	}
-	if err = errors.Join(err, iterator.Close()); err != nil {
+	err = errors.Join(err, iterator.Close())
+	if err != nil {
 		s.b.Fatal(err)
 	}
 	return value
@@ -171,7 +172,8 @@ func measureKeys(b *testing.B, store keyStore) {
 	})
 	readKeys := func(readCount, firstNumber int, expectsValue bool) {
 		for step := range readCount {
-			if key = appendKey(key[:0], firstNumber+step*7919%keyCount); (store.getValue(key) != nil) != expectsValue {
+			key = appendKey(key[:0], firstNumber+step*7919%keyCount)
+			if (store.getValue(key) != nil) != expectsValue {
 				b.Fatalf("Get(%s) has a value: %t, expected %t", key, !expectsValue, expectsValue)
 			}
 		}

@@ -29,7 +29,8 @@ func runLifecycle(fileSystem vfs.FS, exported []byte, confirmed *progress) error
 		}
 		err = runSnapshotRounds(replica, 3, confirmed)
 		if err == nil && installs {
-			if err = replica.installSnapshot(exported); err == nil {
+			err = replica.installSnapshot(exported)
+			if err == nil {
 				*confirmed = progress{lastIndex: installedIndex, snapshotIndex: installedIndex}
 				err = runSnapshotRounds(replica, 1, confirmed)
 			}
@@ -114,7 +115,8 @@ func TestRecoveryAfterFullDisk(t *testing.T) {
 		fileSystem, operationCount := vfs.NewCrashableMem(), 0
 		var confirmed progress
 		err := runLifecycle(interceptWrites(fileSystem, func(errorfs.Op) error {
-			if operationCount++; operationCount >= failingNumber {
+			operationCount++
+			if operationCount >= failingNumber {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -134,7 +134,8 @@ func TestPowerLossAfterEachFailedSync(t *testing.T) {
 	for failingNumber := 1; ; failingNumber++ {
 		syncCount, failedPath := 0, ""
 		fileSystem := newPageCacheFS(func(path string, _ bool) error {
-			if syncCount++; syncCount != failingNumber {
+			syncCount++
+			if syncCount != failingNumber {
 				return nil
 			}
 			failedPath = path

@@ -59,7 +59,8 @@ func TestEachFailedReadOfLargeStateIsCorruption(t *testing.T) {
 	readCount, failingNumber := 0, 0
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
-			if readCount++; readCount == failingNumber {
+			readCount++
+			if readCount == failingNumber {
 				return syscall.EIO
 			}
 		}

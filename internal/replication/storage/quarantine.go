@@ -32,7 +32,8 @@ func Quarantine(options Options) error {
 	}
 	for number := 1; hasEntry(root, quarantineName); number++ {
 		name := fmt.Sprint(earlierQuarantinePrefix, number)
-		if _, err = root.FS.Stat(root.GetPath(name)); errors.Is(err, fs.ErrNotExist) {
+		_, err = root.FS.Stat(root.GetPath(name))
+		if errors.Is(err, fs.ErrNotExist) {
 			err = root.Rename(quarantineName, name)
 		}
 		if err != nil {

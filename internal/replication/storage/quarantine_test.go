@@ -59,7 +59,8 @@ func TestRepeatedQuarantineKeepsTheOnlyCopy(t *testing.T) {
 	requireNoError(t, startReplica(t, options).RemoveEarlierQuarantines())
 	names, err := fileSystem.List("/data")
 	requireNoError(t, err)
-	if slices.Sort(names); !slices.Equal(names, []string{"current", "lock", "quarantine"}) {
+	slices.Sort(names)
+	if !slices.Equal(names, []string{"current", "lock", "quarantine"}) {
 		t.Errorf("directory entries = %v, expected current, lock and quarantine", names)
 	}
 }

@@ -57,11 +57,13 @@ type stateReader struct {
 
 func (r *stateReader) Read(buffer []byte) (int, error) {
 	for len(r.rest) == 0 && r.err == nil {
-		if _, r.err = r.source.Peek(1); errors.Is(r.err, io.EOF) {
+		_, r.err = r.source.Peek(1)
+		if errors.Is(r.err, io.EOF) {
 			r.err = nil
 			return 0, io.EOF
 		}
-		if r.err = disk.ConvertMediaError(r.err); r.err == nil {
+		r.err = disk.ConvertMediaError(r.err)
+		if r.err == nil {
 			r.err = r.readBlock()
 		}
 	}
@@ -71,7 +73,8 @@ func (r *stateReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *stateReader) readBlock() (err error) {
-	if r.frame, err = disk.ReadFrame(r.source, r.frame); err != nil {
+	r.frame, err = disk.ReadFrame(r.source, r.frame)
+	if err != nil {
 		return err
 	}
 	r.block, err = disk.DecodeBlock(r.block, r.frame[disk.FrameOverhead:])

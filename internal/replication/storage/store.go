@@ -112,10 +112,12 @@ func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err er
 	if options.Directory == "" {
 		return root, nil, errors.New("open data directory: directory is empty, expected a path")
 	}
-	if root, err = disk.CreateDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err != nil {
+	root, err = disk.CreateDirectory(cmp.Or(options.FS, vfs.Default), options.Directory)
+	if err != nil {
 		return root, nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}
-	if lock, err = root.FS.Lock(root.GetPath(lockName)); err != nil {
+	lock, err = root.FS.Lock(root.GetPath(lockName))
+	if err != nil {
 		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w",
 			options.Directory, err)
 	}
@@ -123,7 +125,8 @@ func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err er
 }
 
 func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
-	if s.directory, err = disk.CreateDirectory(root.FS, root.GetPath(currentName)); err != nil {
+	s.directory, err = disk.CreateDirectory(root.FS, root.GetPath(currentName))
+	if err != nil {
 		return err
 	}
 	if err := s.checkIdentity(options); err != nil {

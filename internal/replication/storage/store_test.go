@@ -80,7 +80,8 @@ func tailStream(t *testing.T, store *storage.Store, lastIndex uint64) {
 		if err != nil && !errors.Is(err, machine.ErrCursorExpired) {
 			t.Errorf("read after cursor=%d: %v", cursor, err)
 		}
-		if cursor = max(cursor, index); cursor == lastIndex {
+		cursor = max(cursor, index)
+		if cursor == lastIndex {
 			return
 		}
 		<-advanced

@@ -22,7 +22,8 @@ func (a *Authority) AddSuccessor() error {
 	path := filepath.Join(a.directory, nextAuthorityFileName)
 	successor, err := loadKeyPair(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if successor, err = generateAuthority(); err == nil {
+		successor, err = generateAuthority()
+		if err == nil {
 			err = writeKeyPair(path, successor)
 		}
 	}

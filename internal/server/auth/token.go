@@ -236,7 +236,8 @@ func loadKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, er
 	if err != nil {
 		return key, err
 	}
-	if key, err = parse(content); err != nil {
+	key, err = parse(content)
+	if err != nil {
 		return key, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil

@@ -62,7 +62,8 @@ func TestLegEventsHaveTheCycleIDAndNameTheHiddenParty(t *testing.T) {
 		if leg == nil {
 			continue
 		}
-		if legCount++; leg.Leg.Payer == "ring-0" {
+		legCount++
+		if leg.Leg.Payer == "ring-0" {
 			expectedParty = pb.HiddenParty_HIDDEN_PARTY_PAYEE
 		}
 		if leg.CycleId != cycle.CycleId || leg.HiddenParty != expectedParty || event.Actor != nil {

@@ -52,7 +52,8 @@ func testSubmitter(t *testing.T, f *fixture) {
 	for _, shard := range status.Shards {
 		err := f.operator.FollowCycles(ctx, &pb.StreamCyclesRequest{Shard: shard.Shard},
 			func(batch *pb.StreamCyclesResponse) error {
-				if streamedCount += len(batch.Cycles); batch.Cursor >= shard.Status.EventCursor {
+				streamedCount += len(batch.Cycles)
+				if batch.Cursor >= shard.Status.EventCursor {
 					return errCaughtUp
 				}
 				return nil
@@ -91,7 +92,8 @@ func testPaging(t *testing.T, f *fixture) {
 				}
 				seen[obligation.Id] = true
 			}
-			if request = nil; page.NextPageToken != "" {
+			request = nil
+			if page.NextPageToken != "" {
 				request = &pb.ListObligationsRequest{PageToken: page.NextPageToken}
 			}
 		}
@@ -132,7 +134,8 @@ func testStatement(t *testing.T, f *fixture) {
 		if page.Statement.ClosingBalance != balance {
 			t.Errorf("page {%v} does not close at %d", page, balance)
 		}
-		if request = nil; page.NextPageToken != "" {
+		request = nil
+		if page.NextPageToken != "" {
 			request = &pb.GetStatementRequest{PageToken: page.NextPageToken}
 		}
 	}

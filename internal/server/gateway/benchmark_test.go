@@ -47,7 +47,8 @@ func startStoredDay(b *testing.B) *benchmarkCluster {
 		b.Fatal(err)
 	}
 	c := &benchmarkCluster{Local: local}
-	if c.operator, err = client.New(clientConfig); err != nil {
+	c.operator, err = client.New(clientConfig)
+	if err != nil {
 		b.Fatal(err)
 	}
 	c.storeDay(b)

@@ -30,7 +30,8 @@ func (c binaryCodec) Unmarshal(data []byte, message any) error {
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if rest = rest[size:]; fieldCount == maxTopLevelFields {
+		rest = rest[size:]
+		if fieldCount == maxTopLevelFields {
 			return errTooManyItems
 		}
 	}

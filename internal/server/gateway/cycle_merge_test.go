@@ -30,7 +30,8 @@ func TestNewestFirstMergesShards(t *testing.T) {
 			}
 		}
 		slices.Sort(actual)
-		if slices.Sort(expected); !slices.Equal(actual, expected) || !slices.IsSorted(finishTimes) {
+		slices.Sort(expected)
+		if !slices.Equal(actual, expected) || !slices.IsSorted(finishTimes) {
 			t.Errorf("limit=%d listed %q with negated finish times %d, expected %q in descending order of time",
 				limit, actual, finishTimes, expected)
 		}

@@ -75,7 +75,8 @@ func (g *Gateway) getVisibleCycle(ctx context.Context, request *pb.GetCycleReque
 func (g *Gateway) findBySubmissionID(
 	ctx context.Context, submissionID string,
 ) (cycle *pb.Cycle, isConclusive bool, err *pb.Error) {
-	if err = swap.ValidateID("submission_id", submissionID); err == nil {
+	err = swap.ValidateID("submission_id", submissionID)
+	if err == nil {
 		cycle, isConclusive = g.newResolver(g.listLedgers()).FindBySubmissionID(ctx, submissionID)
 	}
 	return cycle, isConclusive, err

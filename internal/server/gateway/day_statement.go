@@ -56,7 +56,8 @@ func (g *Gateway) GetDayStatement(
 	position := statementPosition{dayIndex: start.sourceIndex, blockIndex: int(blockIndex)}
 	// A page has the entries of one day at most, so its time does not grow with the period.
 	for position.dayIndex < len(days) && page.byteCount == 0 {
-		if position, err = g.fillStatementPage(ctx, page, days[position.dayIndex], position); err != nil {
+		position, err = g.fillStatementPage(ctx, page, days[position.dayIndex], position)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +156,8 @@ func (p *statementPage) addParts(parts []*pb.AccountStatement) (err *pb.Error) {
 		if !p.hasHeader {
 			p.text, p.hasHeader = p.renderer.AppendHeader(p.text, part, p.lastDate), true
 		}
-		if p.text, err = p.renderer.AppendPart(p.text, part); err != nil {
+		p.text, err = p.renderer.AppendPart(p.text, part)
+		if err != nil {
 			return err
 		}
 		p.byteCount = len(p.text)

@@ -46,7 +46,8 @@ type camtAmount struct {
 
 func (a camtAmount) parseMinorUnits(t *testing.T) int64 {
 	amount, err := strconv.ParseInt(strings.Replace(a.Amount, ".", "", 1), 10, 64)
-	if requireNoError(t, err); a.Indicator == "DBIT" {
+	requireNoError(t, err)
+	if a.Indicator == "DBIT" {
 		return -amount
 	}
 	return amount
@@ -145,11 +146,13 @@ func TestCloseOfDayScope(t *testing.T) {
 		t.Run(name, func(t *testing.T) { expectError(t, err, codePermissionDenied) })
 	}
 	response, err := mallory.ListDays(ctx, &pb.ListDaysRequest{})
-	if requireNoError(t, err); response.Days[0].Ledgers[0].Totals != nil {
+	requireNoError(t, err)
+	if response.Days[0].Ledgers[0].Totals != nil {
 		t.Errorf("ListDays = {%v}, expected no totals for a participant", response)
 	}
 	statement, err := mallory.GetDayStatement(ctx, &pb.GetDayStatementRequest{})
-	if requireNoError(t, err); len(statement.Accounts) != 1 || statement.Accounts[0].Participant != "mallory" {
+	requireNoError(t, err)
+	if len(statement.Accounts) != 1 || statement.Accounts[0].Participant != "mallory" {
 		t.Errorf("GetDayStatement = {%v}, expected only the caller's account", statement)
 	}
 	expectError(t, getError(f.operator.ReadArchive(ctx, "2026-03-02", 1, 1)), codeNotFound, "block=1")

@@ -42,7 +42,8 @@ func (l *ledgerGroup) checkDeposits(ctx context.Context, writes []*deferredWrite
 		if err == nil {
 			result = answer.PostResults[index]
 		}
-		if write.rejection = result.Error; result.Error != nil || result.Duplicate {
+		write.rejection = result.Error
+		if result.Error != nil || result.Duplicate {
 			clear(write.references[:])
 		}
 	}

@@ -27,7 +27,8 @@ func TestPagesOfPaymentsAccountForTheSettledAmount(t *testing.T) {
 				listedAmount += payment.Amount
 			}
 			expiredAmount += page.ExpiredAmount
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
 				return listedAmount, expiredAmount
 			}
 		}

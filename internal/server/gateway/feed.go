@@ -141,7 +141,8 @@ func (f *eventFeed) distributeEvents(
 }
 
 func (l *feedListener) addBatchLocked(batch *pb.LedgerEventBatch, size int) {
-	if l.byteCount += size; l.byteCount > maxListenerBytes {
+	l.byteCount += size
+	if l.byteCount > maxListenerBytes {
 		l.dropLocked()
 		return
 	}
@@ -171,7 +172,8 @@ func (l *feedListener) dropLocked() {
 	l.isDropped, l.batches = true, nil
 	wait.NotifyWaiter(l.changed)
 	listeners := l.subscription.listeners
-	if delete(listeners[l.participant], l); len(listeners[l.participant]) == 0 {
+	delete(listeners[l.participant], l)
+	if len(listeners[l.participant]) == 0 {
 		delete(listeners, l.participant)
 	}
 	if len(listeners) == 0 {

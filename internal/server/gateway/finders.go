@@ -38,7 +38,8 @@ func (g *Gateway) requestExplanation(
 	var explanation *pb.ObligationExplanation
 	err := g.queryFinder(ctx, g.finderLimits, request,
 		func(ctx context.Context, finder pb.FinderServiceClient) (err error) {
-			if explanation, err = finder.ExplainObligation(ctx, request); status.Code(err) == codes.NotFound {
+			explanation, err = finder.ExplainObligation(ctx, request)
+			if status.Code(err) == codes.NotFound {
 				return nil
 			}
 			return err

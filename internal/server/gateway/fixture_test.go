@@ -74,7 +74,8 @@ func collectEvents(
 	defer cancel()
 	caughtUpLedgers := map[uint32]bool{}
 	err := c.FollowParticipant(ctx, request, func(batch *pb.LedgerEventBatch) error {
-		if events = append(events, batch.Events...); len(batch.Events) == 0 {
+		events = append(events, batch.Events...)
+		if len(batch.Events) == 0 {
 			caughtUpLedgers[batch.Ledger] = true
 		}
 		if len(caughtUpLedgers) == 3 {

@@ -30,7 +30,8 @@ func (f *fixture) addGroup(t *testing.T, role config.Role, betweenRestarts func(
 			if id.Role != config.RoleGateway {
 				return
 			}
-			if restartCount++; restartCount == 1 && betweenRestarts != nil {
+			restartCount++
+			if restartCount == 1 && betweenRestarts != nil {
 				f.operator = f.newGatewayClient(t, int(id.Member)-1)
 				betweenRestarts(f.newClient(t, func(config *client.Config) {
 					config.Addresses, config.RetryTimeout = []string{addresses[2-id.Member]}, -1

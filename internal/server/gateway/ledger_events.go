@@ -58,7 +58,8 @@ func (l *ledgerGroup) renderBatches(ctx context.Context, start streamStart, batc
 			return l.convertError(err)
 		}
 		buffer := &buffers[batchCount%len(buffers)]
-		if *buffer, err = renderer.AppendBatch((*buffer)[:0], cursor, record); err != nil {
+		*buffer, err = renderer.AppendBatch((*buffer)[:0], cursor, record)
+		if err != nil {
 			return pb.NewError(codeInternal, "render the batch at cursor=%d of %s: %v", cursor, l.name, err)
 		}
 		batchCount++

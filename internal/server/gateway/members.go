@@ -92,7 +92,8 @@ func (d *memberDirectory) resolveMembers(
 	var matches map[string]memberMatch
 	var registryError *pb.Error
 	if len(names) > 0 {
-		if matches, registryError = d.matchNames(ctx, names, isNew); registryError != nil {
+		matches, registryError = d.matchNames(ctx, names, isNew)
+		if registryError != nil {
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
 		}
@@ -135,7 +136,8 @@ func newMemberName(name string) *pb.MemberName {
 // requireImport fails unless the registry holds the names of every ledger's accounts.
 func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
 	if !d.isImported.Load() {
-		if d.importAccountNames(ctx); !d.isImported.Load() {
+		d.importAccountNames(ctx)
+		if !d.isImported.Load() {
 			return pb.NewError(codeUnavailable, "the registry needs %s, and each ledger once, to answer", d.host.name)
 		}
 	}

@@ -84,7 +84,8 @@ func (d *memberDirectory) readMembers(
 		if err != nil {
 			return err
 		}
-		if *nextIndex += uint32(len(page.Members)); *nextIndex >= page.MemberCount {
+		*nextIndex += uint32(len(page.Members))
+		if *nextIndex >= page.MemberCount {
 			return nil
 		}
 	}

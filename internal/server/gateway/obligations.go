@@ -105,7 +105,8 @@ func (g *Gateway) ExplainObligation(
 	if obligation.State != pb.ObligationState_OBLIGATION_STATE_OPEN {
 		return response, nil
 	}
-	if response.Explanation = explainIneligibility(obligation); response.Explanation != nil {
+	response.Explanation = explainIneligibility(obligation)
+	if response.Explanation != nil {
 		return response, nil
 	}
 	explanation, err := g.requestExplanation(ctx, &pb.FinderExplainRequest{

@@ -86,7 +86,8 @@ func (f *participantFollower) followEvents(ctx context.Context) error {
 			return err
 		}
 		if err != nil && f.feed.ledger.client.HasLeader() {
-			if f.failedReadCount++; f.failedReadCount == maxFailedReads {
+			f.failedReadCount++
+			if f.failedReadCount == maxFailedReads {
 				return err
 			}
 		}
@@ -107,7 +108,8 @@ func (f *participantFollower) followUntilDropped(ctx context.Context) error {
 	// A linearizable read that begins now reaches the feed's start, so no gap remains.
 	for isCaughtUp := false; !isCaughtUp; {
 		var err error
-		if isCaughtUp, err = f.deliverPage(ctx); err != nil {
+		isCaughtUp, err = f.deliverPage(ctx)
+		if err != nil {
 			return err
 		}
 		f.failedReadCount = 0
@@ -225,7 +227,8 @@ func watchValue[Message any, Value interface {
 			return readError
 		}
 		hasChanged := !proto.Equal(current.value, last.value)
-		if last = current; !hasChanged {
+		last = current
+		if !hasChanged {
 			return nil
 		}
 		if err := stream.Send(current.value); err != nil || !current.isFinal {

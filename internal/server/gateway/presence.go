@@ -55,7 +55,8 @@ func startPresenceReports(
 	delays := make(chan time.Duration, 1)
 	go func() {
 		for delay := time.Duration(0); wait.SleepUnlessDone(ctx, delay); {
-			if delay = presenceRetryDelay; reportPresence(ctx, ledger, participant).GetRetryable() {
+			delay = presenceRetryDelay
+			if reportPresence(ctx, ledger, participant).GetRetryable() {
 				continue
 			}
 			select {

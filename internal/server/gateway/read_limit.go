@@ -102,7 +102,8 @@ func (s *keyedSemaphore) addUsers(key string, count int) *semaphoreEntry {
 		entry = &semaphoreEntry{slots: make(chan struct{}, s.slotCount)}
 		s.entries[key] = entry
 	}
-	if entry.userCount += count; entry.userCount == 0 {
+	entry.userCount += count
+	if entry.userCount == 0 {
 		delete(s.entries, key)
 	}
 	return entry

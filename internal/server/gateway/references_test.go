@@ -34,7 +34,8 @@ func TestStatementsOfBothPartiesHaveTheReferences(t *testing.T) {
 				expected = "from ring-0 INV-ring-1"
 			}
 			actual := entry.Reference + " " + entry.CounterpartyId
-			if references[actual] = true; actual != expected || (entry.Operator == operator) != (entry.Amount == 1) {
+			references[actual] = true
+			if actual != expected || (entry.Operator == operator) != (entry.Amount == 1) {
 				t.Errorf("%s has entry={%v}, expected %q, and the operator only on the payment",
 					participant, entry, expected)
 			}

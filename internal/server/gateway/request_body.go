@@ -66,7 +66,8 @@ type limitedBody struct {
 func (b *limitedBody) Read(buffer []byte) (int, error) {
 	if !b.limits.isStream {
 		count, err := b.ReadCloser.Read(buffer)
-		if b.receivedBytes += int64(count); err == nil {
+		b.receivedBytes += int64(count)
+		if err == nil {
 			b.extendDeadline()
 		}
 		return count, err
@@ -76,7 +77,8 @@ func (b *limitedBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.ReadCloser.Read(buffer[:min(int64(len(buffer)), b.getMessageEnd()-b.receivedBytes)])
 	copy(b.envelope[min(b.receivedBytes, envelopeBytes):], buffer[:count])
-	if b.receivedBytes += int64(count); b.receivedBytes == b.getMessageEnd() {
+	b.receivedBytes += int64(count)
+	if b.receivedBytes == b.getMessageEnd() {
 		b.receivedBytes = 0
 		b.setDeadline(time.Time{})
 	} else if count > 0 {

@@ -43,7 +43,8 @@ func (w *stallDetectingWriter) Write(data []byte) (count int, err error) {
 	for chunk := range slices.Chunk(data, responseChunkBytes) {
 		w.timer.Reset(w.timeout)
 		written, err := w.ResponseWriter.Write(chunk)
-		if count += written; err != nil {
+		count += written
+		if err != nil {
 			return count, err
 		}
 	}

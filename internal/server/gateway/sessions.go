@@ -69,7 +69,8 @@ func (r *tokenRegistry) startSession(
 	parent context.Context, token string,
 ) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
 	verified, err := r.verifyToken(token)
-	if claims = verified.claims; err != nil {
+	claims = verified.claims
+	if err != nil {
 		return nil, claims, nil, err
 	}
 	r.mutex.Lock()
@@ -107,7 +108,8 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	}
 	verified.keyContext = r.verifier.GetKeyContext()
 	var err error
-	if verified.claims, err = r.verifier.VerifyToken(token); err != nil {
+	verified.claims, err = r.verifier.VerifyToken(token)
+	if err != nil {
 		return verified, pb.NewError(codeUnauthenticated, "verify the token: %v", err)
 	}
 	r.noteToken(verified.claims)

@@ -38,14 +38,16 @@ func (g *Gateway) GetStatement(ctx context.Context, request *pb.GetStatementRequ
 			return nil, err
 		}
 		// A page's balances are known only once an entry, or the end of the history, has been found.
-		if query.PageToken = result.NextPageToken; len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
+		query.PageToken = result.NextPageToken
+		if len(query.PageToken) > 0 && len(result.Statement.Entries) == 0 {
 			continue
 		}
 		if err := ledger.addReferences(ctx, request.Participant, result.Statement.Entries); err != nil {
 			return nil, err
 		}
 		response := &pb.GetStatementResponse{Statement: result.Statement, UntilMs: query.UntilMs}
-		if request.UntilMs = query.UntilMs; len(query.PageToken) > 0 {
+		request.UntilMs = query.UntilMs
+		if len(query.PageToken) > 0 {
 			response.NextPageToken = g.sealPageToken(request, &pagePosition{token: query.PageToken})
 		}
 		return response, nil

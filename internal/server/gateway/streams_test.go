@@ -66,7 +66,8 @@ func testLargeBatch(t *testing.T, f *fixture) {
 	errDone := errors.New("done")
 	err = f.operator.FollowLedger(ctx, &pb.StreamLedgerEventsRequest{Ledger: 2, AfterCursor: cursor - 1},
 		func(batch *pb.LedgerEventBatch) error {
-			if joined = batch.Events; batch.Cursor != cursor || batch.SizeVT() <= maxMessageBytes {
+			joined = batch.Events
+			if batch.Cursor != cursor || batch.SizeVT() <= maxMessageBytes {
 				t.Errorf("FollowLedger gave %d bytes at cursor=%d, expected one oversized batch at %d",
 					batch.SizeVT(), batch.Cursor, cursor)
 			}

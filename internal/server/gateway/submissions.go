@@ -94,7 +94,8 @@ func (p submissionPlan) addRequest(
 ) (count int, rejections []*pb.SubmitResult, refusal *pb.Error) {
 	add := func(submission *pb.CycleSubmission) {
 		index := firstIndex + uint64(count)
-		if count++; count > contract.MaxBatchItems {
+		count++
+		if count > contract.MaxBatchItems {
 			return
 		}
 		if err := p.addSubmission(index, submission); err != nil {

@@ -28,7 +28,8 @@ type outcomeDemand struct {
 func newOutcomeDemand() *outcomeDemand { return &outcomeDemand{added: make(chan struct{}, 1)} }
 
 func (d *outcomeDemand) addWaiters(count int) {
-	if d.waiterCount.Add(int64(count)); count > 0 {
+	d.waiterCount.Add(int64(count))
+	if count > 0 {
 		wait.NotifyWaiter(d.added)
 	}
 }

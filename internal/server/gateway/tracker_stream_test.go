@@ -18,7 +18,8 @@ func TestOutcomesAreReadFromBeforeTheFirstWaiterUntilTheLast(t *testing.T) {
 	reader := outcomeReader{demand: newOutcomeDemand(), idleTimeout: -1}
 	var records []string
 	reader.handleRecord = func(timeMS int64, record []byte) error {
-		if records = append(records, fmt.Sprintf("%d%s", timeMS, record)); timeMS == outcomeCursor {
+		records = append(records, fmt.Sprintf("%d%s", timeMS, record))
+		if timeMS == outcomeCursor {
 			reader.demand.addWaiters(-1)
 		}
 		return nil

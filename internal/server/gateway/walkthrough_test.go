@@ -36,7 +36,8 @@ func TestCurlWalkthrough(t *testing.T) {
 	remaining := strings.ReplaceAll(string(output), " ", "")
 	for _, expectation := range expectations {
 		var found bool
-		if _, remaining, found = strings.Cut(remaining, strings.ReplaceAll(expectation[1], " ", "")); !found {
+		_, remaining, found = strings.Cut(remaining, strings.ReplaceAll(expectation[1], " ", ""))
+		if !found {
 			t.Fatalf("expected %q in the output:\n%s", expectation[1], output)
 		}
 	}

@@ -186,7 +186,8 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	if p.client.quota != nil {
 		part.idClasses = append(part.idClasses, classifyID(routed))
 	}
-	if part.indexes = append(part.indexes, index); routed.command == nil {
+	part.indexes = append(part.indexes, index)
+	if routed.command == nil {
 		part.batch = wire.AppendPost(part.batch, &routed.post)
 	} else {
 		part.batch = wire.AppendLedgerCommand(part.batch, routed.command)
@@ -207,7 +208,8 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 			for offset, source := range response.Results {
 				result := &storage[offset]
 				result.Index, result.Cursor, result.TimeMs = indexes[offset], response.Cursor, response.TimeMs
-				if results[offset] = result; source != emptyResult {
+				results[offset] = result
+				if source != emptyResult {
 					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
 					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
 				}

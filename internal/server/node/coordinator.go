@@ -93,7 +93,8 @@ func (r *coordinatorRole) runDriver(ctx context.Context) error {
 		}
 		stepTime := time.Now()
 		term := r.stepDriver()
-		if ticks = nil; term != nil {
+		ticks = nil
+		if term != nil {
 			ticks = leaderTicks
 			time.Sleep(term.getBatchWindow() - time.Since(stepTime))
 		}
@@ -104,7 +105,8 @@ func (r *coordinatorRole) runDriver(ctx context.Context) error {
 func (r *coordinatorRole) stepDriver() (term *driverTerm) {
 	var changes coordinator.Changes
 	r.member.WithState(func() {
-		if term = r.term; term != nil && term.driver != nil {
+		term = r.term
+		if term != nil && term.driver != nil {
 			changes = r.state.TakeChanges()
 		}
 	})

@@ -83,10 +83,12 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 }
 
 func (e *Environment) loadFiles() (err error) {
-	if e.file, err = config.LoadNodeFile(e.options.ConfigFile); err != nil {
+	e.file, err = config.LoadNodeFile(e.options.ConfigFile)
+	if err != nil {
 		return err
 	}
-	if e.Cluster, err = config.LoadCluster(e.file.ClusterFile); err != nil {
+	e.Cluster, err = config.LoadCluster(e.file.ClusterFile)
+	if err != nil {
 		return err
 	}
 	if err := e.Cluster.Settings.Validate(); err != nil {
@@ -94,10 +96,12 @@ func (e *Environment) loadFiles() (err error) {
 	}
 	e.ID, e.CredentialsDirectory = e.file.ID, e.file.CredentialsDirectory
 	e.settings = newSettingsTracker(e.Cluster.Settings)
-	if e.node, err = e.Cluster.GetNode(e.ID); err != nil {
+	e.node, err = e.Cluster.GetNode(e.ID)
+	if err != nil {
 		return err
 	}
-	if e.Credentials, err = auth.LoadCredentials(e.CredentialsDirectory); err != nil {
+	e.Credentials, err = auth.LoadCredentials(e.CredentialsDirectory)
+	if err != nil {
 		return err
 	}
 	identity := e.Credentials.GetIdentity()

@@ -72,7 +72,8 @@ func (v *finderView) computeAdvice(
 	defer v.advisor.mutex.Unlock()
 	book := v.advisor.book.Load()
 	if book == nil {
-		if book, err = v.copyBook(ctx); err != nil {
+		book, err = v.copyBook(ctx)
+		if err != nil {
 			return nil, 0, err
 		}
 	}

@@ -24,7 +24,8 @@ func (v *finderView) sendSubmissions() error {
 		case cycles := <-v.submissions:
 			for batch := range slices.Chunk(cycles, maxFinderBatchCount) {
 				for range v.shards {
-					if shardIndex = (shardIndex + 1) % len(v.shards); v.shards[shardIndex].client.HasLeader() {
+					shardIndex = (shardIndex + 1) % len(v.shards)
+					if v.shards[shardIndex].client.HasLeader() {
 						break
 					}
 				}

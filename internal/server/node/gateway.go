@@ -31,7 +31,8 @@ func startGateway(e *Environment) error {
 		gatewayConfig.Finders = append(gatewayConfig.Finders, pb.NewFinderServiceClient(connection))
 	}
 	var err error
-	if gatewayConfig.TokenIssuer, gatewayConfig.TokenVerifier, err = e.Credentials.LoadTokenKeys(); err != nil {
+	gatewayConfig.TokenIssuer, gatewayConfig.TokenVerifier, err = e.Credentials.LoadTokenKeys()
+	if err != nil {
 		return err
 	}
 	service, err := gateway.New(gatewayConfig)

@@ -189,7 +189,8 @@ func TestHeldShare(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if sampleCount++; account.Reserved+account.Escrowed > 1 {
+		sampleCount++
+		if account.Reserved+account.Escrowed > 1 {
 			heldCount++
 		}
 	}

@@ -47,7 +47,8 @@ func (s *socket) writeBatched(secured net.Conn, data []byte) (int, error) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.collected = nil; err == nil {
+	s.collected = nil
+	if err == nil {
 		_, err = s.Conn.Write(*buffer)
 	}
 	if err != nil {

@@ -38,7 +38,8 @@ func NewWriter(index *pb.ArchiveIndex, storeRecord func(record []byte) (cursor u
 
 // StartAccount ends the previous account.
 func (w *Writer) StartAccount(participant string, openingBalance, closingBalance int64) {
-	if w.finishPart(); len(w.block) >= blockBytes {
+	w.finishPart()
+	if len(w.block) >= blockBytes {
 		w.finishBlock()
 	}
 	w.account = &pb.AccountStatement{

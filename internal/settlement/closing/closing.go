@@ -167,7 +167,8 @@ func BeginClose(ctx context.Context, environment Environment, date uint32, payDu
 		}
 		begun := &pb.LedgerDay{Date: date, Phase: pb.DayBegun, PayDue: payDue,
 			LedgerCount: uint32(len(calendar.States))}
-		if day, err = advanceDay(ctx, environment, 1, begun); err != nil {
+		day, err = advanceDay(ctx, environment, 1, begun)
+		if err != nil {
 			return err
 		}
 	}

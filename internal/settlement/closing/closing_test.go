@@ -186,7 +186,8 @@ func TestScheduleClosesTheLatestDueDate(t *testing.T) {
 			require.NoError(t, err)
 			f.timeMS = now.UnixMilli()
 			f.applyText(1, `transfer {request_id: "tick" payer: "$issuer" payee: "alice" amount: 1}`)
-			if f.advanceCloses(); swap.FormatDate(f.closer.GetClosedDate()) != testCase.expectedDate {
+			f.advanceCloses()
+			if swap.FormatDate(f.closer.GetClosedDate()) != testCase.expectedDate {
 				t.Errorf("days = %v, expected the close of %q", f.readCalendar().ListDays(), testCase.expectedDate)
 			}
 		})
@@ -202,7 +203,8 @@ func TestHistoryExpiresAfterASingleClose(t *testing.T) {
 	}{{8*swap.DayMS - 1, monday}, {8 * swap.DayMS, monday + 6}, {15 * swap.DayMS, monday + 6}} {
 		f.timeMS = startTimeMS + step.elapsedMS
 		f.applyText(1, fmt.Sprintf(`transfer {request_id: "%d" payer: "$issuer" payee: "alice" amount: 1}`, f.timeMS))
-		if f.advanceCloses(); f.closer.GetClosedDate() != step.expectedDate {
+		f.advanceCloses()
+		if f.closer.GetClosedDate() != step.expectedDate {
 			t.Errorf("after %d ms, closed date = %d, expected %d",
 				step.elapsedMS, f.closer.GetClosedDate(), step.expectedDate)
 		}

@@ -112,7 +112,8 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 	}
 	for index := range leg.Allocations {
 		allocation := &leg.Allocations[index]
-		switch paid.amount = allocation.Amount; {
+		paid.amount = allocation.Amount
+		switch {
 		case isLater:
 			c.addLaterMovement(paid, allocation.Obligation.ID)
 		case !isEarlier:
@@ -154,7 +155,8 @@ func (c *dayCollector) collectChange(cursor uint64) {
 	c.reader.DecodeObligation(&change)
 	// The record of a direct payment follows that of its transfer.
 	if change.Paid > 0 && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
-		if c.setOperator(change.Operator); change.Operator == swap.CloseOperator {
+		c.setOperator(change.Operator)
+		if change.Operator == swap.CloseOperator {
 			c.paidCount++
 			c.paidAmount.Add(change.Paid)
 		}

@@ -46,7 +46,8 @@ func parseSchedule(schedule *pb.CloseSchedule) (parsed timeOfDay, rejection *pb.
 		return parsed, pb.NewError(codeInvalid, "time=%.16q, expected HH:MM from 00:01 to 24:00", schedule.Time)
 	}
 	var err error
-	if parsed.location, err = time.LoadLocation(schedule.TimeZone); err != nil || schedule.TimeZone == "Local" {
+	parsed.location, err = time.LoadLocation(schedule.TimeZone)
+	if err != nil || schedule.TimeZone == "Local" {
 		return parsed,
 			pb.NewError(codeInvalid, "time_zone=%.64q, expected a name such as Europe/London", schedule.TimeZone)
 	}

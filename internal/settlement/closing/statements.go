@@ -51,7 +51,8 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		LastCursor: collector.lastCursor,
 	}
 	// The writer's only error is that of the store, which is in err.
-	if seal.Index, seal.IndexSha256, _ = writer.FinishDay(); err != nil {
+	seal.Index, seal.IndexSha256, _ = writer.FinishDay()
+	if err != nil {
 		return err
 	}
 	command := &pb.DayCommand{Kind: &pb.DayCommand_Seal{Seal: seal}}

@@ -111,11 +111,13 @@ func (c *cycle) observeLeg(status *wire.LegStatus) {
 	if state := c.getLegState(int(status.LegIndex)); state <= pb.LegLocked && state < status.State {
 		c.observed[state] &^= leg
 		c.observed[status.State] |= leg
-		if c.awaitsPayer &^= leg; status.AwaitsPayer && status.State == pb.LegReserved {
+		c.awaitsPayer &^= leg
+		if status.AwaitsPayer && status.State == pb.LegReserved {
 			c.awaitsPayer |= leg
 		}
 		// Only a leg that has ended has a reason.
-		if c.pollDeadline = (deadline{}); status.Reason != reasonNone {
+		c.pollDeadline = (deadline{})
+		if status.Reason != reasonNone {
 			c.reasons[status.LegIndex] = uint8(status.Reason)
 		}
 	}

@@ -34,7 +34,8 @@ func TestStreamTimeReplacesStatusQueries(t *testing.T) {
 				}
 				output := driver.Advance(nowMS)
 				for _, call := range output.Calls {
-					if queryCount++; !testCase.isAnswering {
+					queryCount++
+					if !testCase.isAnswering {
 						continue
 					}
 					response := pb.Encode(&pb.LedgerQueryResult{TimeMs: nowMS + 1})

@@ -153,7 +153,8 @@ func (d *Driver) applyResults(source *link, tasks []task, response []byte) error
 		d.prefetchAnswered(chunk)
 		for _, answered := range chunk {
 			result, legs, _ := results.ReadResult()
-			if answered.finish(); answered.isCurrent() {
+			answered.finish()
+			if answered.isCurrent() {
 				answered.applyResult(result, legs)
 				d.advanceAfterAnswer(answered)
 			}
@@ -171,7 +172,8 @@ func (d *Driver) applyViews(source *link, tasks []task, encoded []byte) error {
 		return fmt.Errorf("submissions has %d entries, expected %d", len(result.Submissions), len(tasks))
 	}
 	for index, answered := range tasks {
-		if answered.finish(); answered.isCurrent() {
+		answered.finish()
+		if answered.isCurrent() {
 			answered.applyView(source.ledger, swap.LedgerView{TimeMS: result.TimeMs, Record: result.Submissions[index]})
 			d.advanceAfterAnswer(answered)
 		}

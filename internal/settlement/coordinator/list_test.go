@@ -30,7 +30,8 @@ func TestListHasEachCycleOnce(t *testing.T) {
 				Kind: &pb.CoordinatorQuery_All{All: &pb.AllCyclesQuery{Limit: 2, PageToken: pageToken}},
 			}
 		})
-		if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, slices.Sorted(slices.Values(expected))) {
 			t.Errorf("with %s between pages the list is %v, expected each of %v once", pageInterval, actual, expected)
 		}
 	}

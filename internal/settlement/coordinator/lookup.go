@@ -99,7 +99,8 @@ func (l *cycleLookup) findByUsedID(submissionID string) (*pb.Cycle, error) {
 		}
 		l.cursor, l.reader = used.Cursor, wire.NewOutcomeReader(record)
 	}
-	if l.reader.SetOffset(used.Detail); !l.reader.ReadOutcome(&l.outcome) {
+	l.reader.SetOffset(used.Detail)
+	if !l.reader.ReadOutcome(&l.outcome) {
 		return nil, l.reader.GetError()
 	}
 	return l.renderer.BuildCycle(&l.outcome), nil

@@ -67,7 +67,8 @@ func (m *Machine) appendOutcomes() {
 	if m.notices != nil {
 		m.history.Append(machine.StreamNotices, m.notices)
 	}
-	if m.events, m.notices = m.events[:0], nil; cap(m.events) > maxReusedBufferBytes {
+	m.events, m.notices = m.events[:0], nil
+	if cap(m.events) > maxReusedBufferBytes {
 		m.events = nil
 	}
 }

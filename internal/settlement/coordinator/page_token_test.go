@@ -47,7 +47,8 @@ func TestEveryListEndsFromAnyPageToken(t *testing.T) {
 	const cycleCount = 4
 	cluster, hops := sim.NewCluster(t), sim.NewTriangle()
 	for index := range cycleCount {
-		if cluster.StartCycle(fmt.Sprint(index), 100, hops...); index == 1 {
+		cluster.StartCycle(fmt.Sprint(index), 100, hops...)
+		if index == 1 {
 			cluster.RunFor(5 * time.Second)
 		}
 	}
@@ -56,7 +57,8 @@ func TestEveryListEndsFromAnyPageToken(t *testing.T) {
 			for queryIndex := range buildPagedQueries("", nil) {
 				for token, pageCount := pb.Encode(position), 0; len(token) > 0; pageCount++ {
 					query := buildPagedQueries(participant, token)[queryIndex]
-					if token = cluster.Shard.Query(query).NextPageToken; pageCount > 2*cycleCount {
+					token = cluster.Shard.Query(query).NextPageToken
+					if pageCount > 2*cycleCount {
 						t.Fatalf("query={%v} has not ended after page_count=%d", query, pageCount)
 					}
 				}

@@ -32,7 +32,8 @@ func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinis
 			prefetchRecord(prefetcher, t.slab.Get(slot))
 		}
 	}
-	if prefetcher.Flush(); !isFinishing {
+	prefetcher.Flush()
+	if !isFinishing {
 		return
 	}
 	for _, record := range records {

@@ -72,7 +72,8 @@ func (r *Record) decodeSubmission(submission *wire.Submission) {
 	}
 	for index, rest := 0, r.revealedAllocations; len(rest) > 0 && index < swap.MaxHops; index++ {
 		allocations, size := protowire.ConsumeBytes(rest)
-		if rest = rest[size:]; len(allocations) > 0 {
+		rest = rest[size:]
+		if len(allocations) > 0 {
 			submission.Legs[index].Allocations = allocations
 		}
 	}

@@ -28,7 +28,8 @@ func (t *recordTable) addRecord(record *Record) *Record {
 	slot := t.slab.Add(*record)
 	t.bySequence.Insert(hashSequence(record.sequence), slot)
 	stored := t.slab.Modify(slot)
-	if stored.slot, stored.idHash = slot, hashSubmissionID(record.terms.SubmissionID); !record.hasOutcome() {
+	stored.slot, stored.idHash = slot, hashSubmissionID(record.terms.SubmissionID)
+	if !record.hasOutcome() {
 		t.bySubmissionID.Insert(uint64(stored.idHash), slot)
 	}
 	return stored

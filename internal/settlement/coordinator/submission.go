@@ -27,7 +27,8 @@ func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE,
 				"submission_batch has more than %d submissions", MaxSubmissions)
 		}
-		if m.idHashes = append(m.idHashes, hashSubmissionID(m.submission.ID)); caller != machine.RoleFinder {
+		m.idHashes = append(m.idHashes, hashSubmissionID(m.submission.ID))
+		if caller != machine.RoleFinder {
 			m.idKeys = append(m.idKeys, getIDKey(m.submission.ID))
 		}
 	}
@@ -47,7 +48,8 @@ func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.S
 		}
 		var idKey *machine.IDKey
 		if caller != machine.RoleFinder {
-			if idKey = &m.idKeys[index]; index%prefetchCount == 0 {
+			idKey = &m.idKeys[index]
+			if index%prefetchCount == 0 {
 				m.history.PrefetchIDs(m.idKeys[index:prefetchEnd])
 			}
 		} else if index == 0 && m.policy != nil && !m.registerFinderBatch(m.submission.ID) {

@@ -64,7 +64,8 @@ func (x *claimIndex) storeIfFull(history machine.History) {
 	for _, next := range x.pending {
 		block := claim{number: next.number >> claimBlockBits << claimBlockBits, prefixIndex: next.prefixIndex}
 		if current == nil || current.first != block {
-			if current = runByBlock[block]; current == nil {
+			current = runByBlock[block]
+			if current == nil {
 				current = &run{first: block, entries: make([]byte, 0, 4<<claimBlockBits)}
 				runByBlock[block], runs = current, append(runs, current)
 			}
@@ -109,7 +110,8 @@ func (l *Lookup) findClaimCursor(id SubmissionID) (uint64, error) {
 	block := l.claimBlocks[first]
 	if block == nil {
 		var err error
-		if block, err = readStoredClaims(l.Source, id); err != nil {
+		block, err = readStoredClaims(l.Source, id)
+		if err != nil {
 			return 0, err
 		}
 		if l.claimBlocks == nil || len(l.claimBlocks) == maxCachedClaimBlocks {

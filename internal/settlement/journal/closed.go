@@ -105,10 +105,12 @@ func (v *ClosedView) VisitClosed(
 	visitBatch := func(batch []byte) bool {
 		matchCount, isComplete := uint64(0), true
 		readErr = v.visitMatches(batch, func(reader *Reader, o *Obligation) bool {
-			if matchCount++; matchCount <= position.SkippedCount {
+			matchCount++
+			if matchCount <= position.SkippedCount {
 				return true
 			}
-			if isComplete = hasRoom(); isComplete {
+			isComplete = hasRoom()
+			if isComplete {
 				position.SkippedCount, v.cost = matchCount, v.cost+eventCost/4
 				visit(v.renderer.buildObligation(reader, o))
 			}
@@ -138,7 +140,8 @@ func (v *ClosedView) VisitClosed(
 			return cmp.Or(err, readErr)
 		}
 		// The horizon has passed afterCursor since FindCursor.
-		if v.cost += minBatchCost; !hasRoom() {
+		v.cost += minBatchCost
+		if !hasRoom() {
 			return nil
 		}
 	}

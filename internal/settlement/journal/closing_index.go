@@ -79,7 +79,8 @@ func (v *ClosedView) VisitClosedSince(
 				return nil
 			}
 			if matchesByCursor[next.cursor] == nil {
-				if matchesByCursor[next.cursor], err = v.readMatches(next.cursor, start, end); err != nil {
+				matchesByCursor[next.cursor], err = v.readMatches(next.cursor, start, end)
+				if err != nil {
 					return err
 				}
 			}

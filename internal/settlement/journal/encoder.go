@@ -64,7 +64,8 @@ func (e *Encoder) GetBatch() []byte {
 
 // SetActor sets the actor of the following records of the batch. It is stored once for a run of them.
 func (e *Encoder) SetActor(actor Actor) {
-	if e.pendingActor = e.pendingActor[:0]; actor != (Actor{}) {
+	e.pendingActor = e.pendingActor[:0]
+	if actor != (Actor{}) {
 		e.pendingActor = appendString(appendString(e.pendingActor, actor.Subject), actor.TokenID)
 	}
 }
@@ -182,7 +183,8 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 	if extra == 0 {
 		return buffer
 	}
-	if buffer = append(buffer, extra); extra&flagPreviousPayment != 0 {
+	buffer = append(buffer, extra)
+	if extra&flagPreviousPayment != 0 {
 		buffer = appendUint(buffer, o.PreviousPaymentCursor)
 	}
 	if extra&flagAmended != 0 {

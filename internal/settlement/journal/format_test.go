@@ -33,13 +33,15 @@ func drawObligation(t *rapid.T, isComplete bool) Obligation {
 		ID: idGenerator.Draw(t, "id"), Pending: amountGenerator.Draw(t, "pending"),
 		Settled: amountGenerator.Draw(t, "settled"), IsClosed: rapid.Bool().Draw(t, "is_closed"),
 	}
-	if o.Amount = o.Pending + o.Settled + amountGenerator.Draw(t, "free"); o.IsClosed {
+	o.Amount = o.Pending + o.Settled + amountGenerator.Draw(t, "free")
+	if o.IsClosed {
 		o.PreviousPaymentCursor = rapid.Uint64Max(1<<48).Draw(t, "previous_payment")
 	} else if !isComplete {
 		return o
 	}
 	o.Sequence, o.PostedAtMS = rapid.Uint64Max(1<<50).Draw(t, "sequence"), rapid.Int64Range(0, testTimeMS).Draw(t, "at")
-	if o.PostedAmount = o.Amount; rapid.Bool().Draw(t, "has_extra") {
+	o.PostedAmount = o.Amount
+	if rapid.Bool().Draw(t, "has_extra") {
 		o.PostedAmount, o.Cancelled = amountGenerator.Draw(t, "posted"), amountGenerator.Draw(t, "cancelled")
 		o.CancelRequested, o.IsHeldByDebtor = rapid.Bool().Draw(t, "cancel"), rapid.Bool().Draw(t, "debtor_hold")
 		o.IsHeldByCreditor, o.ValueDate = rapid.Bool().Draw(t, "creditor_hold"), rapid.Uint32().Draw(t, "value_date")
@@ -82,7 +84,8 @@ func drawLeg(t *rapid.T) *Leg {
 		leg.Allocations, leg.Terms.Amount = append(leg.Allocations, allocation), leg.Terms.Amount+allocation.Amount
 	}
 	secret := wire.Hash{rapid.Byte().Draw(t, "secret")}
-	if leg.Terms.Hashlock = sha256.Sum256(secret[:]); leg.State == pb.LegClaimed {
+	leg.Terms.Hashlock = sha256.Sum256(secret[:])
+	if leg.State == pb.LegClaimed {
 		leg.Secret = secret
 	} else {
 		leg.NettableChange = rapid.Int64Range(-swap.MaxAmount, swap.MaxAmount).Draw(t, "nettable_change")
@@ -170,7 +173,8 @@ func TestObligationsAreDecodedWithTheirActors(t *testing.T) {
 		reader.Reset(encoder.GetBatch())
 		for index, expected := range changes {
 			reader.ReadRecord()
-			if reader.DecodeObligation(&actual); actual != expected || reader.Actor != actors[index] {
+			reader.DecodeObligation(&actual)
+			if actual != expected || reader.Actor != actors[index] {
 				t.Fatalf("decoded %+v by %v, expected %+v by %v", actual, reader.Actor, expected, actors[index])
 			}
 		}

@@ -79,15 +79,18 @@ func (l *Lookup) getReader(cursor uint64) (*Reader, error) {
 	if reader != nil {
 		return reader, nil
 	}
-	if reader = new(Reader); l.writer != nil && cursor == l.writer.cursor {
+	reader = new(Reader)
+	if l.writer != nil && cursor == l.writer.cursor {
 		reader.Reset(l.writer.encoder.GetBatch())
 		return reader, nil
 	}
 	batch, err := l.readBatch(cursor)
-	if l.cachedBytes += cap(batch); l.batches == nil || l.cachedBytes > maxCachedBytes {
+	l.cachedBytes += cap(batch)
+	if l.batches == nil || l.cachedBytes > maxCachedBytes {
 		l.batches, l.cachedBytes = map[uint64]*Reader{}, cap(batch)
 	}
-	if reader.Reset(batch); err == nil {
+	reader.Reset(batch)
+	if err == nil {
 		l.batches[cursor] = reader
 	}
 	return reader, err
@@ -177,7 +180,8 @@ func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64)
 	id, cursor := SplitSubmissionID(submissionID), clientCursor
 	var err error
 	if strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		if cursor, err = l.findClaimCursor(id); err != nil {
+		cursor, err = l.findClaimCursor(id)
+		if err != nil {
 			return nil, err
 		}
 	}

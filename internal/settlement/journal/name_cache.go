@@ -53,7 +53,8 @@ func (c *NameCache) PrepareRenderer(ctx context.Context, renderer *Renderer, bat
 	if err := reader.GetError(); err != nil {
 		return err
 	}
-	if renderer.Ledger, renderer.Names = c.ledger, *c.names.Load(); renderer.Names.Covers(&reader.Header) {
+	renderer.Ledger, renderer.Names = c.ledger, *c.names.Load()
+	if renderer.Names.Covers(&reader.Header) {
 		return nil
 	}
 	select {
@@ -75,7 +76,8 @@ func (c *NameCache) PrepareRenderer(ctx context.Context, renderer *Renderer, bat
 		names = newGenesisNames()
 		err = c.fetchNames(ctx, &names, reader.Header.AccountCount)
 	}
-	if renderer.Names = names; err == nil && !names.Covers(&reader.Header) {
+	renderer.Names = names
+	if err == nil && !names.Covers(&reader.Header) {
 		return fmt.Errorf("ledger=%d no longer has the account_count=%d names of the batch",
 			c.ledger, reader.Header.AccountCount)
 	}

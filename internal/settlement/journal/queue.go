@@ -83,7 +83,8 @@ func (q *Queue) KeepStrings(o *Obligation) {
 	if !q.usesWorker {
 		return
 	}
-	if o.ID = q.KeepString(o.ID); len(o.Reference)+len(o.CounterpartyID) > 0 {
+	o.ID = q.KeepString(o.ID)
+	if len(o.Reference)+len(o.CounterpartyID) > 0 {
 		o.Reference, o.CounterpartyID = q.KeepString(o.Reference), q.KeepString(o.CounterpartyID)
 	}
 }
@@ -148,7 +149,8 @@ func (q *Queue) AddCall(call func(*Writer)) {
 }
 
 func (q *Queue) finishRecord(kind Kind) {
-	if q.block.kinds = append(q.block.kinds, kind); len(q.block.kinds) < blockRecordCount {
+	q.block.kinds = append(q.block.kinds, kind)
+	if len(q.block.kinds) < blockRecordCount {
 		if len(q.block.kinds)%prefetchRecordCount == 1 {
 			q.prefetchBlock(kind)
 		}

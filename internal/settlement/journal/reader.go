@@ -31,7 +31,8 @@ type Reader struct {
 
 // Reset moves to the start of batch. An empty batch, as in a heartbeat, has no records.
 func (r *Reader) Reset(batch []byte) {
-	if *r = (Reader{records: flat.Decoder{Data: batch}}); len(batch) == 0 {
+	*r = (Reader{records: flat.Decoder{Data: batch}})
+	if len(batch) == 0 {
 		return
 	}
 	d := &r.records
@@ -71,7 +72,8 @@ func (r *Reader) ReadRecord() bool {
 		case KindPaused:
 			r.Payer, r.Payee = NoAccount, NoAccount
 		default:
-			if r.readSharedValues(); !r.includesRequests || r.Kind != kindActor || !body.HasMore() {
+			r.readSharedValues()
+			if !r.includesRequests || r.Kind != kindActor || !body.HasMore() {
 				continue
 			}
 			r.Kind, r.Payer, r.Payee = KindRequest, NoAccount, NoAccount
@@ -91,7 +93,8 @@ func (r *Reader) readSharedValues() {
 			businessDate: uint32(d.ReadUint()), refundGuard: d.ReadUint8() != 0,
 		}
 	case kindActor:
-		if r.Actor = (Actor{}); d.HasMore() {
+		r.Actor = (Actor{})
+		if d.HasMore() {
 			r.Actor = Actor{Subject: d.ReadString(), TokenID: d.ReadString()}
 		}
 	case kindTime:
@@ -148,14 +151,16 @@ func (r *Reader) DecodeObligation(change *ObligationChange) {
 	flags, amount := d.ReadUint8(), d.ReadInt()
 	change.Debtor, change.Creditor, change.Action = r.Payer, r.Payee, pb.ObligationAction(flags&actionMask)
 	change.NettableChange = d.ReadSigned() + amount
-	if change.Operator, change.Paid = "", 0; flags&flagChangeExtra != 0 {
+	change.Operator, change.Paid = "", 0
+	if flags&flagChangeExtra != 0 {
 		change.Operator, change.Paid = d.ReadString(), d.ReadInt()
 	}
 	r.readObligation(&change.Obligation, amount, true)
 }
 
 func readCodedAmount(d *flat.Decoder, code byte, reference int64) int64 {
-	if code &= codeMask; code == codeExplicit {
+	code &= codeMask
+	if code == codeExplicit {
 		return d.ReadInt()
 	}
 	return int64(code) * reference
@@ -168,7 +173,8 @@ func (r *Reader) readObligation(o *Obligation, reference int64, isComplete bool)
 	o.Pending = readCodedAmount(d, flags>>pendingShift, reference)
 	o.Settled = readCodedAmount(d, flags>>settledShift, reference)
 	o.Amount = o.Pending + o.Settled + readCodedAmount(d, flags>>freeShift, reference)
-	if o.IsClosed = flags&flagClosed != 0; isComplete || o.IsClosed {
+	o.IsClosed = flags&flagClosed != 0
+	if isComplete || o.IsClosed {
 		o.Sequence, o.PostedAtMS = r.Header.BaseSequence+uint64(d.ReadSigned()), r.TimeMS-d.ReadInt()
 		o.PostedAmount = o.Amount
 	}
@@ -220,14 +226,17 @@ func (r *Reader) DecodeLeg(leg *Leg) {
 	copy(terms.Ledgers[:], d.ReadFixed(uint64(terms.HopCount)))
 	terms.FirstTimeoutMS, terms.RefundGuard = r.TimeMS+d.ReadSigned(), r.schedule.refundGuard
 	terms.LeaseUntilMS = terms.FirstTimeoutMS - r.schedule.leaseGapMS
-	if leg.LockedAtMS = r.TimeMS; position&flagLockedNow == 0 {
+	leg.LockedAtMS = r.TimeMS
+	if position&flagLockedNow == 0 {
 		leg.LockedAtMS -= d.ReadInt()
 	}
-	if leg.Reason, leg.AwaitsPayer, leg.AwaitedLedgers = 0, false, 0; position&flagLegExtra != 0 {
+	leg.Reason, leg.AwaitsPayer, leg.AwaitedLedgers = 0, false, 0
+	if position&flagLegExtra != 0 {
 		terms.Attempt, leg.Reason, leg.AwaitsPayer = d.ReadUint8(), pb.RefusalReason(d.ReadUint8()), d.ReadUint8() != 0
 		leg.AwaitedLedgers = wire.LedgerSet(d.ReadUint())
 	}
-	if r.allocationCount = int(cause >> countShift); r.allocationCount == maxShortCount {
+	r.allocationCount = int(cause >> countShift)
+	if r.allocationCount == maxShortCount {
 		r.allocationCount = int(min(d.ReadUint(), uint64(len(d.Data))))
 	}
 }
@@ -238,7 +247,8 @@ func (r *Reader) DecodeAllocations(leg *Leg) {
 	remainder := leg.Terms.Amount
 	for index := range leg.Allocations {
 		allocation := &leg.Allocations[index]
-		if allocation.Amount = remainder; index < len(leg.Allocations)-1 {
+		allocation.Amount = remainder
+		if index < len(leg.Allocations)-1 {
 			allocation.Amount = r.body.ReadInt()
 		}
 		remainder -= allocation.Amount
@@ -248,7 +258,8 @@ func (r *Reader) DecodeAllocations(leg *Leg) {
 
 // CompleteLeg follows DecodeLeg, and sets the allocations and the hashlock.
 func (r *Reader) CompleteLeg(leg *Leg) {
-	if r.DecodeAllocations(leg); leg.State == pb.LegClaimed {
+	r.DecodeAllocations(leg)
+	if leg.State == pb.LegClaimed {
 		leg.Terms.Hashlock = sha256.Sum256(leg.Secret[:])
 	}
 }

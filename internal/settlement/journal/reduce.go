@@ -29,7 +29,8 @@ func (r *Reader) DecodeLegChange() LegChange {
 	change.State = pb.LegState(states & stateMask)
 	change.PreviousState = pb.LegState(states >> previousStateShift & stateMask)
 	change.SetOff, change.IsCredited = states&flagSetOff != 0, states&flagCredited != 0
-	if change.Amount = d.ReadInt(); change.State != pb.LegClaimed {
+	change.Amount = d.ReadInt()
+	if change.State != pb.LegClaimed {
 		change.NettableChange = d.ReadSigned() - change.Amount
 	}
 	return change
@@ -45,7 +46,8 @@ func (c *ObligationChange) IsEligiblePost(timeMS int64) bool {
 func ReduceBatch(batch []byte) []byte {
 	var reader Reader
 	var change ObligationChange
-	if reader.Reset(batch); len(batch) == 0 || reader.GetError() != nil {
+	reader.Reset(batch)
+	if len(batch) == 0 || reader.GetError() != nil {
 		return batch
 	}
 	records, body := &reader.records, &reader.body
@@ -53,7 +55,8 @@ func ReduceBatch(batch []byte) []byte {
 	for records.HasMore() {
 		recordStart := records.Offset
 		reader.Kind = Kind(records.ReadUint8())
-		if *body = (flat.Decoder{Data: records.ReadFixed(records.ReadUint())}); records.IsMalformed() {
+		*body = (flat.Decoder{Data: records.ReadFixed(records.ReadUint())})
+		if records.IsMalformed() {
 			return batch
 		}
 		if reader.Kind != KindLeg && reader.Kind != KindObligation {

@@ -56,7 +56,8 @@ func (r *Renderer) AppendEvent(buffer []byte, reader *Reader) []byte {
 	}
 	switch reader.Kind {
 	case KindObligation:
-		if reader.DecodeObligation(&r.change); r.change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED {
+		reader.DecodeObligation(&r.change)
+		if r.change.Action == pb.ObligationAction_OBLIGATION_ACTION_UNSPECIFIED {
 			return buffer
 		}
 		event, start := startField(event, 2) // obligation

@@ -14,7 +14,8 @@ func (w *Writer) AddRequest(command *pb.LedgerCommand) {
 	e := &w.encoder
 	e.actor = append(e.actor[:0], e.pendingActor...)
 	buffer, start := e.startRecord(kindActor)
-	if buffer = append(buffer, e.actor...); len(e.actor) == 0 {
+	buffer = append(buffer, e.actor...)
+	if len(e.actor) == 0 {
 		buffer = appendString(appendString(buffer, ""), "")
 	}
 	buffer, _ = pb.AppendMessage(buffer, command)

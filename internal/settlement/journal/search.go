@@ -69,7 +69,8 @@ func (v *View) visitCommonBatches(
 	// No cursor below nextCursor is in every index.
 	nextCursor := uint64(0)
 	err := indexes[0].visitCursors(v.history, afterCursor, func(cursor uint64) bool {
-		if v.cost += candidateCost; !advanceTo(cursor) {
+		v.cost += candidateCost
+		if !advanceTo(cursor) {
 			return false
 		}
 		for _, other := range indexes[1:] {
@@ -127,7 +128,8 @@ func (v *OperatorView) visitBatch(
 		if !reader.Actor.IsOperator() || account != NoAccount && !reader.HasParty(account) {
 			continue
 		}
-		if matchCount++; matchCount <= position.SkippedCount {
+		matchCount++
+		if matchCount <= position.SkippedCount {
 			continue
 		}
 		if !hasRoom() {

@@ -28,7 +28,8 @@ func SplitSubmissionID(id string) SubmissionID {
 }
 
 func (s SubmissionID) appendText(buffer []byte) []byte {
-	if buffer = append(buffer, s.Prefix...); s.Number < 0 {
+	buffer = append(buffer, s.Prefix...)
+	if s.Number < 0 {
 		return buffer
 	}
 	return strconv.AppendInt(buffer, s.Number, 10)

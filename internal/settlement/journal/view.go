@@ -99,7 +99,8 @@ func (v *View) readEvents(cursor uint64) (*pb.LedgerEventBatch, error) {
 		if err != nil {
 			return nil, err
 		}
-		if v.cost += eventCost; event != nil {
+		v.cost += eventCost
+		if event != nil {
 			events.Events, events.TimeMs = append(events.Events, event), event.TimeMs
 		}
 	}

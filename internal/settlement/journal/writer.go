@@ -197,7 +197,8 @@ func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte 
 	w.activeAccounts, w.indexedCount = w.activeAccounts[:0], 0
 	w.storeChunks()
 	history := w.history
-	if w.history, w.lookup = nil, nil; w.encoder.GetSize() == 0 {
+	w.history, w.lookup = nil, nil
+	if w.encoder.GetSize() == 0 {
 		return nil
 	}
 	w.claims.storeIfFull(history)
@@ -205,7 +206,8 @@ func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte 
 	header := &w.encoder.Header
 	header.EscrowTotal, header.OpenObligationCount = escrowTotal, uint32(openObligationCount)
 	header.AccountCount, header.NameChecksum = w.names.GetCount(), w.names.getChecksum(w.names.GetCount())
-	if w.lastCursor, w.lastTimeMS = w.cursor, header.TimeMS; w.hasPublicEvent {
+	w.lastCursor, w.lastTimeMS = w.cursor, header.TimeMS
+	if w.hasPublicEvent {
 		w.eventCursor = w.cursor
 	}
 	return bytes.Clone(w.encoder.GetBatch())

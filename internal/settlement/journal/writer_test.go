@@ -62,7 +62,8 @@ func newTestJournal(t *testing.T) *testJournal {
 				open = slices.Delete(open, index, index+1)
 			}
 		}
-		if j.writer.FinishEntry(0, len(open)); random.IntN(50) == 0 {
+		j.writer.FinishEntry(0, len(open))
+		if random.IntN(50) == 0 {
 			var err error
 			j.writer, err = RestoreWriter(1, j.writer.CaptureState()())
 			require.NoError(t, err)
@@ -98,7 +99,8 @@ func (j *testJournal) payDebt(debt *testDebt) (isClosed bool) {
 	j.cycleCount++
 	submissionID, amount := fmt.Sprintf("finder/%d/%d", j.cycleCount%2, j.cycleCount/2), debt.state.Settled+1
 	debt.state.Settled += amount
-	if debt.state.IsClosed = amount == 2; debt.state.IsClosed {
+	debt.state.IsClosed = amount == 2
+	if debt.state.IsClosed {
 		j.closed = append(j.closed, debt)
 	}
 	j.writer.AddLeg(&Leg{

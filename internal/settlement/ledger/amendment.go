@@ -10,10 +10,12 @@ import (
 
 // findChangeable returns an open obligation that has not been cancelled, or nil.
 func (l *Ledger) findChangeable(debtor, id string) (index int32, found *obligation) {
-	if index = l.findOpenObligation(debtor, id); index == compact.None {
+	index = l.findOpenObligation(debtor, id)
+	if index == compact.None {
 		return index, nil
 	}
-	if found = l.getObligation(index); found.hasFlag(flagCancelRequested) {
+	found = l.getObligation(index)
+	if found.hasFlag(flagCancelRequested) {
 		return index, nil
 	}
 	return index, found

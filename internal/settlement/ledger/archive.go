@@ -95,7 +95,8 @@ func readSubmission(lookup *journal.Lookup, key []byte, id string) (*pb.Submissi
 	}
 	var used machine.IDRecord
 	if !isFinderID(id) {
-		if used, _, err = lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id)); used.Cursor == 0 {
+		used, _, err = lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id))
+		if used.Cursor == 0 {
 			return nil, err
 		}
 	}

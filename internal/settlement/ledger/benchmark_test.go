@@ -271,7 +271,8 @@ func measureCapture(b *testing.B, capture func() func() (int, error), applySecon
 		added -= applySecond()
 		stopped += measureThreadTime(func() { finish = capture() })
 		added += applySecond()
-		if read += measureThreadTime(func() { size, err = finish() }); err != nil {
+		read += measureThreadTime(func() { size, err = finish() })
+		if err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -43,7 +43,8 @@ func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, 
 	var knownLegs, lockedSetOffLegs, claimedLegs uint8
 	for _, target := range l.swaps.readLegs(state) {
 		bit := uint8(1) << target.legIndex
-		switch knownLegs |= bit; {
+		knownLegs |= bit
+		switch {
 		case target.getState() != pb.LegLocked:
 		case target.isSetOff:
 			lockedSetOffLegs |= bit

@@ -15,7 +15,8 @@ const (
 )
 
 func (s *controlSet) setControl(control controlSet, isIncluded bool) {
-	if *s &^= control; isIncluded {
+	*s &^= control
+	if isIncluded {
 		*s |= control
 	}
 }

@@ -114,7 +114,8 @@ func TestObligationBecomesEligibleAtItsValueDate(t *testing.T) {
 	for _, step := range []struct{ timeMS, expectedNettable int64 }{
 		{localStartMS - 1, 0}, {localStartMS, 2}, {swap.DayMS - 1, 2}, {swap.DayMS, 3}, {2 * swap.DayMS, 19},
 	} {
-		if f.advanceTo(step.timeMS); step.timeMS == swap.DayMS {
+		f.advanceTo(step.timeMS)
+		if step.timeMS == swap.DayMS {
 			f.restartLedger()
 		}
 		f.expectNettable(step.expectedNettable)

@@ -124,7 +124,8 @@ func (f *fixture) decodeResult(request machine.Request, encoded []byte) *pb.Ledg
 	f.t.Helper()
 	if !wire.IsCommandBatch(request.Payload) {
 		var response pb.LedgerResponse
-		if f.decodeMessage(encoded, &response); response.WriteCount == 1 && len(response.Results) == 0 {
+		f.decodeMessage(encoded, &response)
+		if response.WriteCount == 1 && len(response.Results) == 0 {
 			return &pb.LedgerResult{}
 		}
 		return response.Results[0]

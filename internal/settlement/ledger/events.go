@@ -40,7 +40,8 @@ func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *oblig
 
 // fillRecord overwrites target, whose strings then alias text.
 func (o *obligation) fillRecord(target *journal.Obligation, text []byte) {
-	if target.ID, target.Attributes = o.getID(text), (wire.Attributes{}); len(text) > idOffset+int(o.idLength) {
+	target.ID, target.Attributes = o.getID(text), (wire.Attributes{})
+	if len(text) > idOffset+int(o.idLength) {
 		target.Attributes = o.getAttributes(text)
 	}
 	target.IsHeldByDebtor, target.IsHeldByCreditor = o.hasFlag(flagHeldByDebtor), o.hasFlag(flagHeldByCreditor)

@@ -27,7 +27,8 @@ func TestClaimedSwapIsFoundWithoutItsOwnKey(t *testing.T) {
 			keyCount := f.countHistoryKeys()
 			f.requireAccepted(reserve)
 			expected := f.getSubmission(id)
-			if f.timeMS += 5; isRelayed {
+			f.timeMS += 5
+			if isRelayed {
 				f.requireAccepted(&pb.RelayCommand{SourceLedger: 2, ToMs: f.timeMS, Reveals: encodeReveal(id, startMS)})
 			} else {
 				f.requireAccepted(buildClaim(id))
@@ -78,7 +79,8 @@ func TestPaymentsAreListedNewestFirst(t *testing.T) {
 			for _, payment := range page.Payments {
 				actual = append(actual, fmt.Sprint(payment.CycleId, payment.TimeMs, payment.Amount, payment.Unsettled))
 			}
-			if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			query.PageToken = page.NextPageToken
+			if len(query.PageToken) == 0 {
 				break
 			}
 		}

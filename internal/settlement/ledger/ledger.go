@@ -127,7 +127,8 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	usesWorkers := l.config.UsesWorkers != nil && l.config.UsesWorkers(countPayloadBytes(entry))
 	l.records.Begin(l.journal, usesWorkers)
-	if l.journal = nil; usesWorkers {
+	l.journal = nil
+	if usesWorkers {
 		l.chunks.startWorker(entry.Requests)
 		defer l.chunks.stopWorker(len(entry.Requests))
 	}

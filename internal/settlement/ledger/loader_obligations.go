@@ -92,7 +92,8 @@ func (d *Loader) loadObligations(block []byte) error {
 			debtor: int32(fields.ReadInt()), creditor: int32(fields.ReadInt()), postedAmount: fields.ReadInt(),
 		}
 		idLength, attributesLength := uint8(fields.ReadUint()), min(fields.ReadUint(), compact.MaxTextBytes/2)
-		if loaded.amount = loaded.postedAmount; flags&1 == 0 {
+		loaded.amount = loaded.postedAmount
+		if flags&1 == 0 {
 			loaded.amount, loaded.pending, loaded.settled = fields.ReadInt(), fields.ReadInt(), fields.ReadInt()
 			loaded.cancelled, loaded.lastPaymentCursor = fields.ReadInt(), fields.ReadUint()
 		}

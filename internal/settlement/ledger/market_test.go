@@ -124,7 +124,8 @@ func (m *market) drawSwap() (reserves []any) {
 	for index, debt := range debts {
 		reserve := withLock(buildReserve(terms, uint32(index), debt.Participant, debt.Counterparty, ""))
 		reserve.Leg.Allocations, reserve.Leg.SetOff = nil, isWhole || index > 0 && m.random.IntN(3) > 0
-		if debt.Amount -= amount; debt.Amount > 0 {
+		debt.Amount -= amount
+		if debt.Amount > 0 {
 			m.debts = append(m.debts, debt)
 		}
 		reserves = append(reserves, reserve)
@@ -144,12 +145,14 @@ func (m *market) drawRequests() [][]any {
 		}
 	}
 	relay := &pb.RelayCommand{SourceLedger: 2, ToMs: m.getTimeMS(), AcknowledgedMs: m.getTimeMS()}
-	if m.pendingSwaps = append(m.pendingSwaps, started); len(m.pendingSwaps) > marketClaimEntryCount {
+	m.pendingSwaps = append(m.pendingSwaps, started)
+	if len(m.pendingSwaps) > marketClaimEntryCount {
 		var relayedIDs []string
 		for _, reserve := range m.pendingSwaps[0] {
 			claim := buildClaim(reserve.Terms.SubmissionId)
 			// Another ledger reveals one secret in twenty, and its relay precedes the shard's claim.
-			if claim.FollowUp = m.random.IntN(20) == 0; claim.FollowUp {
+			claim.FollowUp = m.random.IntN(20) == 0
+			if claim.FollowUp {
 				relayedIDs = append(relayedIDs, claim.SubmissionId)
 			}
 			claims = append(claims, claim)

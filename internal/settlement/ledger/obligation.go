@@ -131,15 +131,18 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxCount)
 	}
 	if debtor == compact.None {
-		if debtor, rejection = l.openAccount(post.Debtor); rejection != nil {
+		debtor, rejection = l.openAccount(post.Debtor)
+		if rejection != nil {
 			return rejection
 		}
 	}
-	if rejection = l.rejectNewDebt(post.Debtor, debtor); rejection != nil {
+	rejection = l.rejectNewDebt(post.Debtor, debtor)
+	if rejection != nil {
 		return rejection
 	}
 	if creditor == compact.None {
-		if creditor, rejection = l.openAccount(post.Creditor); rejection != nil {
+		creditor, rejection = l.openAccount(post.Creditor)
+		if rejection != nil {
 			return rejection
 		}
 	}

@@ -177,7 +177,8 @@ func (l *Ledger) storeObligation(
 	t.order.Append(
 		orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)},
 	)
-	if t.openCount++; added.hasFlag(flagNotDue) {
+	t.openCount++
+	if added.hasFlag(flagNotDue) {
 		t.scheduleDueTime(index)
 	}
 	l.getAccount(added.debtor).openDebtCount++

@@ -55,7 +55,8 @@ type scanPacer struct {
 }
 
 func (p *scanPacer) admitStep() error {
-	if p.stepCount++; p.stepCount%scanStepCount != 1 {
+	p.stepCount++
+	if p.stepCount%scanStepCount != 1 {
 		return nil
 	}
 	return machine.AdmitScan(p.history)

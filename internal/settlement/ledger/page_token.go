@@ -21,7 +21,8 @@ func decodePageToken(token []byte, numbers ...*uint64) (rest []byte, err *pb.Err
 	rest = token
 	for _, number := range numbers {
 		var size int
-		if *number, size = binary.Uvarint(rest); size <= 0 {
+		*number, size = binary.Uvarint(rest)
+		if size <= 0 {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token=%.32x is malformed", token)
 		}
 		rest = rest[size:]

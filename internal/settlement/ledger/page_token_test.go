@@ -73,7 +73,8 @@ func TestEveryListEndsFromAnyPageToken(t *testing.T) {
 				}
 				result := new(pb.LedgerQueryResult)
 				f.decodeMessage(encoded, result)
-				if token = result.NextPageToken; token != nil && len(result.EventBatches) > 0 {
+				token = result.NextPageToken
+				if token != nil && len(result.EventBatches) > 0 {
 					token = binary.AppendUvarint(nil, result.EventBatches[len(result.EventBatches)-1].Cursor)
 				}
 			}

@@ -49,14 +49,17 @@ func TestListHasEachObligationOnce(t *testing.T) {
 			for _, listed := range page.Obligations {
 				actual = append(actual, listed.Id)
 			}
-			if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			query.PageToken = page.NextPageToken
+			if len(query.PageToken) == 0 {
 				break
 			}
-			if changeLedger(4); rapid.Bool().Draw(t, "restarts") {
+			changeLedger(4)
+			if rapid.Bool().Draw(t, "restarts") {
 				f.restartLedger()
 			}
 		}
-		if slices.Sort(actual); !slices.Equal(actual, expected) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, expected) {
 			t.Fatalf("listed %v, expected %v", actual, expected)
 		}
 	})

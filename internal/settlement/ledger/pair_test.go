@@ -177,7 +177,8 @@ func TestPairAgreesWithAScanOfItsObligations(t *testing.T) {
 			case 8:
 				f.executeCommand(buildPayment(submissionID, id, amount-1))
 			default:
-				if amount = min(f.getNettableTotal(), amount*amount*amount); amount > 0 {
+				amount = min(f.getNettableTotal(), amount*amount*amount)
+				if amount > 0 {
 					_, expected := allocateByScan(f.getOpenState().Obligations, amount)
 					reserves = append(reserves, buildPairLeg(submissionID, amount))
 					f.expectReserve(reserves[len(reserves)-1], pb.LegLocked, 0, formatAllocations(expected))

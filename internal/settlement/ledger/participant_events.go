@@ -21,7 +21,8 @@ func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result 
 		view.SetHistory(history)
 		position := pb.DecodeCursor(query.AfterCursor)
 		if query.AfterCursor == 0 {
-			if position.AfterCursor, err = view.FindCursor(0, 0); err != nil {
+			position.AfterCursor, err = view.FindCursor(0, 0)
+			if err != nil {
 				return err
 			}
 		}

@@ -54,7 +54,8 @@ func (l *Ledger) readParty(number int32, read func(*partyReader)) historyStep {
 func (r *partyReader) hasMoreThan(limit int) bool {
 	for side := range sideCount {
 		for range r.listObligations(side) {
-			if limit--; limit < 0 {
+			limit--
+			if limit < 0 {
 				return true
 			}
 		}
@@ -86,7 +87,8 @@ func (r *partyReader) listObligations(side int) iter.Seq[*obligation] {
 			prefetcher.Flush()
 			for range min(queue.GetLength(), prefetchBatchSize) {
 				node := queue.Pop()
-				if pushNodes(node.children[:]...); !yield(node) {
+				pushNodes(node.children[:]...)
+				if !yield(node) {
 					return
 				}
 			}

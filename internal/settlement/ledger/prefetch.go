@@ -123,10 +123,12 @@ func (l *Ledger) advancePairs() {
 	s := &l.prefetching
 	for _, descent := range s.pairs {
 		owner := l.pairs.records.Get(descent.index)
-		if l.prefetchRecord(owner.windowEnd); descent.side == childOlder {
+		l.prefetchRecord(owner.windowEnd)
+		if descent.side == childOlder {
 			l.prefetchRecord(owner.otherRoot)
 		}
-		if descent.index = owner.nettableRoot; descent.index != compact.None {
+		descent.index = owner.nettableRoot
+		if descent.index != compact.None {
 			l.prefetchRecord(descent.index)
 			s.treeNodes = append(s.treeNodes, descent)
 		}
@@ -152,7 +154,8 @@ func (l *Ledger) advanceTreeNodes() {
 	next := s.treeNodes[:0]
 	for _, descent := range s.treeNodes {
 		node := l.obligations.records.Get(descent.index)
-		if descent.index = node.children[descent.side]; descent.index != compact.None {
+		descent.index = node.children[descent.side]
+		if descent.index != compact.None {
 			l.prefetchRecord(descent.index)
 			next = append(next, descent)
 		} else if descent.side == childOlder {
@@ -225,7 +228,8 @@ func (l *Ledger) advanceLegs() {
 		compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payee))
 		compact.Prefetch(&l.prefetcher, l.pairs.records.Get(source.pair))
 		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(source.allocations))
-		if s.allocatedLegs = append(s.allocatedLegs, index); source.next != compact.None {
+		s.allocatedLegs = append(s.allocatedLegs, index)
+		if source.next != compact.None {
 			compact.PrefetchBounds(&l.prefetcher, t.legs.Get(source.next))
 			next = append(next, source.next)
 		}
@@ -244,7 +248,8 @@ func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
 			l.startSwap(&command.Terms.Hashlock)
 			continue
 		}
-		if idLength = len(command.Terms.SubmissionID); !command.repeatsTerms {
+		idLength = len(command.Terms.SubmissionID)
+		if !command.repeatsTerms {
 			l.prefetcher.PrefetchString(command.Terms.SubmissionID)
 			t.hashlockIndex.Prefetch(&l.prefetcher, hashHashlock(&command.Terms.Hashlock))
 			t.submissionIndex.Prefetch(&l.prefetcher, command.idHash)
@@ -313,7 +318,8 @@ func (l *Ledger) startReveals(reveals []wire.Reveal, first, end int) {
 
 // prefetchRemoval loads what removeClosedObligations will change for an obligation of owner.
 func (l *Ledger) prefetchRemoval(hash uint64, owner *pair) {
-	if l.obligations.index.Prefetch(&l.prefetcher, hash); owner.isEmpty() {
+	l.obligations.index.Prefetch(&l.prefetcher, hash)
+	if owner.isEmpty() {
 		l.pairs.index.Prefetch(&l.prefetcher, hashPair(owner.accounts[sideDebtor], owner.accounts[sideCreditor]))
 		for side := range owner.links {
 			l.prefetchPair(owner.links[side].previous)

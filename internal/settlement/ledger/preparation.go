@@ -91,7 +91,8 @@ type preparer struct {
 // prepareChunk overwrites chunk with the items at reader, which it advances.
 func (p *preparer) prepareChunk(reader *chunkReader, chunk *preparedChunk) {
 	chunk.position, chunk.commands, chunk.writes = reader.position, chunk.commands[:0], chunk.writes[:0]
-	if p.names = p.names[:0]; reader.isWriteBatch {
+	p.names = p.names[:0]
+	if reader.isWriteBatch {
 		p.prepareWrites(&reader.writes, chunk)
 	} else {
 		p.prepareCommands(&reader.commands, chunk)
@@ -120,9 +121,11 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 			break
 		}
 		previousTerms := validTerms
-		switch validTerms = nil; command.Kind {
+		validTerms = nil
+		switch command.Kind {
 		case wire.CommandReserve:
-			if p.prepareReserve(command, previousTerms); command.err == nil {
+			p.prepareReserve(command, previousTerms)
+			if command.err == nil {
 				validTerms = &command.Terms
 			}
 		case wire.CommandClaim:
@@ -142,7 +145,8 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms) {
 	terms := &command.Terms
 	command.repeatsTerms = previousTerms != nil && *previousTerms == *terms
-	if command.err = nil; !command.repeatsTerms {
+	command.err = nil
+	if !command.repeatsTerms {
 		command.err = terms.Validate()
 	}
 	if command.err == nil {

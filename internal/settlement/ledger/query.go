@@ -47,7 +47,8 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 		var encoded []byte
 		if open != nil {
 			var err error
-			if encoded, err = open.encodeQueryResult(history); err != nil {
+			encoded, err = open.encodeQueryResult(history)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -60,8 +60,10 @@ func (l *Ledger) readJournal(query *pb.JournalRange, result *pb.DayResult) histo
 	view := l.captureView("")
 	return func(history machine.HistoryReader) (err error) {
 		afterCursor, byteCount := query.AfterCursor, 0
-		if view.SetHistory(history); afterCursor == 0 {
-			if afterCursor, err = view.FindCursor(0, 0); err != nil {
+		view.SetHistory(history)
+		if afterCursor == 0 {
+			afterCursor, err = view.FindCursor(0, 0)
+			if err != nil {
 				return err
 			}
 		}

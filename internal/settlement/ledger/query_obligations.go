@@ -79,7 +79,8 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 		state = l.captureOpenState()
 	}
 	return func(history machine.HistoryReader) error {
-		if page.view.SetHistory(history); state != nil {
+		page.view.SetHistory(history)
+		if state != nil {
 			open, err := page.findOpen(history, state, party, counterparty)
 			if err == nil {
 				err = page.addOpenAtStart(open)
@@ -182,7 +183,8 @@ func (p *obligationPage) addOpenAtStart(open []*pb.Obligation) error {
 	position := &p.position
 	addOpenBefore := func(sequence uint64) bool {
 		for ; len(open) > 0 && open[0].Sequence < sequence; open = open[1:] {
-			if position.nextSequence = open[0].Sequence; !p.hasRoom() {
+			position.nextSequence = open[0].Sequence
+			if !p.hasRoom() {
 				return false
 			}
 			p.addIfMatching(open[0])

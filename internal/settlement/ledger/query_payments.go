@@ -26,7 +26,8 @@ func (l *Ledger) startObligationLookup(view *journal.View, debtor, id string) *o
 }
 
 func (o *obligationLookup) finishLookup(history machine.HistoryReader) (err error) {
-	if o.view.SetHistory(history); o.found != nil {
+	o.view.SetHistory(history)
+	if o.found != nil {
 		return nil
 	}
 	// An obligation that was posted after the view may name accounts that the view lacks.
@@ -81,7 +82,8 @@ func (l *Ledger) listPayments(query *pb.PaymentsQuery, result *pb.LedgerQueryRes
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		if result.Obligations = []*pb.Obligation{lookup.found}; cursor == 0 {
+		result.Obligations = []*pb.Obligation{lookup.found}
+		if cursor == 0 {
 			cursor, unlistedAmount = lookup.cursor, uint64(lookup.found.Settled)
 		}
 		result.Payments, cursor, err = lookup.view.ListPayments(cursor, uint32(lookup.number), query.Id,

@@ -58,7 +58,8 @@ func (p *position) buildMessage(ledger uint32, counterparty string) *pb.Position
 		sums[side].Add(totals.NotDue)
 	}
 	payable, receivable := sums[sideDebtor].GetCapped(math.MaxInt64), sums[sideCreditor].GetCapped(math.MaxInt64)
-	if message.IsCapped = max(payable, receivable) == math.MaxInt64; !message.IsCapped {
+	message.IsCapped = max(payable, receivable) == math.MaxInt64
+	if !message.IsCapped {
 		message.Net = receivable - payable
 	} else {
 		message.Exact = p.buildExactMessage()
@@ -114,7 +115,8 @@ func (l *Ledger) readCounterpartyPositions(
 	return l.readParty(number, func(reader *partyReader) {
 		if cached == nil {
 			sorted := reader.sortCounterparties()
-			if page, hasMore = selectPage(sorted, reader.accounts.getName, token, pageSize); hasMore {
+			page, hasMore = selectPage(sorted, reader.accounts.getName, token, pageSize)
+			if hasMore {
 				cache.storeList(number, result.Cursor, sorted)
 			}
 		}

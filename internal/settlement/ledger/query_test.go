@@ -35,7 +35,8 @@ func TestObligationPagesKeepTheirFilter(t *testing.T) {
 			for _, listed := range page.Obligations {
 				actual = append(actual, listed.Id)
 			}
-			if query.PageToken = page.NextPageToken; len(query.PageToken) == 0 {
+			query.PageToken = page.NextPageToken
+			if len(query.PageToken) == 0 {
 				break
 			}
 		}
@@ -87,7 +88,8 @@ func sumStatement(f *fixture, query *pb.StatementQuery) (opening, closing int64)
 			opening, closing = page.Statement.OpeningBalance, page.Statement.OpeningBalance
 		}
 		for _, entry := range page.Statement.Entries {
-			if closing += entry.BalanceChange; closing != entry.Balance {
+			closing += entry.BalanceChange
+			if closing != entry.Balance {
 				f.t.Fatalf("entry={%v}, expected balance=%d", entry, closing)
 			}
 		}

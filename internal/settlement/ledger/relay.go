@@ -111,7 +111,8 @@ func (l *Ledger) relayReveals(command *pb.RelayCommand) *pb.LedgerResult {
 			command.FromMs, source.watermarkMS, command.SourceLedger)
 	}
 	reveals, err := wire.DecodeReveals(l.reveals[:0], command.Reveals)
-	if l.reveals = reveals; err != nil {
+	l.reveals = reveals
+	if err != nil {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode reveals: %v", err)
 	}
 	l.runPrefetched(len(reveals), func(first, end int) { l.startReveals(reveals, first, end) }, func(index int) {

@@ -33,11 +33,13 @@ func (f *fixture) expectListedIDs(query *pb.ObligationsQuery, expected ...string
 		for _, obligation := range result.Obligations {
 			actual = append(actual, obligation.Id)
 		}
-		if query.PageToken = result.NextPageToken; query.PageToken == nil {
+		query.PageToken = result.NextPageToken
+		if query.PageToken == nil {
 			break
 		}
 	}
-	if slices.Sort(actual); !slices.Equal(actual, expected) {
+	slices.Sort(actual)
+	if !slices.Equal(actual, expected) {
 		f.t.Fatalf("query={%v} lists %q, expected %q", query, actual, expected)
 	}
 }
@@ -100,7 +102,8 @@ func TestOperatorActionsArePagedAndFiltered(t *testing.T) {
 		for _, creditor := range []string{"bob", "carol", "carol"}[round%7/6:] {
 			id := fmt.Sprint(len(all))
 			posts = append(posts, &pb.PostCommand{Debtor: "alice", Id: id, Creditor: creditor, Amount: 1})
-			if all = append(all, id); creditor == "bob" {
+			all = append(all, id)
+			if creditor == "bob" {
 				ofBob = append(ofBob, id)
 			}
 		}
@@ -130,7 +133,8 @@ func TestOperatorActionsArePagedAndFiltered(t *testing.T) {
 			for _, action := range result.OperatorActions {
 				actual = append(actual, action.Obligation.Id)
 			}
-			if query.PageToken = result.NextPageToken; query.PageToken == nil {
+			query.PageToken = result.NextPageToken
+			if query.PageToken == nil {
 				break
 			}
 		}

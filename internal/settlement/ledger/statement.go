@@ -37,8 +37,10 @@ func (l *Ledger) readStatement(query *pb.StatementQuery, result *pb.LedgerQueryR
 		result.Statement.OpeningBalance, result.Statement.ClosingBalance = source.balance, source.balance
 	}
 	return func(history machine.HistoryReader) (err error) {
-		if page.view.SetHistory(history); len(query.PageToken) == 0 {
-			if page.afterCursor, err = page.view.FindCursor(query.FromMs, query.UntilMs); err != nil {
+		page.view.SetHistory(history)
+		if len(query.PageToken) == 0 {
+			page.afterCursor, err = page.view.FindCursor(query.FromMs, query.UntilMs)
+			if err != nil {
 				return err
 			}
 		}
@@ -130,7 +132,8 @@ func buildTransferEntry(participant string, transfer *pb.TransferEvent) *pb.Stat
 	case transfer.Payee:
 		entry.Kind = pb.EntryKind_ENTRY_KIND_WITHDRAWAL
 	}
-	if entry.ObligationId = transfer.ObligationId; entry.ObligationId != "" {
+	entry.ObligationId = transfer.ObligationId
+	if entry.ObligationId != "" {
 		entry.Kind = pb.EntryKind_ENTRY_KIND_PAYMENT
 	}
 	if transfer.Payer == participant {

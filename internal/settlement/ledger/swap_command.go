@@ -74,7 +74,8 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, ne
 			command := &commands[index]
 			if claimedLegs := l.findClaimedLegs(&command.Command); claimedLegs == 0 {
 				result := l.applySwapCommand(command, previousLeg)
-				if previousLeg = result.leg; needsResponse {
+				previousLeg = result.leg
+				if needsResponse {
 					response = l.appendResult(response, result)
 				}
 			} else if previousLeg = nil; needsResponse {

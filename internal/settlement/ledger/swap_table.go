@@ -194,7 +194,8 @@ func (t *swapTable) listSwaps(owner *submission) iter.Seq[*swapState] {
 	return func(yield func(*swapState) bool) {
 		for index := owner.firstSwap; index != compact.None; {
 			state := t.records.Modify(index)
-			if index = state.next; !yield(state) {
+			index = state.next
+			if !yield(state) {
 				return
 			}
 		}
@@ -205,7 +206,8 @@ func (t *swapTable) listLegs(state *swapState) iter.Seq[*leg] {
 	return func(yield func(*leg) bool) {
 		for index := state.firstLeg; index != compact.None; {
 			member := t.legs.Modify(index)
-			if index = member.next; !yield(member) {
+			index = member.next
+			if !yield(member) {
 				return
 			}
 		}

@@ -35,7 +35,8 @@ func (l *Ledger) expireLegs(state *swapState) {
 			l.releaseLeg(state, target, pb.RefusalReason_REFUSAL_REASON_DEADLINE_EXCEEDED, cause)
 			l.indexHashlock(state)
 		case legState == pb.LegLocked && l.timeMS >= state.getTimeoutMS(target.legIndex):
-			if l.flagIfOverdue(state, target); l.getAwaitedLedgers(state) != 0 {
+			l.flagIfOverdue(state, target)
+			if l.getAwaitedLedgers(state) != 0 {
 				continue
 			}
 			state.hasAllLockReports = state.lockedLegs&(1<<target.legIndex) != 0

@@ -36,7 +36,8 @@ const (
 // computeDebtDigest need not resist collisions: only the debtor's own repetition could match by one, with no effect.
 func computeDebtDigest(creditor string, postedAmount int64, attributes wire.Attributes) uint64 {
 	digest := xxhash.Sum64String(creditor) ^ uint64(postedAmount)
-	if attributes.DueAtMS = 0; !attributes.IsEmpty() {
+	attributes.DueAtMS = 0
+	if !attributes.IsEmpty() {
 		digest ^= xxhash.Sum64(attributes.AppendFields(make([]byte, 0, 128)))
 	}
 	return digest
@@ -165,7 +166,8 @@ func (l *Ledger) rebuildResult(requestID string, command *pb.LedgerCommand, code
 	case *pb.LedgerCommand_ConfigureAccount:
 		reported = l.accounts.findNumber(kind.ConfigureAccount.Participant)
 	case *pb.LedgerCommand_Transfer:
-		if reported = l.accounts.findNumber(kind.Transfer.Payer); kind.Transfer.Payer == swap.Issuer {
+		reported = l.accounts.findNumber(kind.Transfer.Payer)
+		if kind.Transfer.Payer == swap.Issuer {
 			reported = l.accounts.findNumber(kind.Transfer.Payee)
 		}
 	}

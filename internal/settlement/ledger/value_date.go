@@ -29,7 +29,8 @@ func (l *Ledger) changeValueDate(index int32, valueDate uint32) {
 	var newText []byte
 	target.text, newText = t.texts.Allocate(len(l.value))
 	copy(newText, l.value)
-	if target.flags &^= flagNotDue; attributes.DueAtMS > l.timeMS {
+	target.flags &^= flagNotDue
+	if attributes.DueAtMS > l.timeMS {
 		target.flags |= flagNotDue
 		t.scheduleDueTime(index)
 	}

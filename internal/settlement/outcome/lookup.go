@@ -109,7 +109,8 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 	default:
 		silent := listSilentLedgers(listLedgers(cycle), found.views)
 		awaited := slices.Concat(cycle.AwaitedLedgers, derived.GetAwaitedLedgers(), silent)
-		if slices.Sort(awaited); len(awaited) > 0 {
+		slices.Sort(awaited)
+		if len(awaited) > 0 {
 			cycle.Status, cycle.AwaitedLedgers = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT, slices.Compact(awaited)
 		}
 	}

@@ -173,7 +173,8 @@ func (t *Tracker) HandleRecord(timeMS int64, record []byte) error {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.recordProgressLocked(timeMS, now); t.waiters.count == 0 {
+	t.recordProgressLocked(timeMS, now)
+	if t.waiters.count == 0 {
 		return nil
 	}
 	reader := wire.NewOutcomeReader(record)

@@ -25,7 +25,8 @@ func (t *waiterTable) getBucket(idHash uint64) **waiter {
 }
 
 func (t *waiterTable) addWaiter(added *waiter) {
-	if t.count++; t.count > len(t.buckets)/2 {
+	t.count++
+	if t.count > len(t.buckets)/2 {
 		previous := waiterTable{buckets: t.buckets}
 		t.buckets = make([]*waiter, max(2*len(t.buckets), minBucketCount))
 		for moved := range previous.iterateWaiters() {
@@ -76,7 +77,8 @@ func (t *waiterTable) iterateWaiters() iter.Seq[*waiter] {
 		for _, next := range t.buckets {
 			for next != nil {
 				current := next
-				if next = next.next; !yield(current) {
+				next = next.next
+				if !yield(current) {
 					return
 				}
 			}

@@ -42,12 +42,14 @@ func listActions(history machine.HistoryReader, query *pb.OperatorActionsQuery, 
 	budget, scannedCount := pb.NewPageBudget(filter.GetLimit()), 0
 	var decodeError error
 	scanError := history.Scan(start, end, func(key, value []byte) bool {
-		if scannedCount++; budget.IsSpent() || scannedCount > maxScannedActions {
+		scannedCount++
+		if budget.IsSpent() || scannedCount > maxScannedActions {
 			result.NextPageToken = bytes.Clone(key)
 			return false
 		}
 		action := &pb.OperatorAction{}
-		if decodeError = action.UnmarshalVT(value); decodeError != nil {
+		decodeError = action.UnmarshalVT(value)
+		if decodeError != nil {
 			return false
 		}
 		isOfParticipant := filter.GetParticipant() == "" || filter.Participant == action.Participant

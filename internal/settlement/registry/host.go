@@ -94,7 +94,8 @@ func (h *Host) Restore(reader io.Reader) error {
 		if err != nil {
 			return fmt.Errorf("read registry snapshot: %w", err)
 		}
-		if restored, err = decodeSnapshot(section[sectionHeaderSize:]); err != nil {
+		restored, err = decodeSnapshot(section[sectionHeaderSize:])
+		if err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,8 @@ type echoMachine struct{ state []byte }
 
 func (m *echoMachine) Apply(entry *machine.Entry, _ machine.History) (responses [][]byte) {
 	for _, request := range entry.Requests {
-		if m.state = append(m.state, request.Payload...); entry.NeedsResponses {
+		m.state = append(m.state, request.Payload...)
+		if entry.NeedsResponses {
 			responses = append(responses, request.Payload)
 		}
 	}

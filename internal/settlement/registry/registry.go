@@ -67,7 +67,8 @@ func (s *state) applyCommand(
 
 func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 	query, result := &pb.RegistryQuery{}, &pb.RegistryResult{}
-	if result.Error = decodeRequest(request, query); result.Error == nil {
+	result.Error = decodeRequest(request, query)
+	if result.Error == nil {
 		result = s.executeQuery(query)
 	}
 	return func(history machine.HistoryReader) (_ []byte, err error) {

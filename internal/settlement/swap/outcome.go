@@ -53,7 +53,8 @@ func DeriveCycle(submissionID string, views map[uint32]LedgerView) *pb.Cycle {
 	attempts := joinAttempts(ledgers, views)
 	cycle := &pb.Cycle{SubmissionId: submissionID}
 	if len(attempts) == 0 {
-		if cycle.Reason = findRefusal(ledgers, views); cycle.Reason == noRefusal {
+		cycle.Reason = findRefusal(ledgers, views)
+		if cycle.Reason == noRefusal {
 			return nil
 		}
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_REFUSED

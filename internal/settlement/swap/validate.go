@@ -134,7 +134,8 @@ func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *
 		return addContext(err, "allocations[%d]", v.count)
 	}
 	v.obligationIDs[v.count] = obligationID
-	if v.count, v.sum = v.count+1, v.sum+amount; v.sum > v.LegAmount {
+	v.count, v.sum = v.count+1, v.sum+amount
+	if v.sum > v.LegAmount {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
 			"allocations sum to more than the cycle's amount=%d", v.LegAmount)
 	}

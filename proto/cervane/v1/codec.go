@@ -70,7 +70,8 @@ func VisitFields(encoded []byte, visit func(field protowire.Number, value []byte
 		}
 		var value []byte
 		var valueSize int
-		if encoded = encoded[tagSize:]; wireType == protowire.BytesType {
+		encoded = encoded[tagSize:]
+		if wireType == protowire.BytesType {
 			value, valueSize = protowire.ConsumeBytes(encoded)
 		} else {
 			valueSize = protowire.ConsumeFieldValue(field, wireType, encoded)
@@ -78,7 +79,8 @@ func VisitFields(encoded []byte, visit func(field protowire.Number, value []byte
 		if valueSize < 0 {
 			return protowire.ParseError(valueSize)
 		}
-		if encoded = encoded[valueSize:]; wireType == protowire.BytesType {
+		encoded = encoded[valueSize:]
+		if wireType == protowire.BytesType {
 			if err := visit(field, value); err != nil {
 				return err
 			}

@@ -35,7 +35,8 @@ func GetItemBytes[Item Sizer](items ...Item) (size int) {
 // CountFittingItems returns the length of the longest prefix of items within maxBytes.
 func CountFittingItems[Item Sizer](items []Item, maxBytes int) int {
 	for index, item := range items {
-		if maxBytes -= GetItemBytes(item); maxBytes < 0 {
+		maxBytes -= GetItemBytes(item)
+		if maxBytes < 0 {
 			return index
 		}
 	}

@@ -70,13 +70,16 @@ func (g *backgroundGroup) stopAndWait() {
 func NewDriver(ctx context.Context, options Options, recorder *record.Recorder) (*Driver, error) {
 	d := &Driver{options: options, recorder: recorder, prefix: strconv.FormatInt(time.Now().UnixMilli(), 36) + "-"}
 	var err error
-	if d.operator, err = d.openSession(retryTimeout); err != nil {
+	d.operator, err = d.openSession(retryTimeout)
+	if err != nil {
 		return nil, err
 	}
-	if d.prober, err = d.openSession(-1); err != nil {
+	d.prober, err = d.openSession(-1)
+	if err != nil {
 		return nil, err
 	}
-	if d.network, err = d.operator.GetNetwork(ctx, &pb.GetNetworkRequest{}); err != nil {
+	d.network, err = d.operator.GetNetwork(ctx, &pb.GetNetworkRequest{})
+	if err != nil {
 		return nil, fmt.Errorf("GetNetwork: %w", err)
 	}
 	recorder.Append(record.Entry{Label: record.Run, Caller: d.prefix, Response: d.network})

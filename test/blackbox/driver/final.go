@@ -45,7 +45,8 @@ func (d *Driver) WaitUntilQuiescent(ctx context.Context) error {
 			return fmt.Errorf("cycles or legs are still open: {%.2000v}", status)
 		}
 		status, _ = recordCall(ctx, d.operator, record.Call, d.operator.GetClusterStatus, &pb.GetClusterStatusRequest{})
-		if idleCount++; !d.isIdle(ctx, status) {
+		idleCount++
+		if !d.isIdle(ctx, status) {
 			idleCount = 0
 		}
 	}
@@ -166,7 +167,8 @@ func readPages[Request proto.Message, Response page](
 		if err != nil {
 			return fmt.Errorf("read {%v}: %w", request, err)
 		}
-		if *pageToken = response.GetNextPageToken(); *pageToken == "" {
+		*pageToken = response.GetNextPageToken()
+		if *pageToken == "" {
 			return nil
 		}
 	}

@@ -47,7 +47,8 @@ func recordCall[Request, Response proto.Message](
 	entry := record.Entry{Label: label, Caller: s.caller, Start: s.recorder.GetTime(), Request: request}
 	entry.Method = strings.TrimSuffix(string(proto.MessageName(request).Name()), "Request")
 	response, err := method(ctx, request)
-	if entry.Error = getError(ctx, err); err == nil {
+	entry.Error = getError(ctx, err)
+	if err == nil {
 		entry.Response = response
 	}
 	s.recorder.Append(entry)

@@ -47,7 +47,8 @@ func verifyCorrupted(t *testing.T, corrupt corruption) (report *Report, corrupte
 func corruptResponses[Response any](label record.Label, change func(*record.Entry, Response)) corruption {
 	return func(entry *record.Entry) bool {
 		response, matches := entry.Response.(Response)
-		if matches = matches && entry.Label == label; matches {
+		matches = matches && entry.Label == label
+		if matches {
 			change(entry, response)
 		}
 		return matches

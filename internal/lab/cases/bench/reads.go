@@ -121,7 +121,8 @@ func (r *readLoad) sendReads(ctx context.Context, traffic replay.Traffic) error 
 				latency := time.Since(dueAt)
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
-				if r.latencies[kind] = append(r.latencies[kind], latency); err != nil {
+				r.latencies[kind] = append(r.latencies[kind], latency)
+				if err != nil {
 					r.failureCount++
 					r.firstFailure = cmp.Or(r.firstFailure, err)
 				}
@@ -142,7 +143,8 @@ func (r *readLoad) addFigures(s *session) {
 }
 
 func (s *session) addLatencyFigures(name string, latencies []time.Duration) {
-	if slices.Sort(latencies); len(latencies) > 0 {
+	slices.Sort(latencies)
+	if len(latencies) > 0 {
 		getMS := func(percent int) float64 {
 			return float64(latencies[((len(latencies)*percent)+99)/100-1].Milliseconds())
 		}

@@ -165,7 +165,8 @@ func (s *scheduler) drawTargetAndAction() (string, fault.Action) {
 func (s *scheduler) drawAbsences(participant string) (absences []dayfile.Event) {
 	for atMS := s.random.Int64N(s.lengthMS); atMS < s.lengthMS; atMS += s.random.Int64N(s.lengthMS) {
 		absences = append(absences, dayfile.Event{AtMS: atMS, Action: dayfile.ActionVanish, Participant: participant})
-		if atMS += s.drawDurationMS(); atMS < s.lengthMS {
+		atMS += s.drawDurationMS()
+		if atMS < s.lengthMS {
 			absences = append(absences, dayfile.Event{
 				AtMS: atMS, Action: dayfile.ActionReturn, Participant: participant,
 			})

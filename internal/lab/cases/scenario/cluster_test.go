@@ -130,7 +130,8 @@ func electMember(t *testing.T, started *clustertest.Cluster, group *replica.Clie
 			return status.GetRole() == pb.MemberRole_MEMBER_ROLE_LEADER
 		})
 		leader, rival := elected, elected
-		switch leader.Member = uint32(leaderIndex + 1); leader.Member {
+		leader.Member = uint32(leaderIndex + 1)
+		switch leader.Member {
 		case elected.Member:
 			return nil
 		case 0:

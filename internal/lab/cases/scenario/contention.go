@@ -131,7 +131,8 @@ func executeContention(ctx context.Context, s *session, funding Funding) error {
 func findLongestStall(series []replay.Second) (longest time.Duration) {
 	var current time.Duration
 	for _, second := range series[:min(len(series), int(contentionLength/time.Second))] {
-		if current += time.Second; second.CyclesSettled > 0 {
+		current += time.Second
+		if second.CyclesSettled > 0 {
 			current = 0
 		}
 		longest = max(longest, current)

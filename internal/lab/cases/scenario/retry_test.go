@@ -75,7 +75,8 @@ func TestCycleIsNotSettledWhileAnyClaimIsUncommitted(t *testing.T) {
 			})
 			startTriangle(cluster)
 			for range 10_000 / sim.StepMS {
-				if cluster.Step(); sim.IsFinal(cluster.Shard.GetCycle(triangleID)) ||
+				cluster.Step()
+				if sim.IsFinal(cluster.Shard.GetCycle(triangleID)) ||
 					sim.IsFinal(cluster.DeriveCycle(triangleID)) {
 					t.Fatalf("the cycle has an outcome while the claim on ledger=%d is uncommitted", hop.Ledger)
 				}

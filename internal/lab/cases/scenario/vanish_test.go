@@ -69,7 +69,8 @@ func listTransitionSteps(cluster *sim.Cluster, bob *agent) []int {
 	steps := []int{0}
 	for step := 1; !sim.IsFinal(cluster.Shard.GetCycle(triangleID)); step++ {
 		previous := describeProgress()
-		if runWithAgent(cluster, bob, 1); describeProgress() != previous {
+		runWithAgent(cluster, bob, 1)
+		if describeProgress() != previous {
 			if steps[len(steps)-1] != step-1 {
 				steps = append(steps, step-1)
 			}

@@ -144,7 +144,8 @@ func (m *Mesh) servePeer(connection net.Conn) {
 	timeout := time.AfterFunc(handshakeTimeout, func() { _ = connection.Close() })
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	index, err := reader.ReadByte()
-	if timeout.Stop(); err != nil {
+	timeout.Stop()
+	if err != nil {
 		return
 	}
 	if int(index) >= len(m.peers) || m.peers[index] == nil {
@@ -228,7 +229,8 @@ func (m *Mesh) Exchange(ctx context.Context, value []byte) ([][]byte, error) {
 	values := make([][]byte, len(m.peers))
 	for index, source := range m.peers {
 		isOpen, err := true, error(nil)
-		if values[index] = value; source == nil {
+		values[index] = value
+		if source == nil {
 			continue
 		}
 		select {

@@ -151,7 +151,8 @@ func (d *ledgerDay) checkTotals() error {
 
 func (d *ledgerDay) startPart(part *pb.AccountStatement) error {
 	last := d.last
-	if d.last = part; last.GetHasNextPart() {
+	d.last = part
+	if last.GetHasNextPart() {
 		if part.Participant != last.Participant || part.PartIndex != last.PartIndex+1 ||
 			part.OpeningBalance != last.OpeningBalance || part.ClosingBalance != last.ClosingBalance {
 			return fmt.Errorf("part_index=%d does not continue the statement of %q", part.PartIndex, last.Participant)
@@ -179,7 +180,8 @@ func (v *dayVerifier) verifyPart(day *ledgerDay, part *pb.AccountStatement) erro
 	}
 	for _, entry := range part.Entries {
 		change := entry.BalanceChange
-		if day.balance += change; entry.Balance != day.balance || entry.Amount != max(change, -change) {
+		day.balance += change
+		if entry.Balance != day.balance || entry.Amount != max(change, -change) {
 			return fmt.Errorf("entry {%v} does not follow from balance=%d", entry, day.balance-change)
 		}
 		paid := payment{entry.Counterparty, part.Participant, entry.ObligationId, entry.CycleId, entry.RequestId}

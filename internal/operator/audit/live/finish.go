@@ -63,7 +63,8 @@ func (f *Follower) readToEnd(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if readable, err = f.readLastEvents(ctx, readable); err != nil {
+	readable, err = f.readLastEvents(ctx, readable)
+	if err != nil {
 		return nil, err
 	}
 	var rereads errgroup.Group

@@ -92,7 +92,8 @@ func Follow(ctx context.Context, api *client.Client, auditor *audit.Auditor, opt
 }
 
 func (f *Follower) startStreams() (err error) {
-	if f.network, err = f.api.GetNetwork(f.failure, &pb.GetNetworkRequest{}); err != nil {
+	f.network, err = f.api.GetNetwork(f.failure, &pb.GetNetworkRequest{})
+	if err != nil {
 		return fmt.Errorf("read the network: %w", err)
 	}
 	f.addStreams(len(f.network.Ledgers), int(f.network.ShardCount))
@@ -111,7 +112,8 @@ func (f *Follower) addStreams(ledgerCount, shardCount int) {
 	partition := f.auditor.GetConfig().Partition
 	for number := len(f.ledgers) + 1; number <= ledgerCount; number++ {
 		position := newStreamPosition()
-		if f.ledgers = append(f.ledgers, position); !partition.HasLedger(uint32(number)) {
+		f.ledgers = append(f.ledgers, position)
+		if !partition.HasLedger(uint32(number)) {
 			position.markRemote()
 			continue
 		}
@@ -119,7 +121,8 @@ func (f *Follower) addStreams(ledgerCount, shardCount int) {
 	}
 	for number := len(f.shards) + 1; number <= shardCount; number++ {
 		position := newStreamPosition()
-		if f.shards = append(f.shards, position); !f.hasShard(number) {
+		f.shards = append(f.shards, position)
+		if !f.hasShard(number) {
 			position.markRemote()
 			continue
 		}
@@ -216,7 +219,8 @@ func (f *Follower) followShard(ctx context.Context, shard uint32, position *stre
 		// Every replica of the shard came back with an old disk, so its cursors
 		// start again from an earlier one. Resume by time: the auditor compares
 		// an outcome that is told again, and one that is skipped gets queried.
-		if err = sleepFor(ctx, statusRetryInterval); err == nil {
+		err = sleepFor(ctx, statusRetryInterval)
+		if err == nil {
 			cursor, err = findCursorAtTime(ctx, f.followShardRecords(shard), position.timeMS.Load()-maxLeadMS)
 		}
 	}

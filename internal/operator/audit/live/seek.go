@@ -104,7 +104,8 @@ func readRecord(
 	ctx context.Context, follow followRecords, afterCursor uint64, fromTip bool, isMatch func(record) bool,
 ) (found record, err error) {
 	err = follow(ctx, afterCursor, fromTip, func(next record) error {
-		if found = next; isMatch(next) {
+		found = next
+		if isMatch(next) {
 			return errFinished
 		}
 		return nil

@@ -120,7 +120,8 @@ func (w *fieldWalk) visitValue(value reflect.Value) (isComposite bool) {
 			isComposite = element.Kind() == reflect.Pointer && w.visitValue(element) || isComposite
 		}
 	case reflect.Struct:
-		if isComposite = !isMessageType(value.Type()) && value.CanAddr(); isComposite {
+		isComposite = !isMessageType(value.Type()) && value.CanAddr()
+		if isComposite {
 			w.visitFields(value)
 			w.visitElements(value.Addr())
 		}

@@ -68,7 +68,8 @@ func TestFailedOrRecoveringFollowerThrottlesNothing(t *testing.T) {
 			share += g.offerLoad(leader, 4*time.Second)
 			follower.isPaused, follower.isDiskStalled, follower.isApplyStalled = false, false, false
 			follower.applyBytesPerStep = capacity
-			if share += g.offerLoad(leader, 3*time.Second); share != 0 {
+			share += g.offerLoad(leader, 3*time.Second)
+			if share != 0 {
 				t.Errorf("refused_share=%.2f, expected 0", share)
 			}
 		})
@@ -116,7 +117,8 @@ func TestLeaderAbsorbsBurstAndLimitsSustainedLag(t *testing.T) {
 	leader.isApplyStalled = true
 	share := g.offerLoad(leader, maxLag*3/4)
 	leader.isApplyStalled, leader.applyBytesPerStep = false, loadBytesPerStep*5/4
-	if share += g.offerLoad(leader, 4*time.Second); share != 0 {
+	share += g.offerLoad(leader, 4*time.Second)
+	if share != 0 {
 		t.Errorf("refused_share=%.2f after a stall, expected 0", share)
 	}
 

@@ -34,7 +34,8 @@ func TestMemberCampaignsAfterSnapshotsAheadOfReportedTasks(t *testing.T) {
 	g.runFor(2 * time.Second)
 	successor, _ := g.getRoles()
 	g.requireNoError(g.submitCommand(successor, []byte("after the election"), false))
-	if g.runFor(time.Second); len(successor.state.requests) != 1 {
+	g.runFor(time.Second)
+	if len(successor.state.requests) != 1 {
 		t.Errorf("the successor applied %d requests, expected 1", len(successor.state.requests))
 	}
 }

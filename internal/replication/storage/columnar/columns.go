@@ -232,7 +232,8 @@ func (c *columns) loadColumns(stored []byte, scratch *huff0.Scratch) {
 	for index := range c.symbols {
 		var size uint64
 		source.codeUint(&size)
-		if totalBytes += size; size > maxDecodedBytes || totalBytes > maxDecodedBytes || source.hasFailed {
+		totalBytes += size
+		if size > maxDecodedBytes || totalBytes > maxDecodedBytes || source.hasFailed {
 			c.hasFailed = true
 			return
 		}
@@ -246,7 +247,8 @@ func (c *columns) loadColumns(stored []byte, scratch *huff0.Scratch) {
 
 func readChunk(source *row, chunk []byte, scratch *huff0.Scratch) {
 	var mode uint64
-	switch source.codeUint(&mode); mode {
+	source.codeUint(&mode)
+	switch mode {
 	case modeRaw:
 		source.codeFixed(chunk)
 	case modeRepeated:

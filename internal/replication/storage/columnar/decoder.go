@@ -76,7 +76,8 @@ func DecodeLocks(block []byte) (*Locks, error) {
 	defer d.release()
 	parts, isValid := splitParts(block)
 	source, hashes := &d.claims, parts[partHashes]
-	if source.loadColumns(parts[partLocks], &d.scratch); !isValid || source.hasFailed {
+	source.loadColumns(parts[partLocks], &d.scratch)
+	if !isValid || source.hasFailed {
 		return nil, ErrMalformed
 	}
 	legCount := len(source.symbols[columnStates])
@@ -89,7 +90,8 @@ func DecodeLocks(block []byte) (*Locks, error) {
 		var isNewSwap byte
 		var shared terms
 		lock := &locks.legs[index]
-		if source.codeLock(&lock.leg, &isNewSwap, &shared, locks.allocations[allocationCount:]); isNewSwap != 0 {
+		source.codeLock(&lock.leg, &isNewSwap, &shared, locks.allocations[allocationCount:])
+		if isNewSwap != 0 {
 			locks.terms = append(locks.terms, shared)
 		}
 		lock.swapIndex, lock.firstAllocationIndex = uint32(len(locks.terms)-1), uint32(allocationCount)
@@ -140,7 +142,8 @@ func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
 	opaque, err := s2.Decode(d.opaque.data[:cap(d.opaque.data)], parts[partOpaque])
 	d.opaque = row{data: opaque}
 	d.claims.loadColumns(parts[partClaims], &d.scratch)
-	if d.records.loadColumns(parts[partRecords], &d.scratch); err != nil || d.claims.hasFailed || d.records.hasFailed {
+	d.records.loadColumns(parts[partRecords], &d.scratch)
+	if err != nil || d.claims.hasFailed || d.records.hasFailed {
 		return header, false
 	}
 	d.records.codeBlockHeader(&header)
@@ -190,8 +193,10 @@ func (d *decoder) appendBody(kind byte) {
 }
 
 func (d *decoder) findLock(reference lockReference) (lock *decodedLock, locks *Locks, err error) {
-	if locks = d.referenced[reference.distance]; locks == nil {
-		if locks, err = d.getLocks(int(reference.distance)); err != nil {
+	locks = d.referenced[reference.distance]
+	if locks == nil {
+		locks, err = d.getLocks(int(reference.distance))
+		if err != nil {
 			return nil, nil, err
 		}
 		d.referenced[reference.distance] = locks
@@ -204,7 +209,8 @@ func (d *decoder) findLock(reference lockReference) (lock *decodedLock, locks *L
 
 func (d *decoder) decodeLock(timeMS uint64) error {
 	lock, locks, err := d.findLock(lockReference{legIndex: uint64(d.nextLockIndex)})
-	if d.nextLockIndex++; err != nil {
+	d.nextLockIndex++
+	if err != nil {
 		return err
 	}
 	shared, hashlock := &locks.terms[lock.swapIndex], locks.getHash(lock)
@@ -228,7 +234,8 @@ func (d *decoder) decodeClaim(timeMS uint64) error {
 		return err
 	}
 	claim := leg{payer: lock.payer, payee: lock.payee}
-	if d.claims.codeFlags(&claim); claim.getObligationCount() != lock.getObligationCount() {
+	d.claims.codeFlags(&claim)
+	if claim.getObligationCount() != lock.getObligationCount() {
 		return ErrMalformed
 	}
 	shared, allocations := &locks.terms[lock.swapIndex], append(d.allocations[:0], locks.getAllocations(lock)...)

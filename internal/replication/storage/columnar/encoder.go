@@ -133,7 +133,8 @@ func (e *Encoder) addRecord(block *waitingBlock, data []byte, timeMS uint64) {
 		var kind byte
 		var body []byte
 		source.codeByte(&kind)
-		if source.codeString(&body); source.hasFailed {
+		source.codeString(&body)
+		if source.hasFailed {
 			break
 		}
 		// The row extends beyond the body, so that it can load whole words.
@@ -144,7 +145,8 @@ func (e *Encoder) addRecord(block *waitingBlock, data []byte, timeMS uint64) {
 			e.addOpaqueRun(data[opaqueStart:start])
 			opaqueStart, run = start, e.addChange(&bodyRow, len(body))
 		case kindLeg:
-			if run = e.addLeg(block, &bodyRow, len(body), timeMS); run != runOpaque {
+			run = e.addLeg(block, &bodyRow, len(body), timeMS)
+			if run != runOpaque {
 				e.addOpaqueRun(data[opaqueStart:start])
 			}
 		}
@@ -169,7 +171,8 @@ func (e *Encoder) addOpaqueRun(data []byte) {
 func (e *Encoder) addChange(source *row, size int) (run byte) {
 	var parsed change
 	var changed obligation
-	if source.codeChange(&parsed, &changed); !source.hasEndedAt(size) {
+	source.codeChange(&parsed, &changed)
+	if !source.hasEndedAt(size) {
 		return runOpaque
 	}
 	e.records.codeChange(&parsed, &changed)
@@ -221,7 +224,8 @@ func (e *Encoder) addLock(block *waitingBlock, allocations []obligation) {
 		parsed.hash != hash(block.hashes[swapIndex*sha256.Size:]) {
 		*e.getSlot(&parsed.hash) = uint32(block.number)<<legIndexBits | uint32(len(block.locks))
 		block.hashes, isNewSwap = append(block.hashes, parsed.hash[:]...), 1
-		if swapIndex++; swapIndex%8 == 0 {
+		swapIndex++
+		if swapIndex%8 == 0 {
 			block.secretBits = append(block.secretBits, 0)
 		}
 	}

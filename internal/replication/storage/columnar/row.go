@@ -125,7 +125,8 @@ func (r *row) readUints(values []uint64) {
 		lastBits := ^word & 0x8080808080808080
 		lastShift := uint(bits.TrailingZeros64(lastBits)) & 56
 		// The second condition is that of a last byte that only pads.
-		if word &= lastBits ^ (lastBits - 1); lastBits == 0 || (word|1)>>lastShift == 0 {
+		word &= lastBits ^ (lastBits - 1)
+		if lastBits == 0 || (word|1)>>lastShift == 0 {
 			r.offset = offset
 			r.readLongUint(&values[index])
 			offset = r.offset
@@ -200,12 +201,14 @@ func (r *row) codeLeg(l *leg, shared *terms, hashBytes *hash, timeMS uint64) {
 	r.codeByte(&l.position)
 	r.codeByte(&l.cause)
 	r.codeUints(amounts[:])
-	if r.codeHash(hashBytes); !l.isClaimed() {
+	r.codeHash(hashBytes)
+	if !l.isClaimed() {
 		r.codeUint(&l.nettableChange)
 	}
 	r.codeFixed(shared.ledgers[:l.getHopCount()])
 	timeout, lockedAgeMS := encodeZigzag(shared.timeoutMS-timeMS), uint64(0)
-	if r.codeUint(&timeout); l.position&flagLockedNow == 0 {
+	r.codeUint(&timeout)
+	if l.position&flagLockedNow == 0 {
 		lockedAgeMS = timeMS - shared.lockedAtMS
 		r.codeUint(&lockedAgeMS)
 	}
@@ -255,7 +258,8 @@ func (r *row) codeObligation(o *obligation, isComplete bool) {
 		r.codeUint(&o.ageMS)
 	}
 	if o.flags&flagObligationExtra != 0 {
-		if r.codeByte(&o.extraFlags); o.extraFlags&flagPreviousPayment != 0 {
+		r.codeByte(&o.extraFlags)
+		if o.extraFlags&flagPreviousPayment != 0 {
 			r.codeUint(&o.paymentCursor)
 		}
 		if o.extraFlags&(flagAmended|flagAttributes) != 0 {

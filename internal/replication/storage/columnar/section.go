@@ -93,7 +93,8 @@ func (s *section) readText(previous []byte) []byte {
 
 // codeState codes the fields of o other than its ID and its amount. earlier is a previous state of it, or zero.
 func (s *section) codeState(o *obligation, earlier *amountParts, isComplete bool) {
-	if s.codeByte(columnFlags, &o.flags); o.isPartExplicit(0) {
+	s.codeByte(columnFlags, &o.flags)
+	if o.isPartExplicit(0) {
 		s.codeBalance(columnPending, &o.parts[0], earlier[0], o.amount)
 	}
 	if o.isPartExplicit(1) {
@@ -111,7 +112,8 @@ func (s *section) codeState(o *obligation, earlier *amountParts, isComplete bool
 	if o.flags&flagObligationExtra == 0 {
 		return
 	}
-	if s.codeByte(columnExtraFlags, &o.extraFlags); o.extraFlags&flagPreviousPayment != 0 {
+	s.codeByte(columnExtraFlags, &o.extraFlags)
+	if o.extraFlags&flagPreviousPayment != 0 {
 		s.codeDifference(columnPaymentCursor, &o.paymentCursor, s.paymentCursor)
 		s.paymentCursor = o.paymentCursor
 	}
@@ -181,13 +183,15 @@ func (s *legSection) codeTerms(shared *terms, hopCount int) {
 // preceding leg. Decoding takes the allocations from the start of storage, which has room for maxShortCount.
 func (s *legSection) codeLock(l *leg, isNewSwap *byte, shared *terms, storage []obligation) {
 	s.codeFlags(l)
-	if s.codeByte(columnIsNewSwap, isNewSwap); *isNewSwap != 0 {
+	s.codeByte(columnIsNewSwap, isNewSwap)
+	if *isNewSwap != 0 {
 		s.codeTerms(shared, l.getHopCount())
 	}
 	s.codeGuess(columnPayer, &l.payer, s.payee)
 	s.codeNumber(columnPayee, &l.payee)
 	s.payee = l.payee
-	if s.codeBalances(l, &lockState{}, s.terms.amount); !l.isClaimed() {
+	s.codeBalances(l, &lockState{}, s.terms.amount)
+	if !l.isClaimed() {
 		s.codeNumber(columnNettableChange, &l.nettableChange)
 	}
 	allocations, pair, amount := storage[:l.getObligationCount()], s.findPair(l), s.terms.amount
@@ -202,7 +206,8 @@ func (s *legSection) codeLock(l *leg, isNewSwap *byte, shared *terms, storage []
 		} else {
 			allocation.amount = amount
 		}
-		if s.codeText(&allocation.id, s.id); !bytes.Equal(allocation.id, pair.id) {
+		s.codeText(&allocation.id, s.id)
+		if !bytes.Equal(allocation.id, pair.id) {
 			pair.parts = amountParts{}
 		}
 		s.codeState(allocation, &pair.parts, false)

@@ -78,7 +78,8 @@ func ReadFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	if payloadSize > MaxPayloadBytes {
 		return nil, NewCorruptionError("frame has payload_size=%d, expected at most %d", payloadSize, MaxPayloadBytes)
 	}
-	if frame, err = appendFromReader(frame, reader, int(payloadSize)); err != nil {
+	frame, err = appendFromReader(frame, reader, int(payloadSize))
+	if err != nil {
 		return nil, err
 	}
 	_, _, err = ParseFrame(frame)

@@ -33,7 +33,8 @@ func copyFrames(reader io.Reader, size int64, write func(frame []byte) error) (e
 	limited := &io.LimitedReader{R: reader, N: size}
 	var frame []byte
 	for limited.N > 0 {
-		if frame, err = ReadFrame(limited, frame); err != nil {
+		frame, err = ReadFrame(limited, frame)
+		if err != nil {
 			return err
 		}
 		if err := write(frame); err != nil {

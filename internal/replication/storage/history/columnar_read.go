@@ -70,7 +70,8 @@ func (s segment) decodeColumnarBlock(blockIndex int, cache *blockCache) ([]recor
 		return cache.locks.getValue(s.file, blockIndex-distance, func() (*columnar.Locks, error) {
 			source := payload
 			if distance > 0 {
-				if source, readError = s.readPayload(blockIndex - distance); readError != nil {
+				source, readError = s.readPayload(blockIndex - distance)
+				if readError != nil {
 					return nil, readError
 				}
 			}

@@ -30,7 +30,8 @@ func requireBatches(t *testing.T, history *History, firstCursor, lastCursor uint
 			runtime.GC()
 		}
 		actual, err := history.GetReader().GetRecord(machine.StreamEvents, cursor)
-		if requireNoError(t, err); !bytes.Equal(actual, busyTraffic.BuildBatch(cursor)) {
+		requireNoError(t, err)
+		if !bytes.Equal(actual, busyTraffic.BuildBatch(cursor)) {
 			t.Fatalf("record at cursor=%d with size=%d differs from the appended batch", cursor, len(actual))
 		}
 	}
@@ -54,7 +55,8 @@ func TestSegmentsBecomeColumnarOnceAllowed(t *testing.T) {
 			requireNoError(t, history.writeRecordBlock(&history.writers[0], &history.streams[0]))
 			history.AllowColumnarSegments(true)
 		}
-		if appendBatch(t, history, cursor, 0); cursor == 120 {
+		appendBatch(t, history, cursor, 0)
+		if cursor == 120 {
 			reloadHistory(t, history)
 		}
 	}

@@ -124,7 +124,8 @@ func requireRecordsWithoutGap(t *testing.T, history *History, lastCursor uint64)
 	for afterCursor := uint64(0); afterCursor <= lastCursor; afterCursor += 25 {
 		previous := afterCursor &^ 1
 		checkRecord := func(cursor uint64, data []byte) bool {
-			if previous += 2; cursor != previous || bytes.Count(data, []byte{byte(cursor)}) != largeRecordBytes {
+			previous += 2
+			if cursor != previous || bytes.Count(data, []byte{byte(cursor)}) != largeRecordBytes {
 				t.Fatalf("read cursor=%d with %d bytes, expected cursor=%d", cursor, len(data), previous)
 			}
 			return true

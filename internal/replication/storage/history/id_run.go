@@ -66,7 +66,8 @@ func loadIDRun(file *disk.File, stored *pb.StoredIDRun) (*idRun, error) {
 	for _, words := range run.listIndexFrames() {
 		end := offset + disk.FrameOverhead + 8*int64(len(words))
 		var err error
-		if frame, err = file.ReadFrameAt(frame, offset, end); err != nil {
+		frame, err = file.ReadFrameAt(frame, offset, end)
+		if err != nil {
 			return nil, err
 		}
 		if _, err := binary.Decode(frame[disk.FrameOverhead:], binary.LittleEndian, words); err != nil {
@@ -131,7 +132,8 @@ func (i *idRunIterator) readNext() (isValid bool, err error) {
 			}
 			i.frames = i.buffer
 		}
-		if i.entries, i.frames, err = disk.ParseFrame(i.frames); err != nil {
+		i.entries, i.frames, err = disk.ParseFrame(i.frames)
+		if err != nil {
 			return false, i.run.file.WrapError(err)
 		}
 	}

@@ -74,7 +74,8 @@ func (w *idRunWriter) addEntry(entry *idEntry) error {
 	w.lastKey = entry.key
 	w.stored.IdCount++
 	w.stored.NewestSecond = max(w.stored.NewestSecond, entry.second)
-	if w.blockBytes += idEntryBytes; w.blockBytes < len(w.block) {
+	w.blockBytes += idEntryBytes
+	if w.blockBytes < len(w.block) {
 		return nil
 	}
 	return w.finishBlock()
@@ -90,7 +91,8 @@ func (w *idRunWriter) finishBlock() error {
 }
 
 func (w *idRunWriter) addFrame(payload []byte) error {
-	if w.pending = disk.AppendFrame(w.pending, payload); len(w.pending) < tableWriteBytes {
+	w.pending = disk.AppendFrame(w.pending, payload)
+	if len(w.pending) < tableWriteBytes {
 		return nil
 	}
 	err := w.file.AppendWithWriteback(w.pending)

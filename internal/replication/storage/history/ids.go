@@ -89,7 +89,8 @@ func (h *History) PutID(key machine.IDKey, record machine.IDRecord) {
 func (h *History) insertPendingIDs() {
 	ids := &h.ids
 	pending := ids.pending
-	if ids.pending = pending[:0]; len(pending) == 0 || h.getFailure() != nil {
+	ids.pending = pending[:0]
+	if len(pending) == 0 || h.getFailure() != nil {
 		return
 	}
 	h.mutex.Lock()

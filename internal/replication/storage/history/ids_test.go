@@ -117,7 +117,8 @@ func TestIDMergesBoundRunsAndRewrites(t *testing.T) {
 				for _, input := range inputs {
 					merged.stored.IdCount += input.stored.IdCount
 				}
-				if writtenCount += merged.stored.IdCount; merged.stored.IdCount > maxIDRunMemtables*capacity {
+				writtenCount += merged.stored.IdCount
+				if merged.stored.IdCount > maxIDRunMemtables*capacity {
 					t.Fatalf("%s: a merge has id_count=%d, expected at most %d",
 						name, merged.stored.IdCount, maxIDRunMemtables*capacity)
 				}

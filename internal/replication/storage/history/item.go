@@ -47,7 +47,8 @@ type blockReader struct {
 // readBlock returns the items of the block in [offset, end). They are valid
 // until the next call.
 func (r *blockReader) readBlock(file *disk.File, offset, end int64) (items []byte, err error) {
-	if r.frame, err = file.ReadFrameAt(r.frame, offset, end); err != nil {
+	r.frame, err = file.ReadFrameAt(r.frame, offset, end)
+	if err != nil {
 		return nil, err
 	}
 	r.items, err = disk.DecodeBlock(r.items, r.frame[disk.FrameOverhead:])

@@ -64,7 +64,8 @@ func (m *mergingIterator) advanceInputs() (err error) {
 			continue
 		}
 		var isValid bool
-		if input.current, isValid, err = input.source.readNext(); err != nil {
+		input.current, isValid, err = input.source.readNext()
+		if err != nil {
 			return err
 		}
 		input.needsAdvance = false

@@ -31,11 +31,13 @@ func (h *History) copyRecords(
 		}
 		isTail = hasReachedTail
 		for _, next := range records {
-			if cursor = next.Cursor; next.TimeMS < h.entry.horizonMS {
+			cursor = next.Cursor
+			if next.TimeMS < h.entry.horizonMS {
 				target.deletedCursor, target.tailBaseCursor = cursor, cursor
 				continue
 			}
-			if next.Data, err = convert(cursor, next.Data); err != nil {
+			next.Data, err = convert(cursor, next.Data)
+			if err != nil {
 				return err
 			}
 			writer.unpublished = &next

@@ -183,7 +183,8 @@ func parseRecords(items []byte, lastCursor uint64) (records []record, err error)
 	var cursor uint64
 	for len(items) > 0 {
 		var parsed item
-		if parsed, items, err = parseItem(items); err != nil {
+		parsed, items, err = parseItem(items)
+		if err != nil {
 			return nil, err
 		}
 		if len(parsed.key) != 8 || binary.BigEndian.Uint64(parsed.key) <= cursor {

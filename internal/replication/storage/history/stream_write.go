@@ -36,7 +36,8 @@ type blockWrite struct {
 
 // writeRecordBlock writes the records of target that are in no segment yet, and waits for that.
 func (h *History) writeRecordBlock(writer *streamWriter, target *stream) error {
-	if h.finishRecordBlock(writer, target); len(writer.queued) > 0 || writer.hasWaitingBlocks() {
+	h.finishRecordBlock(writer, target)
+	if len(writer.queued) > 0 || writer.hasWaitingBlocks() {
 		h.startRecordBlock(writer, true)
 		h.finishRecordBlock(writer, target)
 	}
@@ -74,12 +75,14 @@ func (h *History) startRecordBlock(writer *streamWriter, isFlush bool) {
 func (w *blockWrite) encodeRecords(blockBytes int) {
 	start, sizeBytes := 0, 0
 	for index, next := range w.records {
-		if sizeBytes += getStoredSize(next); sizeBytes >= blockBytes || index == len(w.records)-1 {
+		sizeBytes += getStoredSize(next)
+		if sizeBytes >= blockBytes || index == len(w.records)-1 {
 			w.encodeBlock(w.records[start : index+1])
 			start, sizeBytes = index+1, 0
 		}
 	}
-	if clear(w.records); w.encoder != nil && w.isFlush {
+	clear(w.records)
+	if w.encoder != nil && w.isFlush {
 		w.takeColumnarBlocks(true)
 	}
 }
@@ -126,7 +129,8 @@ func (h *History) appendRecordBlocks(write *blockWrite) (err error) {
 		if write.encoder != nil {
 			format = columnarSegmentFormat
 		}
-		if write.file, err = h.files.Create(format); err != nil {
+		write.file, err = h.files.Create(format)
+		if err != nil {
 			return err
 		}
 	}
@@ -140,7 +144,8 @@ func (h *History) appendRecordBlocks(write *blockWrite) (err error) {
 	for index := range write.blocks {
 		write.blocks[index].offset += offset
 	}
-	if write.isWritten = true; write.file.IsWritebackDue(offset) {
+	write.isWritten = true
+	if write.file.IsWritebackDue(offset) {
 		h.startWriteback(write.file, offset)
 	}
 	return nil
@@ -153,7 +158,8 @@ func (h *History) finishRecordBlock(writer *streamWriter, target *stream) {
 		return
 	}
 	write.waitUntilDone()
-	if writer.pending, writer.spare = nil, write.blockBuffers; !write.isWritten {
+	writer.pending, writer.spare = nil, write.blockBuffers
+	if !write.isWritten {
 		return // No block is ready, or the history has failed.
 	}
 	h.mutex.Lock()

@@ -84,12 +84,14 @@ func (i *tableIterator) readNext() (next item, isValid bool, err error) {
 	for offsets := i.table.index.Offsets; len(i.rest) > 0 || i.nextBlockIndex < len(offsets); {
 		if len(i.rest) == 0 {
 			end := getBlockEnd(offsets, i.nextBlockIndex, i.table.stored.IndexOffset)
-			if i.rest, err = i.reader.readBlock(i.table.file, offsets[i.nextBlockIndex], end); err != nil {
+			i.rest, err = i.reader.readBlock(i.table.file, offsets[i.nextBlockIndex], end)
+			if err != nil {
 				return item{}, false, err
 			}
 			i.nextBlockIndex++
 		}
-		if next, i.rest, err = parseItem(i.rest); err != nil {
+		next, i.rest, err = parseItem(i.rest)
+		if err != nil {
 			return item{}, false, i.table.file.WrapError(err)
 		}
 		if i.start == nil || bytes.Compare(next.key, i.start) >= 0 {

@@ -90,7 +90,8 @@ func (h *History) RewriteRecords(stream machine.Stream, convert func(uint64, []b
 		if stored.timeMS < h.horizonMS {
 			continue
 		}
-		if records[index].data, err = convert(stored.cursor, stored.data); err != nil {
+		records[index].data, err = convert(stored.cursor, stored.data)
+		if err != nil {
 			return err
 		}
 	}

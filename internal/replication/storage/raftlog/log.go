@@ -76,7 +76,8 @@ func (l *Log) Save(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	var written extent
 	if len(entries) > 0 || batch.HardState.Term != l.hardState.Term || batch.HardState.Vote != l.hardState.Vote {
 		var err error
-		if written, err = l.writeBatch(batch); err != nil {
+		written, err = l.writeBatch(batch)
+		if err != nil {
 			return l.recordWriteError(err)
 		}
 	}

@@ -53,7 +53,8 @@ func (l *Log) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry, err e
 		if err != nil {
 			return nil, err
 		}
-		if totalSize += uint64(proto.Size(entry)); totalSize > maxSize && index > low {
+		totalSize += uint64(proto.Size(entry))
+		if totalSize > maxSize && index > low {
 			break
 		}
 		entries = append(entries, entry)

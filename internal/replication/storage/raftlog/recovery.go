@@ -40,7 +40,8 @@ func (l *Log) recoverState(snapshotIndex, snapshotTerm uint64) error {
 	}
 	var lastBatch []byte
 	for _, sequence := range sequences {
-		if lastBatch, err = l.replaySegment(sequence); err != nil {
+		lastBatch, err = l.replaySegment(sequence)
+		if err != nil {
 			return fmt.Errorf("segment %d: %w", sequence, err)
 		}
 	}

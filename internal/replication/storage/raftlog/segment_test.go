@@ -40,7 +40,8 @@ func TestDirectSegmentsAreReadRecycledAndRecovered(t *testing.T) {
 		limit := []int{100, 2 * disk.BlockBytes, 6 * largeBatchBytes}[index%3]
 		entries := createEntries(index, 1, 1, random.IntN(limit))
 		requireNoError(t, log.Save(createHardState(1, 1, index), entries))
-		if saved = append(saved, entries...); index > retainedCount {
+		saved = append(saved, entries...)
+		if index > retainedCount {
 			log.AllowCompaction(firstIndex)
 			requireNoError(t, log.Compact(firstIndex))
 			firstIndex++

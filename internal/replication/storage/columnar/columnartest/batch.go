@@ -73,7 +73,8 @@ func (t Traffic) buildLocks(cursor, swapIndex uint64) (legs []journal.Leg) {
 				ID: fmt.Sprint("invoice-", random.IntN(1e6)), Pending: amount, Sequence: number, PostedAtMS: timeMS,
 				Amount: amount + random.Int64N(2)*random.Int64N(1<<28),
 			}
-			if paid.PostedAmount = paid.Amount; random.IntN(10) == 0 {
+			paid.PostedAmount = paid.Amount
+			if random.IntN(10) == 0 {
 				paid.Reference, paid.ValueDate = fmt.Sprint("order ", number), 20270108
 			}
 			leg.Allocations = append(leg.Allocations, journal.Allocation{Amount: amount, Obligation: paid})
