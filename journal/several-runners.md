@@ -1,0 +1,103 @@
+# A load generator and an audit on several machines
+
+## Problem
+
+One runner audited 280,000 postings/s at most, and one machine received its streams at about 200,000. The target of
+500,000 discharges/s is 690,000 postings/s. The checks of one ledger divide by ledger, but those of a cycle span ledgers.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every runner reads every stream, and checks a share | The network is the limit, and this multiplies it |
+| Gateways filter the legs by submission | Each ledger would serve its journal once for each runner, and the audit would trust the filter |
+| Compare a sum of hashes of the claimed legs with one of the outcomes | No traffic between runners, but a second form of the checks, which names no cycle |
+| Audit afterwards, on one machine | Doubles the length of a run |
+| Divide by ledger, and forward each transition and outcome by the hash of its submission ID | Chosen: the same checks, for about 130 bytes a transition |
+
+A runner posts to the ledgers that it audits, so acknowledgements stay local. Each draws the whole day from the seed and
+keeps its own ledgers' rows. That is about 0.5 µs a posting on every runner, and once more before the run to sum the opening
+balances: 55 to 90 s for five minutes. The runners share one primitive, an exchange of values that follows their earlier messages on
+the same connections, which gives the barriers, the common start and the combined report. Outcomes are timed where they
+arrive, before they are forwarded. Every test history is also audited in two, three and four parts, and must give an equal report.
+
+Four runners sent and audited 688,000 postings/s on 11 cores, at most 0.75 s behind, with ledger 1 carrying 13%. With its
+standard 31%, that ledger's audit takes 5 µs a posting on one goroutine, so about 640,000/s is the estimated limit.
+
+**A wrong fix.** Runners stopped for up to 1.3 s. The first guess, `clear` of a doubled table, was right, but clearing in
+chunks changed nothing, which suggested pauses of the machines. A sleeping process saw none, and `gctrace` showed the
+collector waiting to stop the world: a loop around `clear` has no preemption point either. With a plain loop, the wait for a
+table of 16 million slots fell from 3.6 s to 0.8 ms.
+
+## Runs
+
+`bench tiered` with standard ledger shares, three replicas and a live audit of every event, on virtual machines of 4 or 8
+cores (AMD EPYC) with a round trip of 2-3 ms through tunnels. Speeds vary between machines and runs. Every run that reached its
+end passed its audit and had no refused cycle. Each row is one run; p99 and max cover all its cycles.
+
+| Size | Machines, without runners |
+|---|---|
+| 24 | 3 for ledger 1, 12 for the other ledgers, 3 for 4 shards, 2 finders, 4 gateways. 128 cores, or 192 where marked * |
+| 10 | 6 for the ledgers and 2 shards, 2 finders, 2 gateways; 80 cores |
+| 6 | 3 for the ledgers and 2 shards, 2 finders, 1 gateway; 48 cores |
+
+### During the work
+
+| Commit | Size, runners | Postings/s | Length | Discharges/s | p99; max | Limit |
+|---|---|---|---|---|---|---|
+| bd616c2 | 24*, 1 | 240,000 | 45 s | 133,600 | 6.4; 9.0 s | The runner's streams, 26 s behind |
+| 18489d8 | 24*, 4 | 240,000 | 45 s | 168,200 | 1.25; 1.9 s | |
+| 18489d8 | 24*, 4 | 380,000 | 45 s | 271,000 | 1.36; 1.9 s | |
+| 18489d8 | 24*, 4 | 520,000 | 40 s | 328,700 | 3.3; 25.9 s | Ledger 1's apply loop at 94%, the finder's planner at 93% |
+| 7223576 with the change of 7c76b6e | 24* and 2 gateways, 5 | 480,000 | 40 s | 346,700 | 2.4; 10.3 s | Ledger 1 at 86-90%; searches starved |
+| ee41ef6, with a higher limit of open obligations | 24, 4 | 420,000 | 5 min | 304,300 | 13.1; 148 s | Ledger 1 at 101% later in the run; searches starved |
+| bc7a839 | 24, 4 | 400,000 | 5 min | 297,700 | 1.95; 4.5 s | Ledger 1 at 78%; stalls, half of them the runners' |
+| bc7a839, `--ledger-skew 0.3` | 24, 4 | 690,000 | 30 s | 462,200 | 10.6; 23.6 s | The finder |
+| ec89a4e | 24, 4 | 380,000 | 2 min | 281,500 | 1.29; 2.1 s | |
+
+A posting costs ledger 1 more as debts accumulate, so short runs overstate the rate.
+
+### At 860da2b, five minutes each
+
+Up to four clusters ran at once, and their hosts were busy: steal time was 1-28% of a machine's own CPU time, and 82% on one.
+
+| Size | Postings/s | Seed | Discharges/s | p99; max | Note |
+|---|---|---|---|---|---|
+| 24 | 300,000 | 212 | 222,000 | **1.30**; 2.7 s | |
+| 24 | 300,000 | 210 | 222,300 | 1.90; 4.0 s | |
+| 24 | 340,000 | 213 | 252,700 | 1.77; 3.7 s | |
+| 24 | 340,000 | 214 | 253,200 | 1.91; 3.9 s | |
+| 24 | 340,000 | 215 | 253,000 | 2.07; 4.1 s | Ledger 1 was profiled from second 90 |
+| 24 | 340,000 | 205 | 252,900 | 2.05; 3.6 s | A gateway on the machine with 82% |
+| 24 | 360,000 | 206 | 267,600 | 2.48; 10.1 s | |
+| 10 | 240,000 | 209 | 177,800 | **1.47**; 2.8 s | |
+| 6 | 130,000 | 208 | 95,500 | **1.29**; 2.0 s | |
+| 6 | 160,000 | 211 | 118,000 | 2.15; 3.9 s | |
+
+Five more runs were stopped after 80-160 s, without an audit:
+
+| Size | Postings/s | Seen |
+|---|---|---|
+| 24 | 400,000 | p99 up to 13.9 s, with full send queues from gateways to runners |
+| 24 | 440,000 | p99 about 1.3 s in the sampled seconds, but ledger 1 at 101% and refusing |
+| 10 | 360,000 | Ledger 1 saturated |
+| 10 | 240,000 | p99 up to 9.4 s; ledger 1's leader lost 38% to steal time. Two machines were replaced for seed 209. |
+| 6 | 220,000 | p99 up to 28 s; ledger 1 saturated |
+
+**The target of 500,000/s is missed, and no rate held 1.5 s in three runs.** At 340,000 most seconds have a p99 of 1.3-1.4 s.
+The rest are stalls of ledger 1, in which postings wait 0.8 to 2.6 s. They came at nearly the same seconds in three runs on two
+clusters (about 145, 171, 236 and 274), so they follow the ledger's size and not the hosts. In profiles of the last two, members
+were writing snapshots, and one spent 0.8 s in `bytes.Join`. The cause is not established. Beyond those stalls, ledger 1's
+apply loop saturates between 400,000 and 460,000 postings/s, and the finder's planner was 93% busy at 520,000.
+
+### Power loss
+
+Size 24. A machine lost its processes and unsynced writes, refused connections at once, and restarted after 5 or 10 s. Both audits
+passed. The cells give the longest cycle; without a fault that is 1.5 s.
+
+| Commit | Postings/s | Ledger 1's leader | A shard's leader | The active finder |
+|---|---|---|---|---|
+| bc7a839 | 320,000 | 2.5 s, and 3.3 s around its restart | 2.6 s | 3.2 s |
+| 860da2b | 272,000 | 2.6 s | 3.1 s | 3.4 s |
+
+So a cycle took up to 1.9 s longer than the slowest one without a fault. A silent loss, with no reset, was not tested.
