@@ -65,6 +65,7 @@ that pays nothing still sees only rounded amounts. About a third of the remainde
   one in a few hundred enumerated paths for 200 million steps, and stopped the finder for 2 s. Virtual time hid that: the p99 was
   1.6 s there and 3.8 s on a cluster. A deferred search now stops at about the size of the graph, and a sweep finishes it.
 - **A fixed amount of sweeping for each step.** At 520,000 postings/s the steps grew long and some cycles waited for the end of the traffic.
+- **Prefetching for writing** before the commit lock, a second cache line for each probe, and larger prefetch batches changed nothing.
 - **Hubs from 24 neighbors instead of 64**, and choosing the last ledger instead of sparing the busiest, gained nothing.
 
 ## Not solved
