@@ -315,7 +315,8 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], res
 		retry.releasedBy = nil
 		p.wakeSender()
 	}
-	if isOverloaded && !isApplied(result) {
+	// A submission stays unanswered until its cycle ends, so a window would hold later ones past their outcome bound.
+	if isOverloaded && entry.ledger != 0 && !isApplied(result) {
 		expired = p.handleRefusalLocked(entry, isRetried, now)
 	} else if isRetried {
 		// Resending at a fixed rate would multiply the load that caused a refusal.

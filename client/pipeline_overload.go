@@ -16,7 +16,7 @@ const (
 	minWindow = 2048
 )
 
-// overloadQueue holds the items of one ledger, or all submissions, from a refusal with OVERLOADED until it is
+// overloadQueue holds the items of one ledger from a refusal with OVERLOADED until it is
 // empty. It releases the oldest first, within a window that halves on a refusal and grows with each other
 // result. A backoff for each item would let new items take the capacity; see journal/stream-scaling.md.
 type overloadQueue[Result any] struct {
