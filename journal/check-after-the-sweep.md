@@ -26,11 +26,22 @@ An independent check of d2a7c9b. All runs shared 14 cores, and overlapped: B2 ra
 C1 and C3 passed the audit's five promises. `cervane day close` closed two days during the faults of B1 and one during those of B2;
 `cervane day verify` accepted their 717,345 and 54,087 whole cycles.
 
+## The late outcomes of B2
+
+The first guess was the oversubscribed cores. It was wrong. The author of the fix ran B2's command in two pairs, each run on 14 cores of its own:
+
+| SDK | Cluster | Slowest reply | `outcome-bound` |
+|---|---|---|---|
+| 1bb8e3e | 1bb8e3e | 70 s | Passes |
+| 1aff9f2 | 1aff9f2 | 137 s | **7,588 violations** |
+| 1bb8e3e | 1aff9f2 | 82 s | Passes, as do the other 23 |
+| 48c60e0 | 1aff9f2 | 92 s | Passes, as do the other 23 |
+
+The SDK's new window for refused writes also covered submissions. A submission stays unanswered until its cycle ends, so after an outage
+a few thousand slow ones held all later ones in the client. Submissions now back off one by one again.
+
 ## Open
 
-- **Late outcomes in B2.** The slowest reply took 130.8 s. The five printed cases were sent at second 12 and REFUNDED after 58.5 to
-  58.9 s, against bounds of 56.2 to 57.2 s. Meanwhile the shard failed repeatedly, the gateway was killed twice and every process twice.
-  The cause is unknown. The cores were oversubscribed, the client's too, but overload should cause refusals and not late answers.
 - **A busy dealer without a mandate does not drain its backlog.** For 225 s after the faults of C1, bursts of thousands of found cycles
   were refused with `PARTICIPANT_TIMEOUT` (467,852 in the run, with `lock_timeout=1s`), although its agent ran. One dealer was a payer
   in each of 5,000 sampled refusals. It was given a mandate by hand at second 289, and the run ended at second 361. The likely cause is
