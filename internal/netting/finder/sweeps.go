@@ -1,7 +1,6 @@
 package finder
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/cervane/cervane/internal/netting/graph"
@@ -24,7 +23,7 @@ const (
 	passScanCost = 3
 	// A step gets its work once more for every stepMS since the last one, up to maxStepFactor times.
 	stepMS, maxStepFactor = 15, 16
-	// costDecayCount intervals without a sweep bring the expected ratio most of the way back to that.
+	// costDecayCount intervals without a sweep bring the expected ratio most of the way back to firstCostRatio.
 	costDecayCount = 64
 )
 
@@ -160,12 +159,7 @@ func (f *Finder) continueSweep() {
 		workerCount := 1 + min(factor, 2)*expectedScanCount/(sweepStepCount*f.minWorkerScanCount)
 		workers := f.workers[:min(len(f.workers), workerCount)]
 		step.maxScanCount = int64(len(workers) * stepScanCount * factor)
-		var running sync.WaitGroup
-		for _, w := range workers[1:] {
-			running.Go(func() { w.runSweepItems(step) })
-		}
-		workers[0].runSweepItems(step)
-		running.Wait()
+		runOnEach(workers, func(w *worker) { w.runSweepItems(step) })
 		state.scanCount += int(step.scanCount.Load())
 		state.items = keepUnfinished(state.items, min(int(step.takenCount.Load()), len(state.items)))
 	}

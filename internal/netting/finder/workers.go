@@ -80,11 +80,16 @@ func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
 	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/f.minWorkerScanCount), 1)]
 	batch := &taskBatch{tasks: tasks}
 	batch.roundSize = min(1+f.debts.GetCount()/debtsPerTask, 1+len(tasks)/len(workers)/minRoundCount, maxRoundSize)
+	runOnEach(workers, func(w *worker) { w.runBatch(batch) })
+}
+
+// runOnEach calls run for every worker concurrently, the first on this goroutine, and waits for them.
+func runOnEach(workers []*worker, run func(*worker)) {
 	var running sync.WaitGroup
 	for _, w := range workers[1:] {
-		running.Go(func() { w.runBatch(batch) })
+		running.Go(func() { run(w) })
 	}
-	workers[0].runBatch(batch)
+	run(workers[0])
 	running.Wait()
 }
 
