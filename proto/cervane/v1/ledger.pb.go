@@ -1300,11 +1300,15 @@ func (x *SetPausedCommand) GetResumePayments() bool {
 }
 
 type RevokedToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TokenId     string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Set if the entry ends a membership instead of a token, for the gateways that cannot read the registry.
+	RemovedMember string `protobuf:"bytes,3,opt,name=removed_member,json=removedMember,proto3" json:"removed_member,omitempty"`
+	// RegistryResult.removal_sequence after that removal.
+	RemovalSequence uint64 `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevokedToken) Reset() {
@@ -1347,6 +1351,20 @@ func (x *RevokedToken) GetTokenId() string {
 func (x *RevokedToken) GetExpiresAtMs() int64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *RevokedToken) GetRemovedMember() string {
+	if x != nil {
+		return x.RemovedMember
+	}
+	return ""
+}
+
+func (x *RevokedToken) GetRemovalSequence() uint64 {
+	if x != nil {
+		return x.RemovalSequence
 	}
 	return 0
 }
@@ -3786,10 +3804,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x03 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
 	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePaymentsB\v\n" +
-	"\t_lease_ms\"M\n" +
+	"\t_lease_ms\"\x9f\x01\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x92\x01\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
+	"\x0eremoved_member\x18\x03 \x01(\tR\rremovedMember\x12)\n" +
+	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\"\x92\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +
