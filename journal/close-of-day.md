@@ -31,8 +31,9 @@ Between the cut-off and the fence, money of the new day could fund a cycle of th
 | A second balance in each account | It does not fit the account's one cache line. |
 | A map of the later days' changes, from the cut-off to the fence | Chosen, with the ledgers told first. It is empty at other times, and refuses only the legs that need later money. |
 
-A ledger that is added between another's cut-off and fence gets its own cut-off up to a second after its first legs of the new day.
-A withdrawal of such a receipt in that second is not prevented; the verification reports the negative balance.
+A ledger that was added between another's cut-off and fence got its own cut-off up to a second after its first legs of the new day,
+and a withdrawal of such a receipt closed at -50 in a test. Refusing those legs would need a rule on the hot path. Instead the ledger
+[opens](inherited-controls.md) only after its cut-off, and ledger 1 makes every later close cover an announced ledger from the start.
 
 ## History after one close
 

@@ -130,7 +130,7 @@ func (t *table) findHeader(text []byte) error {
 			if len(missing) == 0 {
 				t.body, t.separator = text[headerEnd:], separator
 				t.isHeaderPadded = bytes.Contains(line, []byte(", "))
-				return t.checkHeader()
+				return errors.Join(t.checkHeader(), t.removeClosingFence())
 			}
 			if len(missing) < len(fewestMissing) {
 				fewestMissing = missing
@@ -265,7 +265,7 @@ func (t *table) newRecordReader() recordReader {
 	return recordReader{table: t, reader: newCSVReader(t.body, t.separator)}
 }
 
-// readRecord returns the trimmed cells of the next row that is neither empty nor
+// readRecord returns the trimmed cells of the next row that is neither empty, a rule nor
 // a repeated header, or io.EOF. The next call reuses cells.
 func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 	for {
@@ -282,7 +282,7 @@ func (r recordReader) readRecord() (cells []string, rowNumber int, err error) {
 		for index, cell := range cells {
 			cells[index] = strings.TrimSpace(cell)
 		}
-		if slices.ContainsFunc(cells, isNotEmpty) {
+		if slices.ContainsFunc(cells, isNotEmpty) && !isMarkdownRule(cells) {
 			line, _ := r.reader.FieldPos(0)
 			return cells, r.table.headerRow + line, nil
 		}

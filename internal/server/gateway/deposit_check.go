@@ -7,35 +7,40 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// checkDeposits keeps a deposit among writes from adding a member unless its ledger would apply it.
+// checkDeposits keeps a deferred deposit from adding a member unless its ledger would apply it.
 // It sets the rejection of one that would fail, and clears the references of that one and of a duplicate.
-func (g *Gateway) checkDeposits(ctx context.Context, writes []deferredWrite) {
-	deposits := make([][]*deferredWrite, len(g.ledgers))
-	for index := range writes {
-		write := &writes[index]
-		transfer := write.command.GetTransfer()
-		if transfer.GetPayer() == swap.Issuer && !g.members.cache.hasNames(transfer.Payee) {
-			deposits[write.ledger-1] = append(deposits[write.ledger-1], write)
+func (p *writePlan) checkDeposits(ctx context.Context) {
+	gateway := p.gateway
+	// The plan's other deposits reach a ledger first, and may use a request ID or the supply.
+	queries, newMembers := make([]pb.DepositsQuery, len(p.parts)), make([]map[int]*deferredWrite, len(p.parts))
+	for index := range p.parts {
+		queries[index].Deposits, newMembers[index] = p.parts[index].deposits, map[int]*deferredWrite{}
+	}
+	for index := range p.deferred {
+		write := &p.deferred[index]
+		transfer, query := write.command.GetTransfer(), &queries[write.ledger-1]
+		if transfer.GetPayer() == swap.Issuer {
+			if !gateway.members.cache.hasNames(transfer.Payee) {
+				newMembers[write.ledger-1][len(query.Deposits)] = write
+			}
+			query.Deposits = append(query.Deposits, transfer)
 		}
 	}
-	mapConcurrently(g.ledgers, func(ledger *ledgerGroup) struct{} {
-		ledger.checkDeposits(ctx, deposits[ledger.number-1])
+	mapConcurrently(gateway.ledgers, func(ledger *ledgerGroup) struct{} {
+		ledger.checkDeposits(ctx, &queries[ledger.number-1], newMembers[ledger.number-1])
 		return struct{}{}
 	})
 }
 
-func (l *ledgerGroup) checkDeposits(ctx context.Context, writes []*deferredWrite) {
+// checkDeposits updates writes, which is keyed by the index in query.
+func (l *ledgerGroup) checkDeposits(ctx context.Context, query *pb.DepositsQuery, writes map[int]*deferredWrite) {
 	if len(writes) == 0 {
 		return
 	}
-	query := &pb.DepositsQuery{}
-	for _, write := range writes {
-		query.Deposits = append(query.Deposits, write.command.GetTransfer())
-	}
 	answer, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}})
-	if err == nil && len(answer.PostResults) != len(writes) {
+	if err == nil && len(answer.PostResults) != len(query.Deposits) {
 		err = pb.NewError(codeInternal, "%s returned %d results, expected %d",
-			l.name, len(answer.PostResults), len(writes))
+			l.name, len(answer.PostResults), len(query.Deposits))
 	}
 	for index, write := range writes {
 		result := &pb.LedgerResult{Error: err}

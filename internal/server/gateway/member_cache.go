@@ -17,6 +17,8 @@ type memberCache struct {
 	hashes compact.Map[struct{}]
 	// removalSequence is pb.RegistryResult.removal_sequence.
 	removalSequence uint64
+	// removals holds the sequence of each name's latest removal that the ledgers or this gateway have reported.
+	removals map[string]uint64
 }
 
 // hashName is never 0, as compact.Map requires.
@@ -30,7 +32,9 @@ func (c *memberCache) addNames(removalSequence uint64, names ...string) {
 		return
 	}
 	for _, name := range names {
-		c.hashes.Insert(hashName(name))
+		if c.removals[name] <= removalSequence {
+			c.hashes.Insert(hashName(name))
+		}
 	}
 }
 
@@ -39,15 +43,37 @@ func (c *memberCache) replaceNames(removalSequence uint64, source *memberCache) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hashes, c.removalSequence = source.hashes, removalSequence
+	for name := range c.removals {
+		c.evictRemovedLocked(name)
+	}
 }
 
-// removeName makes a removal take effect before the next replaceNames.
-func (c *memberCache) removeName(name string) {
+// addRemoval makes a removal take effect without the registry.
+func (c *memberCache) addRemoval(name string, removalSequence uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hashes.Find(hashName(name)) != nil {
+	if removalSequence <= c.removals[name] {
+		return
+	}
+	if c.removals == nil {
+		c.removals = map[string]uint64{}
+	}
+	c.removals[name] = removalSequence
+	c.evictRemovedLocked(name)
+}
+
+// evictRemovedLocked keeps a name that was read after its removal, and so has been added again.
+func (c *memberCache) evictRemovedLocked(name string) {
+	if c.removals[name] > c.removalSequence && c.hashes.Find(hashName(name)) != nil {
 		c.hashes.Remove(hashName(name))
 	}
+}
+
+// hasRemoval reports whether name has been removed. It may have been added again.
+func (c *memberCache) hasRemoval(name string) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.removals[name] > 0
 }
 
 // prefetchPosts loads the entries of the parties of the posts among writes, so that their cache misses overlap.

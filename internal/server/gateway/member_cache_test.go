@@ -24,3 +24,24 @@ func BenchmarkMemberCacheLookup(b *testing.B) {
 		}
 	}
 }
+
+func TestRemovalOutranksEarlierReadsOfTheRegistry(t *testing.T) {
+	var cache, earlierRead memberCache
+	expectCached := func(step string, expected bool) {
+		t.Helper()
+		if actual := cache.hasNames("acme"); actual != expected {
+			t.Errorf("after %s, hasNames = %t, expected %t", step, actual, expected)
+		}
+	}
+	cache.addNames(1, "acme")
+	cache.addRemoval("acme", 2)
+	expectCached("the removal", false)
+	cache.addNames(1, "acme")
+	expectCached("a delayed look-up", false)
+	earlierRead.addNames(0, "acme")
+	cache.replaceNames(1, &earlierRead)
+	expectCached("a delayed read of all members", false)
+	cache.addNames(2, "acme")
+	cache.addRemoval("acme", 2)
+	expectCached("the name was added again", true)
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/closing"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -61,6 +62,9 @@ func (g *Gateway) copyControls(ctx context.Context, sources []*ledgerGroup, targ
 		}
 		return cmp.Or(err, source.executeCommand(ctx, announcement).Error)
 	})...)
+	if err == nil {
+		err = closing.CheckAddedLedger(ctx, closingEnvironment{g}, target.number)
+	}
 	if err != nil {
 		return err
 	}

@@ -3,13 +3,15 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// removalPropagationDelay lets the other gateways poll the registry, and their earlier writes commit.
+// removalPropagationDelay lets the other gateways poll the registry or a ledger, and their earlier writes commit.
 const removalPropagationDelay = 3 * memberPollInterval
 
 // RemoveMember implements ClearingService. The member's empty accounts and its history stay.
@@ -26,6 +28,10 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		return nil, err
 	}
 	if match := matches[name]; match.isRemoved {
+		// The earlier call may have failed before it reached every ledger.
+		if err := g.publishRemoval(ctx, name); err != nil {
+			return nil, err
+		}
 		return &pb.RemoveMemberResponse{}, nil
 	} else if match.member != name {
 		return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, match.member)
@@ -37,19 +43,37 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	// The second check must run even if the client leaves.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
-	removal := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}}
-	if _, err := g.members.executeCommand(ctx, removal); err != nil {
-		return nil, err
+	err = g.publishRemoval(ctx, name)
+	if err == nil {
+		time.Sleep(removalPropagationDelay)
+		err = g.checkUnused(ctx, name)
 	}
-	g.members.cache.removeName(name)
-	time.Sleep(removalPropagationDelay)
-	if err := g.checkUnused(ctx, name); err != nil {
+	if err != nil {
 		_, registryError := g.members.matchNames(ctx, []string{name}, map[string]bool{name: true})
 		return nil, cmp.Or(registryError, err)
 	}
 	g.recordActions(ctx, &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, Participant: name})
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
+}
+
+// publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
+// write to a ledger thus learns of the removal, also if it cannot reach the registry.
+func (g *Gateway) publishRemoval(ctx context.Context, name string) *pb.Error {
+	command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}}
+	result, err := g.members.executeCommand(ctx, command)
+	if err != nil {
+		return err
+	}
+	g.members.cache.addRemoval(name, result.RemovalSequence)
+	// It never expires, because the ledgers keep the member's accounts.
+	revocation := &pb.RevokedToken{
+		TokenId:     fmt.Sprintf("%s/removal/%d", getMemberRevocationID(name), result.RemovalSequence),
+		ExpiresAtMs: math.MaxInt64, RemovedMember: name, RemovalSequence: result.RemovalSequence,
+	}
+	return getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
+		return ledger.executeCommand(ctx, newRevokeCommand(revocation)).Error
+	})...)
 }
 
 // checkUnused fails if participant has funds or an open debt, in either direction, on any ledger.

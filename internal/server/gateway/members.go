@@ -100,8 +100,10 @@ func (d *memberDirectory) resolveMembers(
 	}
 	return func(reference memberReference) *pb.Error {
 		_, wasUncached := isNew[reference.name]
-		switch match := matches[reference.name]; {
-		case !wasUncached || match.member == reference.name || reference.needsAccount && !match.isRemoved:
+		match := matches[reference.name]
+		mayBeRemoved := match.isRemoved || registryError != nil && d.cache.hasRemoval(reference.name)
+		switch {
+		case !wasUncached || match.member == reference.name || reference.needsAccount && !mayBeRemoved:
 			return nil
 		case registryError == nil:
 			return d.explainNonMember(reference, match.member)

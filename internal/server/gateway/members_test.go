@@ -231,3 +231,48 @@ func TestUnusedMemberIsRemovedOnEveryGateway(t *testing.T) {
 		t.Errorf("members=%s, expected [alice Acme]", actual)
 	}
 }
+
+func TestDepositThatItsBatchInvalidatesAddsNoMember(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	f.addMembers(t, "alice")
+	response, err := f.operator.WriteBatch(newTestContext(t), &pb.WriteBatchRequest{Writes: []*pb.Write{
+		newDeposit(1, "alice", "wire-1", 1e18), newDeposit(1, "alcie", "wire-1", 1e18),
+		newDeposit(1, "bob", "wire-2", 1e18), newDeposit(1, "bbo", "wire-2", 1e18), newDeposit(1, "bob", "wire-2", 1e18),
+		newDeposit(1, "alice", "wire-3", 1e18), newDeposit(1, "alice", "wire-4", 1e18),
+		newDeposit(1, "carol", "beyond-the-supply", 1e18),
+	}})
+	requireNoError(t, err)
+	expectedCodes := map[int]pb.ErrorCode{
+		1: pb.ErrorCode_ERROR_CODE_ID_CONFLICT, 3: pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+		7: pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
+	}
+	for index, result := range response.Results {
+		if result.Error.GetCode() != expectedCodes[index] {
+			t.Errorf("results[%d] = {%v}, expected code=%s", index, result, expectedCodes[index])
+		}
+	}
+	if actual := fmt.Sprint(listMemberNames(t, f.operator)); actual != "[alice bob]" {
+		t.Errorf("members=%s, expected [alice bob]", actual)
+	}
+}
+
+func TestGatewayWithoutRegistryRefusesRemovedMember(t *testing.T) {
+	f := startFixture(t, append(singleProcessGroups, "operator_posts_add_members=false")...)
+	ctx, api := newTestContext(t), f.newClientWithoutRetries(t)
+	f.applyWrites(t, newDeposit(1, "alice", "wire-1", 5), newDeposit(1, "bob", "wire-2", 5),
+		newDeposit(1, "acme", "wire-3", 5))
+	requireNoError(t, getError(f.operator.Withdraw(ctx, newDeposit(1, "acme", "return", 5).GetDeposit())))
+	requireNoError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "acme"})))
+	f.killNodes("coordinator")
+	f.killNodes("gateway")()
+	clustertest.WaitUntil(t, func() error {
+		return getError(api.PostObligation(ctx, newPost(1, "alice", "1", "bob", 5).GetPost()))
+	})
+	transfer := &pb.TransferRequest{Ledger: 1, Payer: "alice", Payee: "acme", Amount: 1, RequestId: "transfer"}
+	for _, err := range []error{
+		getError(api.PostObligation(ctx, newPost(1, "alice", "2", "acme", 5).GetPost())),
+		getError(api.Transfer(ctx, transfer)),
+	} {
+		expectError(t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "member registry")
+	}
+}

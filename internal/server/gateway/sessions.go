@@ -34,9 +34,9 @@ type tokenRegistry struct {
 	verified map[string]verifiedToken
 	// unrecorded holds the tokens that the registry has yet to confirm, by ID.
 	unrecorded map[string]*pb.TokenRecord
-	// revoked maps a token ID, or a result of getMemberRevocationID, to the Unix time
-	// in milliseconds by which every token that it covers has expired.
-	revoked     map[string]int64
+	// revoked is keyed by a token ID, or a result of getMemberRevocationID. A revocation
+	// expires when every token that it covers has expired.
+	revoked     map[string]*pb.RevokedToken
 	refreshedAt time.Time
 	sessions    map[*session]struct{}
 }
@@ -59,7 +59,7 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 		loaded:     make(chan struct{}),
 		verified:   map[string]verifiedToken{},
 		unrecorded: map[string]*pb.TokenRecord{},
-		revoked:    map[string]int64{},
+		revoked:    map[string]*pb.RevokedToken{},
 		sessions:   map[*session]struct{}{},
 	}
 }
@@ -138,9 +138,9 @@ func (r *tokenRegistry) isRevokedLocked(claims auth.Claims) bool {
 		return isRevoked
 	}
 	// A member's revocation expires one MaxTokenLifetime after it was made.
-	expiresAtMS, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
+	revocation, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
 	return isRevoked && claims.Scope == auth.ScopeParticipant &&
-		claims.IssuedAtMS <= expiresAtMS-auth.MaxTokenLifetime.Milliseconds()
+		claims.IssuedAtMS <= revocation.ExpiresAtMs-auth.MaxTokenLifetime.Milliseconds()
 }
 
 // addRevocations records tokens as revoked and ends their calls.
@@ -149,8 +149,8 @@ func (r *tokenRegistry) addRevocations(tokens []*pb.RevokedToken) {
 	defer r.mutex.Unlock()
 	hasChanged := false
 	for _, token := range tokens {
-		if token.ExpiresAtMs > r.revoked[token.TokenId] {
-			r.revoked[token.TokenId], hasChanged = token.ExpiresAtMs, true
+		if token.ExpiresAtMs > r.revoked[token.TokenId].GetExpiresAtMs() {
+			r.revoked[token.TokenId], hasChanged = token, true
 		}
 	}
 	if !hasChanged {
@@ -164,15 +164,15 @@ func (r *tokenRegistry) addRevocations(tokens []*pb.RevokedToken) {
 }
 
 // finishRefresh notes that a ledger has been read, and returns the revocations of unexpired tokens.
-func (r *tokenRegistry) finishRefresh() map[string]int64 {
+func (r *tokenRegistry) finishRefresh() map[string]*pb.RevokedToken {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.refreshedAt.IsZero() {
 		close(r.loaded)
 	}
 	r.refreshedAt = time.Now()
-	maps.DeleteFunc(r.revoked, func(_ string, expiresAtMS int64) bool {
-		return expiresAtMS < r.refreshedAt.UnixMilli()
+	maps.DeleteFunc(r.revoked, func(_ string, revocation *pb.RevokedToken) bool {
+		return revocation.ExpiresAtMs < r.refreshedAt.UnixMilli()
 	})
 	return maps.Clone(r.revoked)
 }

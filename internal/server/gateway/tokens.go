@@ -188,6 +188,11 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 		statuses := probeLedgers(ctx, g.ledgers)
 		for _, status := range statuses {
 			g.tokens.addRevocations(status.GetRevokedTokens())
+			for _, revocation := range status.GetRevokedTokens() {
+				if revocation.RemovedMember != "" {
+					g.members.cache.addRemoval(revocation.RemovedMember, revocation.RemovalSequence)
+				}
+			}
 		}
 		if slices.ContainsFunc(statuses, func(status *pb.LedgerStatus) bool { return status != nil }) {
 			revoked := g.tokens.finishRefresh()
@@ -203,17 +208,17 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 	}
 }
 
-func copyRevocations(ledger *ledgerGroup, revoked map[string]int64, recorded []*pb.RevokedToken) {
+func copyRevocations(ledger *ledgerGroup, revoked map[string]*pb.RevokedToken, recorded []*pb.RevokedToken) {
 	missing := maps.Clone(revoked)
 	for _, token := range recorded {
-		if token.ExpiresAtMs >= missing[token.TokenId] {
+		if token.ExpiresAtMs >= missing[token.TokenId].GetExpiresAtMs() {
 			delete(missing, token.TokenId)
 		}
 	}
 	var commands []*pb.LedgerCommand
-	for tokenID, expiresAtMS := range missing {
+	for _, revocation := range missing {
 		if len(commands) < contract.MaxBatchItems {
-			commands = append(commands, newRevokeCommand(&pb.RevokedToken{TokenId: tokenID, ExpiresAtMs: expiresAtMS}))
+			commands = append(commands, newRevokeCommand(revocation))
 		}
 	}
 	if len(commands) > 0 {

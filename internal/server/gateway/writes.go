@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -139,6 +140,8 @@ type writePart struct {
 	indexes []uint64
 	// idClasses holds each write's class, unless the client has no quota.
 	idClasses []idClass
+	// deposits holds the deposits that have been added to the batch of the same message.
+	deposits []*pb.TransferCommand
 	// expectedCount sizes the buffers.
 	expectedCount int
 }
@@ -191,6 +194,9 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 		part.batch = wire.AppendPost(part.batch, &routed.post)
 	} else {
 		part.batch = wire.AppendLedgerCommand(part.batch, routed.command)
+		if transfer := routed.command.GetTransfer(); transfer.GetPayer() == swap.Issuer {
+			part.deposits = append(part.deposits, transfer)
+		}
 	}
 }
 

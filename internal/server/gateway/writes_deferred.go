@@ -43,7 +43,7 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 	if len(p.deferred) == 0 {
 		return
 	}
-	p.gateway.checkDeposits(ctx, p.deferred)
+	p.checkDeposits(ctx)
 	references := make([]memberReference, 0, 2*len(p.deferred))
 	for index := range p.deferred {
 		references = append(references, p.deferred[index].references[:]...)
@@ -79,6 +79,9 @@ func (p *writePlan) submitDeferredWrites(
 	}
 	background := p.gateway.newWritePlan(p.client)
 	background.deferred = p.deferred
+	for index := range p.parts {
+		background.parts[index].deposits = p.parts[index].deposits
+	}
 	go func() {
 		defer capacity.Release(writeCount)
 		background.resolveDeferredWrites(ctx, queue)

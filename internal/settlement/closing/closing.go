@@ -201,3 +201,23 @@ func advanceDay(
 	result, err := environment.ExecuteOnLedger(ctx, ledger, pb.NewAdvanceCommand(day))
 	return result.GetDay().GetDay(), err
 }
+
+// CheckAddedLedger fails while the added ledger with number must accept no write: until each close has either cut it
+// off, or been fenced without it. Otherwise a cycle of the next day could fund one of its transfers of the closing day.
+// It requires that the ledger has been announced to ledger 1, so that every later close covers it from the start.
+func CheckAddedLedger(ctx context.Context, environment Environment, number uint32) *pb.Error {
+	calendar, err := ReadCalendar(ctx, environment, 0)
+	if err != nil {
+		return err
+	}
+	for _, date := range calendar.listDates() {
+		day := calendar.mergeDay(date)
+		isReady := day.Phase >= pb.DayFenced || calendar.States[number-1].FindDay(date).GetPhase() >= pb.DayCutOff
+		// A repeated cut-off waits for the ledger's repeated writes, and a paused cluster settles nothing.
+		if !isReady && (!day.IsReapplied || calendar.pausedCount == 0) {
+			return newUnavailableError("date=%s has yet to reach its cut-off on ledger=%d",
+				swap.FormatDate(date), number)
+		}
+	}
+	return nil
+}

@@ -38,7 +38,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, timeMS: startTimeMS}
 	for id := range uint32(2) {
-		f.ledgers = append(f.ledgers, ledger.New(ledger.Config{ID: id + 1, LedgerCount: 2}))
+		f.ledgers = append(f.ledgers, ledger.New(ledger.Config{ID: id + 1, LedgerCount: 3}))
 		f.histories = append(f.histories, memory.NewHistory())
 	}
 	f.closer = closing.NewCloser(f, "gateway-1")
@@ -110,7 +110,7 @@ func buildReserve(number uint32, id string, businessDate uint32, amount int64) *
 func (f *fixture) restartLedger(number uint32) {
 	var snapshot bytes.Buffer
 	require.NoError(f.t, f.ledgers[number-1].Snapshot()(&snapshot))
-	f.ledgers[number-1] = ledger.New(ledger.Config{ID: number, LedgerCount: 2})
+	f.ledgers[number-1] = ledger.New(ledger.Config{ID: number, LedgerCount: 3})
 	require.NoError(f.t, f.ledgers[number-1].Restore(&snapshot))
 }
 
@@ -161,8 +161,11 @@ func (f *fixture) readArchive(ctx context.Context, dateText string, number uint3
 	return result.Day.Content, nil
 }
 
-func (f *fixture) ListLedgers() []*pb.LedgerDescription {
-	return []*pb.LedgerDescription{{Ledger: 1, Currency: "USD"}, {Ledger: 2, Currency: "USD"}}
+func (f *fixture) ListLedgers() (ledgers []*pb.LedgerDescription) {
+	for index := range f.ledgers {
+		ledgers = append(ledgers, &pb.LedgerDescription{Ledger: uint32(index + 1), Currency: "USD"})
+	}
+	return ledgers
 }
 
 func (f *fixture) QueryLedger(

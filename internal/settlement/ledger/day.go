@@ -106,9 +106,13 @@ func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"date=%s has yet to reach its cut-off on ledger=%d", swap.FormatDate(last.Date), l.config.ID)
 	}
+	day := &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied}
+	if l.config.ID == 1 && !command.IsReapplied {
+		// An announced ledger may accept writes before the command's gateway knows of it.
+		day.LedgerCount = l.inheritance.announcedLedgerCount
+	}
 	state := l.replaceDayState()
-	state.Days = append(state.Days,
-		&pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied})
+	state.Days = append(state.Days, day)
 	return nil
 }
 

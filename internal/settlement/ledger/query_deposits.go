@@ -1,36 +1,45 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// checkDeposits gives each deposit the error that it would have now, or Duplicate. It checks each one by itself.
+// checkDeposits gives each deposit the error that it would have after the earlier ones, or Duplicate.
 func (l *Ledger) checkDeposits(query *pb.DepositsQuery, result *pb.LedgerQueryResult) historyStep {
-	result.PostResults = make([]*pb.LedgerResult, len(query.Deposits))
-	issuer := l.accounts.findNumber(swap.Issuer)
-	for index, deposit := range query.Deposits {
-		rejection := cmp.Or(l.checkPaymentsAllowed(), l.checkFreeFunds(issuer, swap.Issuer, deposit.Amount))
-		result.PostResults[index] = &pb.LedgerResult{Error: rejection.GetError()}
-	}
-	ledgerID := l.config.ID
+	ledgerID, pauseError := l.config.ID, l.checkPaymentsAllowed().GetError()
+	issuer := l.accounts.records.Get(l.accounts.findNumber(swap.Issuer))
+	supply := issuer.balance - issuer.reserved
 	return func(history machine.HistoryReader) error {
-		for index, deposit := range query.Deposits {
+		earlierDigests := map[string]uint64{}
+		for _, deposit := range query.Deposits {
 			record, isUsed, err := history.GetID(machine.NewIDKey(idRequest, swap.Issuer, deposit.RequestId))
 			if err != nil {
 				return err
 			}
 			if !isUsed {
-				continue
+				record.Digest, isUsed = earlierDigests[deposit.RequestId]
 			}
-			result.PostResults[index] = rejectConflict(ledgerID, swap.Issuer, deposit.RequestId)
-			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}}
-			if record.Digest == computeRequestDigest(command) {
-				result.PostResults[index] = &pb.LedgerResult{Duplicate: true}
+			digest := computeRequestDigest(&pb.LedgerCommand{Kind: &pb.LedgerCommand_Transfer{Transfer: deposit}})
+			answer := &pb.LedgerResult{}
+			switch {
+			case isUsed && record.Digest == digest:
+				answer.Duplicate = true
+			case isUsed:
+				answer = rejectConflict(ledgerID, swap.Issuer, deposit.RequestId)
+			case pauseError != nil:
+				answer.Error = pauseError
+			case deposit.Amount > supply:
+				answer = newRejection(pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS,
+					"amount=%d exceeds the supply of %d that ledger=%d has left", deposit.Amount, supply, ledgerID)
+			default:
+				supply -= deposit.Amount
 			}
+			if !isUsed && !answer.Error.GetRetryable() {
+				earlierDigests[deposit.RequestId] = digest
+			}
+			result.PostResults = append(result.PostResults, answer)
 		}
 		return nil
 	}
