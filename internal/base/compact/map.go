@@ -6,7 +6,6 @@ package compact
 // The zero value is empty.
 type Map[V any] struct {
 	shards [shardCount]mapShard[V]
-	count  int
 }
 
 type mapShard[V any] struct {
@@ -21,11 +20,39 @@ type mapSlot[V any] struct {
 
 // GetCount returns the number of keys.
 func (m *Map[V]) GetCount() int {
-	return m.count
+	count := 0
+	for index := range m.shards {
+		count += m.shards[index].count
+	}
+	return count
 }
 
-func (m *Map[V]) hashKey(key uint64) uint64 {
+func hashKey(key uint64) uint64 {
 	return HashPair(key, 0)
+}
+
+// Find returns the value of key, or nil.
+func (m *Map[V]) Find(key uint64) *V {
+	hash := hashKey(key)
+	return m.shards[selectShard(hash)].findValue(key, hash)
+}
+
+// Insert returns the value of key, which it adds with the zero value if it is absent.
+func (m *Map[V]) Insert(key uint64) *V {
+	hash := hashKey(key)
+	return m.shards[selectShard(hash)].insertKey(key, hash)
+}
+
+// Remove deletes a key that is present.
+func (m *Map[V]) Remove(key uint64) {
+	hash := hashKey(key)
+	m.shards[selectShard(hash)].removeKey(key, hash)
+}
+
+// Prefetch queues the cache line that an operation with key reads first. It may run concurrently with Remove.
+func (m *Map[V]) Prefetch(prefetcher *Prefetcher, key uint64) {
+	hash := hashKey(key)
+	m.shards[selectShard(hash)].prefetchSlot(prefetcher, hash)
 }
 
 // findSlot returns the slot of key, or else the empty slot at which it belongs. The shard must have slots.
@@ -38,59 +65,50 @@ func (s *mapShard[V]) findSlot(key, hash uint64) int {
 	return position
 }
 
-// Find returns the value of key, or nil.
-func (m *Map[V]) Find(key uint64) *V {
-	hash := m.hashKey(key)
-	if shard := &m.shards[selectShard(hash)]; shard.slots != nil {
-		if slot := &shard.slots[shard.findSlot(key, hash)]; slot.key != 0 {
+func (s *mapShard[V]) findValue(key, hash uint64) *V {
+	for position := hash; s.slots != nil; position++ {
+		switch slot := &s.slots[position&uint64(len(s.slots)-1)]; slot.key {
+		case 0:
+			return nil
+		case key:
 			return &slot.value
 		}
 	}
 	return nil
 }
 
-// Insert returns the value of key, which it adds with the zero value if it is absent.
-func (m *Map[V]) Insert(key uint64) *V {
-	hash := m.hashKey(key)
-	shard := &m.shards[selectShard(hash)]
-	if 8*(shard.count+1) > 5*len(shard.slots) {
-		old := shard.slots
-		shard.slots = make([]mapSlot[V], max(2*len(old), 8))
+func (s *mapShard[V]) insertKey(key, hash uint64) *V {
+	if 8*(s.count+1) > 5*len(s.slots) {
+		old := s.slots
+		s.slots = make([]mapSlot[V], max(2*len(old), 8))
 		for index := range old {
 			if moved := &old[index]; moved.key != 0 {
-				shard.slots[shard.findSlot(moved.key, m.hashKey(moved.key))] = *moved
+				s.slots[s.findSlot(moved.key, hashKey(moved.key))] = *moved
 			}
 		}
 	}
-	slot := &shard.slots[shard.findSlot(key, hash)]
+	slot := &s.slots[s.findSlot(key, hash)]
 	if slot.key == 0 {
 		slot.key = key
-		shard.count++
-		m.count++
+		s.count++
 	}
 	return &slot.value
 }
 
-// Remove deletes a key that is present.
-func (m *Map[V]) Remove(key uint64) {
-	hash := m.hashKey(key)
-	shard := &m.shards[selectShard(hash)]
-	slots, hole, mask := shard.slots, shard.findSlot(key, hash), len(shard.slots)-1
+func (s *mapShard[V]) removeKey(key, hash uint64) {
+	slots, hole, mask := s.slots, s.findSlot(key, hash), len(s.slots)-1
 	// Move back each later slot of the run that the hole would cut off from its home position.
 	for position := (hole + 1) & mask; slots[position].key != 0; position = (position + 1) & mask {
-		if home := int(m.hashKey(slots[position].key)); (position-home)&mask >= (position-hole)&mask {
+		if home := int(hashKey(slots[position].key)); (position-home)&mask >= (position-hole)&mask {
 			slots[hole], hole = slots[position], position
 		}
 	}
 	slots[hole] = mapSlot[V]{}
-	shard.count--
-	m.count--
+	s.count--
 }
 
-// Prefetch queues the cache line that an operation with key reads first. It may run concurrently with Remove.
-func (m *Map[V]) Prefetch(prefetcher *Prefetcher, key uint64) {
-	hash := m.hashKey(key)
-	if slots := m.shards[selectShard(hash)].slots; slots != nil {
-		Prefetch(prefetcher, &slots[int(hash)&(len(slots)-1)])
+func (s *mapShard[V]) prefetchSlot(prefetcher *Prefetcher, hash uint64) {
+	if s.slots != nil {
+		Prefetch(prefetcher, &s.slots[int(hash)&(len(s.slots)-1)])
 	}
 }
