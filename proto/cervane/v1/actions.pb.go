@@ -44,10 +44,12 @@ const (
 	ActionKind_ACTION_KIND_PAUSE  ActionKind = 13
 	ActionKind_ACTION_KIND_RESUME ActionKind = 14
 	// These have ledger 0, and the time of the gateway's clock.
-	ActionKind_ACTION_KIND_ISSUE_TOKEN   ActionKind = 15
-	ActionKind_ACTION_KIND_REVOKE_TOKEN  ActionKind = 16
-	ActionKind_ACTION_KIND_ADD_MEMBER    ActionKind = 17
-	ActionKind_ACTION_KIND_REMOVE_MEMBER ActionKind = 18
+	ActionKind_ACTION_KIND_ISSUE_TOKEN    ActionKind = 15
+	ActionKind_ACTION_KIND_REVOKE_TOKEN   ActionKind = 16
+	ActionKind_ACTION_KIND_ADD_MEMBER     ActionKind = 17
+	ActionKind_ACTION_KIND_REMOVE_MEMBER  ActionKind = 18
+	ActionKind_ACTION_KIND_CLOSE_DAY      ActionKind = 19
+	ActionKind_ACTION_KIND_SCHEDULE_CLOSE ActionKind = 20
 )
 
 // Enum value maps for ActionKind.
@@ -72,27 +74,31 @@ var (
 		16: "ACTION_KIND_REVOKE_TOKEN",
 		17: "ACTION_KIND_ADD_MEMBER",
 		18: "ACTION_KIND_REMOVE_MEMBER",
+		19: "ACTION_KIND_CLOSE_DAY",
+		20: "ACTION_KIND_SCHEDULE_CLOSE",
 	}
 	ActionKind_value = map[string]int32{
-		"ACTION_KIND_UNSPECIFIED":   0,
-		"ACTION_KIND_POST":          1,
-		"ACTION_KIND_AMEND":         2,
-		"ACTION_KIND_CANCEL":        3,
-		"ACTION_KIND_PAY":           4,
-		"ACTION_KIND_HOLD":          5,
-		"ACTION_KIND_RELEASE":       6,
-		"ACTION_KIND_DEPOSIT":       7,
-		"ACTION_KIND_WITHDRAW":      8,
-		"ACTION_KIND_TRANSFER":      9,
-		"ACTION_KIND_CONFIGURE":     10,
-		"ACTION_KIND_LOCK":          11,
-		"ACTION_KIND_CLAIM":         12,
-		"ACTION_KIND_PAUSE":         13,
-		"ACTION_KIND_RESUME":        14,
-		"ACTION_KIND_ISSUE_TOKEN":   15,
-		"ACTION_KIND_REVOKE_TOKEN":  16,
-		"ACTION_KIND_ADD_MEMBER":    17,
-		"ACTION_KIND_REMOVE_MEMBER": 18,
+		"ACTION_KIND_UNSPECIFIED":    0,
+		"ACTION_KIND_POST":           1,
+		"ACTION_KIND_AMEND":          2,
+		"ACTION_KIND_CANCEL":         3,
+		"ACTION_KIND_PAY":            4,
+		"ACTION_KIND_HOLD":           5,
+		"ACTION_KIND_RELEASE":        6,
+		"ACTION_KIND_DEPOSIT":        7,
+		"ACTION_KIND_WITHDRAW":       8,
+		"ACTION_KIND_TRANSFER":       9,
+		"ACTION_KIND_CONFIGURE":      10,
+		"ACTION_KIND_LOCK":           11,
+		"ACTION_KIND_CLAIM":          12,
+		"ACTION_KIND_PAUSE":          13,
+		"ACTION_KIND_RESUME":         14,
+		"ACTION_KIND_ISSUE_TOKEN":    15,
+		"ACTION_KIND_REVOKE_TOKEN":   16,
+		"ACTION_KIND_ADD_MEMBER":     17,
+		"ACTION_KIND_REMOVE_MEMBER":  18,
+		"ACTION_KIND_CLOSE_DAY":      19,
+		"ACTION_KIND_SCHEDULE_CLOSE": 20,
 	}
 )
 
@@ -143,7 +149,7 @@ type OperatorAction struct {
 	// The state after the action, if it changed one of these.
 	Obligation *Obligation `protobuf:"bytes,10,opt,name=obligation,proto3" json:"obligation,omitempty"`
 	Account    *Account    `protobuf:"bytes,11,opt,name=account,proto3" json:"account,omitempty"`
-	// Describes the token that was issued or revoked.
+	// Describes the token that was issued or revoked, the date that was closed, or the schedule.
 	Details       string `protobuf:"bytes,12,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,7 +564,7 @@ var File_cervane_v1_actions_proto protoreflect.FileDescriptor
 const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/actions.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xaf\x03\n" +
+	"cervane.v1\x1a\x16cervane/v1/types.proto\"\xaf\x03\n" +
 	"\x0eOperatorAction\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12'\n" +
@@ -598,7 +604,7 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x14OperatorActionsQuery\x12>\n" +
 	"\x06filter\x18\x01 \x01(\v2&.cervane.v1.ListOperatorActionsRequestR\x06filter\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken*\xec\x03\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken*\xa7\x04\n" +
 	"\n" +
 	"ActionKind\x12\x1b\n" +
 	"\x17ACTION_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -620,7 +626,9 @@ const file_cervane_v1_actions_proto_rawDesc = "" +
 	"\x17ACTION_KIND_ISSUE_TOKEN\x10\x0f\x12\x1c\n" +
 	"\x18ACTION_KIND_REVOKE_TOKEN\x10\x10\x12\x1a\n" +
 	"\x16ACTION_KIND_ADD_MEMBER\x10\x11\x12\x1d\n" +
-	"\x19ACTION_KIND_REMOVE_MEMBER\x10\x12B\x9e\x01\n" +
+	"\x19ACTION_KIND_REMOVE_MEMBER\x10\x12\x12\x19\n" +
+	"\x15ACTION_KIND_CLOSE_DAY\x10\x13\x12\x1e\n" +
+	"\x1aACTION_KIND_SCHEDULE_CLOSE\x10\x14B\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fActionsProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -671,7 +679,6 @@ func file_cervane_v1_actions_proto_init() {
 	if File_cervane_v1_actions_proto != nil {
 		return
 	}
-	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -2824,6 +2824,113 @@ func (x *GetDayStatementResponse) GetNextPageToken() string {
 	return ""
 }
 
+type GetArchiveSignatureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetArchiveSignatureRequest) Reset() {
+	*x = GetArchiveSignatureRequest{}
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetArchiveSignatureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetArchiveSignatureRequest) ProtoMessage() {}
+
+func (x *GetArchiveSignatureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetArchiveSignatureRequest.ProtoReflect.Descriptor instead.
+func (*GetArchiveSignatureRequest) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *GetArchiveSignatureRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+type ArchiveSignature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of each ledger's ArchiveIndex, in the format of sha256sum.
+	Digests []byte `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	// ECDSA with SHA-256 over digests, in ASN.1.
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The gateway's certificate as PEM, which the cluster's authority has signed.
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveSignature) Reset() {
+	*x = ArchiveSignature{}
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSignature) ProtoMessage() {}
+
+func (x *ArchiveSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSignature.ProtoReflect.Descriptor instead.
+func (*ArchiveSignature) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ArchiveSignature) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ArchiveSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *ArchiveSignature) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type GetArchiveBlockRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Date   string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
@@ -2836,7 +2943,7 @@ type GetArchiveBlockRequest struct {
 
 func (x *GetArchiveBlockRequest) Reset() {
 	*x = GetArchiveBlockRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2955,7 @@ func (x *GetArchiveBlockRequest) String() string {
 func (*GetArchiveBlockRequest) ProtoMessage() {}
 
 func (x *GetArchiveBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[37]
+	mi := &file_cervane_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2968,7 @@ func (x *GetArchiveBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetArchiveBlockRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetArchiveBlockRequest) GetDate() string {
@@ -2894,7 +3001,7 @@ type GetArchiveBlockResponse struct {
 
 func (x *GetArchiveBlockResponse) Reset() {
 	*x = GetArchiveBlockResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3013,7 @@ func (x *GetArchiveBlockResponse) String() string {
 func (*GetArchiveBlockResponse) ProtoMessage() {}
 
 func (x *GetArchiveBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[38]
+	mi := &file_cervane_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3026,7 @@ func (x *GetArchiveBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetArchiveBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetArchiveBlockResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetArchiveBlockResponse) GetContent() []byte {
@@ -2946,7 +3053,7 @@ type ListOpenLegsRequest struct {
 
 func (x *ListOpenLegsRequest) Reset() {
 	*x = ListOpenLegsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3065,7 @@ func (x *ListOpenLegsRequest) String() string {
 func (*ListOpenLegsRequest) ProtoMessage() {}
 
 func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[39]
+	mi := &file_cervane_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3078,7 @@ func (x *ListOpenLegsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListOpenLegsRequest) GetLedger() uint32 {
@@ -3029,7 +3136,7 @@ type OpenLeg struct {
 
 func (x *OpenLeg) Reset() {
 	*x = OpenLeg{}
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3148,7 @@ func (x *OpenLeg) String() string {
 func (*OpenLeg) ProtoMessage() {}
 
 func (x *OpenLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[40]
+	mi := &file_cervane_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3161,7 @@ func (x *OpenLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
 func (*OpenLeg) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenLeg) GetTerms() *SwapTerms {
@@ -3106,7 +3213,7 @@ type ListOpenLegsResponse struct {
 
 func (x *ListOpenLegsResponse) Reset() {
 	*x = ListOpenLegsResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3225,7 @@ func (x *ListOpenLegsResponse) String() string {
 func (*ListOpenLegsResponse) ProtoMessage() {}
 
 func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[41]
+	mi := &file_cervane_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3238,7 @@ func (x *ListOpenLegsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenLegsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenLegsResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListOpenLegsResponse) GetLegs() []*OpenLeg {
@@ -3176,7 +3283,7 @@ type LockLegRequest struct {
 
 func (x *LockLegRequest) Reset() {
 	*x = LockLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3295,7 @@ func (x *LockLegRequest) String() string {
 func (*LockLegRequest) ProtoMessage() {}
 
 func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[42]
+	mi := &file_cervane_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3308,7 @@ func (x *LockLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockLegRequest.ProtoReflect.Descriptor instead.
 func (*LockLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LockLegRequest) GetLedger() uint32 {
@@ -3253,7 +3360,7 @@ type ClaimLegRequest struct {
 
 func (x *ClaimLegRequest) Reset() {
 	*x = ClaimLegRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3372,7 @@ func (x *ClaimLegRequest) String() string {
 func (*ClaimLegRequest) ProtoMessage() {}
 
 func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[43]
+	mi := &file_cervane_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3385,7 @@ func (x *ClaimLegRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimLegRequest.ProtoReflect.Descriptor instead.
 func (*ClaimLegRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClaimLegRequest) GetLedger() uint32 {
@@ -3318,7 +3425,7 @@ type LegResponse struct {
 
 func (x *LegResponse) Reset() {
 	*x = LegResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3437,7 @@ func (x *LegResponse) String() string {
 func (*LegResponse) ProtoMessage() {}
 
 func (x *LegResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[44]
+	mi := &file_cervane_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3450,7 @@ func (x *LegResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegResponse.ProtoReflect.Descriptor instead.
 func (*LegResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LegResponse) GetLegs() []*LegStatus {
@@ -3371,7 +3478,7 @@ type StreamParticipantEventsRequest struct {
 
 func (x *StreamParticipantEventsRequest) Reset() {
 	*x = StreamParticipantEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3490,7 @@ func (x *StreamParticipantEventsRequest) String() string {
 func (*StreamParticipantEventsRequest) ProtoMessage() {}
 
 func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[45]
+	mi := &file_cervane_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3503,7 @@ func (x *StreamParticipantEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamParticipantEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamParticipantEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamParticipantEventsRequest) GetParticipant() string {
@@ -3447,7 +3554,7 @@ type StreamLedgerEventsRequest struct {
 
 func (x *StreamLedgerEventsRequest) Reset() {
 	*x = StreamLedgerEventsRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3566,7 @@ func (x *StreamLedgerEventsRequest) String() string {
 func (*StreamLedgerEventsRequest) ProtoMessage() {}
 
 func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[46]
+	mi := &file_cervane_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3579,7 @@ func (x *StreamLedgerEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamLedgerEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamLedgerEventsRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamLedgerEventsRequest) GetLedger() uint32 {
@@ -3508,7 +3615,7 @@ type StreamCyclesRequest struct {
 
 func (x *StreamCyclesRequest) Reset() {
 	*x = StreamCyclesRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3627,7 @@ func (x *StreamCyclesRequest) String() string {
 func (*StreamCyclesRequest) ProtoMessage() {}
 
 func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[47]
+	mi := &file_cervane_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3640,7 @@ func (x *StreamCyclesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesRequest.ProtoReflect.Descriptor instead.
 func (*StreamCyclesRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StreamCyclesRequest) GetShard() uint32 {
@@ -3570,7 +3677,7 @@ type StreamCyclesResponse struct {
 
 func (x *StreamCyclesResponse) Reset() {
 	*x = StreamCyclesResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3689,7 @@ func (x *StreamCyclesResponse) String() string {
 func (*StreamCyclesResponse) ProtoMessage() {}
 
 func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[48]
+	mi := &file_cervane_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3702,7 @@ func (x *StreamCyclesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCyclesResponse.ProtoReflect.Descriptor instead.
 func (*StreamCyclesResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamCyclesResponse) GetCycles() []*Cycle {
@@ -3634,7 +3741,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3753,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[49]
+	mi := &file_cervane_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3766,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type Identity struct {
@@ -3677,7 +3784,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3796,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[50]
+	mi := &file_cervane_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3809,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Identity) GetRole() TokenRole {
@@ -3748,7 +3855,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3867,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[51]
+	mi := &file_cervane_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3880,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type LedgerDescription struct {
@@ -3789,7 +3896,7 @@ type LedgerDescription struct {
 
 func (x *LedgerDescription) Reset() {
 	*x = LedgerDescription{}
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3908,7 @@ func (x *LedgerDescription) String() string {
 func (*LedgerDescription) ProtoMessage() {}
 
 func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[52]
+	mi := &file_cervane_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3921,7 @@ func (x *LedgerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerDescription.ProtoReflect.Descriptor instead.
 func (*LedgerDescription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LedgerDescription) GetLedger() uint32 {
@@ -3862,7 +3969,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3981,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[53]
+	mi := &file_cervane_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3994,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Network) GetLedgers() []*LedgerDescription {
@@ -3947,7 +4054,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4066,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[54]
+	mi := &file_cervane_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4079,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 // ReplicaInfo is one member of a group. Only name and address are set if it is not reachable.
@@ -3994,7 +4101,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4113,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[55]
+	mi := &file_cervane_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4126,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReplicaInfo) GetName() string {
@@ -4099,7 +4206,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4218,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[56]
+	mi := &file_cervane_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4231,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LedgerInfo) GetDescription() *LedgerDescription {
@@ -4167,7 +4274,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4286,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[57]
+	mi := &file_cervane_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4299,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShardInfo) GetShard() uint32 {
@@ -4228,7 +4335,7 @@ type FinderInfo struct {
 
 func (x *FinderInfo) Reset() {
 	*x = FinderInfo{}
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4347,7 @@ func (x *FinderInfo) String() string {
 func (*FinderInfo) ProtoMessage() {}
 
 func (x *FinderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[58]
+	mi := &file_cervane_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4360,7 @@ func (x *FinderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderInfo.ProtoReflect.Descriptor instead.
 func (*FinderInfo) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FinderInfo) GetName() string {
@@ -4290,7 +4397,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4409,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[59]
+	mi := &file_cervane_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4422,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClusterStatus) GetTimeMs() int64 {
@@ -4355,7 +4462,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4474,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[60]
+	mi := &file_cervane_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4487,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddMemberRequest) GetParticipant() string {
@@ -4398,7 +4505,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4517,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[61]
+	mi := &file_cervane_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4530,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 type AddMembersRequest struct {
@@ -4435,7 +4542,7 @@ type AddMembersRequest struct {
 
 func (x *AddMembersRequest) Reset() {
 	*x = AddMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4554,7 @@ func (x *AddMembersRequest) String() string {
 func (*AddMembersRequest) ProtoMessage() {}
 
 func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[62]
+	mi := &file_cervane_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4567,7 @@ func (x *AddMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersRequest.ProtoReflect.Descriptor instead.
 func (*AddMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AddMembersRequest) GetParticipants() []string {
@@ -4480,7 +4587,7 @@ type MemberRejection struct {
 
 func (x *MemberRejection) Reset() {
 	*x = MemberRejection{}
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4599,7 @@ func (x *MemberRejection) String() string {
 func (*MemberRejection) ProtoMessage() {}
 
 func (x *MemberRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[63]
+	mi := &file_cervane_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4612,7 @@ func (x *MemberRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRejection.ProtoReflect.Descriptor instead.
 func (*MemberRejection) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MemberRejection) GetIndex() uint32 {
@@ -4532,7 +4639,7 @@ type AddMembersResponse struct {
 
 func (x *AddMembersResponse) Reset() {
 	*x = AddMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4651,7 @@ func (x *AddMembersResponse) String() string {
 func (*AddMembersResponse) ProtoMessage() {}
 
 func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[64]
+	mi := &file_cervane_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4664,7 @@ func (x *AddMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMembersResponse.ProtoReflect.Descriptor instead.
 func (*AddMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AddMembersResponse) GetRejections() []*MemberRejection {
@@ -4576,7 +4683,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4695,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[65]
+	mi := &file_cervane_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4708,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RemoveMemberRequest) GetParticipant() string {
@@ -4619,7 +4726,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4738,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[66]
+	mi := &file_cervane_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4751,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 type ListMembersRequest struct {
@@ -4659,7 +4766,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4778,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[67]
+	mi := &file_cervane_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4791,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListMembersRequest) GetLimit() uint32 {
@@ -4717,7 +4824,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4836,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[68]
+	mi := &file_cervane_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4849,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Member) GetParticipant() string {
@@ -4763,7 +4870,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4882,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[69]
+	mi := &file_cervane_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4895,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -4833,7 +4940,7 @@ type ConfigureParticipantRequest struct {
 
 func (x *ConfigureParticipantRequest) Reset() {
 	*x = ConfigureParticipantRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4952,7 @@ func (x *ConfigureParticipantRequest) String() string {
 func (*ConfigureParticipantRequest) ProtoMessage() {}
 
 func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[70]
+	mi := &file_cervane_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4965,7 @@ func (x *ConfigureParticipantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfigureParticipantRequest) GetRequestId() string {
@@ -4921,7 +5028,7 @@ type ConfigureParticipantResponse struct {
 
 func (x *ConfigureParticipantResponse) Reset() {
 	*x = ConfigureParticipantResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5040,7 @@ func (x *ConfigureParticipantResponse) String() string {
 func (*ConfigureParticipantResponse) ProtoMessage() {}
 
 func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[71]
+	mi := &file_cervane_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5053,7 @@ func (x *ConfigureParticipantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureParticipantResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureParticipantResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfigureParticipantResponse) GetAccounts() []*Account {
@@ -4979,7 +5086,7 @@ type PauseLedgerRequest struct {
 
 func (x *PauseLedgerRequest) Reset() {
 	*x = PauseLedgerRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5098,7 @@ func (x *PauseLedgerRequest) String() string {
 func (*PauseLedgerRequest) ProtoMessage() {}
 
 func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[72]
+	mi := &file_cervane_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5111,7 @@ func (x *PauseLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerRequest.ProtoReflect.Descriptor instead.
 func (*PauseLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PauseLedgerRequest) GetRequestId() string {
@@ -5052,7 +5159,7 @@ type PauseLedgerResponse struct {
 
 func (x *PauseLedgerResponse) Reset() {
 	*x = PauseLedgerResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5171,7 @@ func (x *PauseLedgerResponse) String() string {
 func (*PauseLedgerResponse) ProtoMessage() {}
 
 func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[73]
+	mi := &file_cervane_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5184,7 @@ func (x *PauseLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseLedgerResponse.ProtoReflect.Descriptor instead.
 func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PauseLedgerResponse) GetDuplicate() bool {
@@ -5103,7 +5210,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5222,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[74]
+	mi := &file_cervane_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5235,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *IssueTokenRequest) GetRole() TokenRole {
@@ -5169,7 +5276,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5288,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[75]
+	mi := &file_cervane_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5301,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *IssueTokenResponse) GetToken() string {
@@ -5219,7 +5326,7 @@ type RenewTokenRequest struct {
 
 func (x *RenewTokenRequest) Reset() {
 	*x = RenewTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5338,7 @@ func (x *RenewTokenRequest) String() string {
 func (*RenewTokenRequest) ProtoMessage() {}
 
 func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[76]
+	mi := &file_cervane_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5351,7 @@ func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
 func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 type ListTokensRequest struct {
@@ -5258,7 +5365,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5377,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[77]
+	mi := &file_cervane_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5390,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListTokensRequest) GetSubject() string {
@@ -5318,7 +5425,7 @@ type ListedToken struct {
 
 func (x *ListedToken) Reset() {
 	*x = ListedToken{}
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5437,7 @@ func (x *ListedToken) String() string {
 func (*ListedToken) ProtoMessage() {}
 
 func (x *ListedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[78]
+	mi := &file_cervane_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5450,7 @@ func (x *ListedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedToken.ProtoReflect.Descriptor instead.
 func (*ListedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListedToken) GetIdentity() *Identity {
@@ -5370,7 +5477,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5489,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[79]
+	mi := &file_cervane_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5502,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListTokensResponse) GetTokens() []*ListedToken {
@@ -5425,7 +5532,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5544,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[80]
+	mi := &file_cervane_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5557,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RevokeTokenRequest) GetToken() string {
@@ -5487,7 +5594,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5499,7 +5606,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[81]
+	mi := &file_cervane_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5512,7 +5619,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RevokeTokenResponse) GetTokenId() string {
@@ -5551,7 +5658,7 @@ type InjectFaultRequest struct {
 
 func (x *InjectFaultRequest) Reset() {
 	*x = InjectFaultRequest{}
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5670,7 @@ func (x *InjectFaultRequest) String() string {
 func (*InjectFaultRequest) ProtoMessage() {}
 
 func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[82]
+	mi := &file_cervane_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5683,7 @@ func (x *InjectFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectFaultRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *InjectFaultRequest) GetAction() string {
@@ -5622,7 +5729,7 @@ type InjectFaultResponse struct {
 
 func (x *InjectFaultResponse) Reset() {
 	*x = InjectFaultResponse{}
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5634,7 +5741,7 @@ func (x *InjectFaultResponse) String() string {
 func (*InjectFaultResponse) ProtoMessage() {}
 
 func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_api_proto_msgTypes[83]
+	mi := &file_cervane_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5647,7 +5754,7 @@ func (x *InjectFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectFaultResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_cervane_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 var File_cervane_v1_api_proto protoreflect.FileDescriptor
@@ -5866,7 +5973,13 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x17GetDayStatementResponse\x128\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1c.cervane.v1.AccountStatementR\baccounts\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"i\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"0\n" +
+	"\x1aGetArchiveSignatureRequest\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\"l\n" +
+	"\x10ArchiveSignature\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"i\n" +
 	"\x16GetArchiveBlockRequest\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x19\n" +
@@ -6086,7 +6199,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TOKEN_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
 	"\x13TOKEN_ROLE_OPERATOR\x10\x02\x12\x16\n" +
-	"\x12TOKEN_ROLE_AUDITOR\x10\x032\x8c$\n" +
+	"\x12TOKEN_ROLE_AUDITOR\x10\x032\xee$\n" +
 	"\x0fClearingService\x12Q\n" +
 	"\x0ePostObligation\x12!.cervane.v1.PostObligationRequest\x1a\x17.cervane.v1.WriteResult\"\x03\x90\x02\x02\x12Z\n" +
 	"\x0fPostObligations\x12\".cervane.v1.PostObligationsRequest\x1a\x1e.cervane.v1.WriteBatchResponse\"\x03\x90\x02\x02\x12[\n" +
@@ -6125,7 +6238,8 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\bCloseDay\x12\x1b.cervane.v1.CloseDayRequest\x1a\x17.cervane.v1.BusinessDay\"\x03\x90\x02\x02\x12b\n" +
 	"\x10SetCloseSchedule\x12#.cervane.v1.SetCloseScheduleRequest\x1a$.cervane.v1.SetCloseScheduleResponse\"\x03\x90\x02\x02\x12J\n" +
 	"\bListDays\x12\x1b.cervane.v1.ListDaysRequest\x1a\x1c.cervane.v1.ListDaysResponse\"\x03\x90\x02\x01\x12_\n" +
-	"\x0fGetDayStatement\x12\".cervane.v1.GetDayStatementRequest\x1a#.cervane.v1.GetDayStatementResponse\"\x03\x90\x02\x01\x12_\n" +
+	"\x0fGetDayStatement\x12\".cervane.v1.GetDayStatementRequest\x1a#.cervane.v1.GetDayStatementResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\x13GetArchiveSignature\x12&.cervane.v1.GetArchiveSignatureRequest\x1a\x1c.cervane.v1.ArchiveSignature\"\x03\x90\x02\x01\x12_\n" +
 	"\x0fGetArchiveBlock\x12\".cervane.v1.GetArchiveBlockRequest\x1a#.cervane.v1.GetArchiveBlockResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\fListOpenLegs\x12\x1f.cervane.v1.ListOpenLegsRequest\x1a .cervane.v1.ListOpenLegsResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aLockLeg\x12\x1a.cervane.v1.LockLegRequest\x1a\x17.cervane.v1.LegResponse\"\x03\x90\x02\x02\x12E\n" +
@@ -6169,7 +6283,7 @@ func file_cervane_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_cervane_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_cervane_v1_api_proto_goTypes = []any{
 	(CycleSelection)(0),                    // 0: cervane.v1.CycleSelection
 	(TokenRole)(0),                         // 1: cervane.v1.TokenRole
@@ -6210,82 +6324,84 @@ var file_cervane_v1_api_proto_goTypes = []any{
 	(*ListDaysResponse)(nil),               // 36: cervane.v1.ListDaysResponse
 	(*GetDayStatementRequest)(nil),         // 37: cervane.v1.GetDayStatementRequest
 	(*GetDayStatementResponse)(nil),        // 38: cervane.v1.GetDayStatementResponse
-	(*GetArchiveBlockRequest)(nil),         // 39: cervane.v1.GetArchiveBlockRequest
-	(*GetArchiveBlockResponse)(nil),        // 40: cervane.v1.GetArchiveBlockResponse
-	(*ListOpenLegsRequest)(nil),            // 41: cervane.v1.ListOpenLegsRequest
-	(*OpenLeg)(nil),                        // 42: cervane.v1.OpenLeg
-	(*ListOpenLegsResponse)(nil),           // 43: cervane.v1.ListOpenLegsResponse
-	(*LockLegRequest)(nil),                 // 44: cervane.v1.LockLegRequest
-	(*ClaimLegRequest)(nil),                // 45: cervane.v1.ClaimLegRequest
-	(*LegResponse)(nil),                    // 46: cervane.v1.LegResponse
-	(*StreamParticipantEventsRequest)(nil), // 47: cervane.v1.StreamParticipantEventsRequest
-	(*StreamLedgerEventsRequest)(nil),      // 48: cervane.v1.StreamLedgerEventsRequest
-	(*StreamCyclesRequest)(nil),            // 49: cervane.v1.StreamCyclesRequest
-	(*StreamCyclesResponse)(nil),           // 50: cervane.v1.StreamCyclesResponse
-	(*GetIdentityRequest)(nil),             // 51: cervane.v1.GetIdentityRequest
-	(*Identity)(nil),                       // 52: cervane.v1.Identity
-	(*GetNetworkRequest)(nil),              // 53: cervane.v1.GetNetworkRequest
-	(*LedgerDescription)(nil),              // 54: cervane.v1.LedgerDescription
-	(*Network)(nil),                        // 55: cervane.v1.Network
-	(*GetClusterStatusRequest)(nil),        // 56: cervane.v1.GetClusterStatusRequest
-	(*ReplicaInfo)(nil),                    // 57: cervane.v1.ReplicaInfo
-	(*LedgerInfo)(nil),                     // 58: cervane.v1.LedgerInfo
-	(*ShardInfo)(nil),                      // 59: cervane.v1.ShardInfo
-	(*FinderInfo)(nil),                     // 60: cervane.v1.FinderInfo
-	(*ClusterStatus)(nil),                  // 61: cervane.v1.ClusterStatus
-	(*AddMemberRequest)(nil),               // 62: cervane.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),              // 63: cervane.v1.AddMemberResponse
-	(*AddMembersRequest)(nil),              // 64: cervane.v1.AddMembersRequest
-	(*MemberRejection)(nil),                // 65: cervane.v1.MemberRejection
-	(*AddMembersResponse)(nil),             // 66: cervane.v1.AddMembersResponse
-	(*RemoveMemberRequest)(nil),            // 67: cervane.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),           // 68: cervane.v1.RemoveMemberResponse
-	(*ListMembersRequest)(nil),             // 69: cervane.v1.ListMembersRequest
-	(*Member)(nil),                         // 70: cervane.v1.Member
-	(*ListMembersResponse)(nil),            // 71: cervane.v1.ListMembersResponse
-	(*ConfigureParticipantRequest)(nil),    // 72: cervane.v1.ConfigureParticipantRequest
-	(*ConfigureParticipantResponse)(nil),   // 73: cervane.v1.ConfigureParticipantResponse
-	(*PauseLedgerRequest)(nil),             // 74: cervane.v1.PauseLedgerRequest
-	(*PauseLedgerResponse)(nil),            // 75: cervane.v1.PauseLedgerResponse
-	(*IssueTokenRequest)(nil),              // 76: cervane.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),             // 77: cervane.v1.IssueTokenResponse
-	(*RenewTokenRequest)(nil),              // 78: cervane.v1.RenewTokenRequest
-	(*ListTokensRequest)(nil),              // 79: cervane.v1.ListTokensRequest
-	(*ListedToken)(nil),                    // 80: cervane.v1.ListedToken
-	(*ListTokensResponse)(nil),             // 81: cervane.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),             // 82: cervane.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),            // 83: cervane.v1.RevokeTokenResponse
-	(*InjectFaultRequest)(nil),             // 84: cervane.v1.InjectFaultRequest
-	(*InjectFaultResponse)(nil),            // 85: cervane.v1.InjectFaultResponse
-	nil,                                    // 86: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	(*Error)(nil),                          // 87: cervane.v1.Error
-	(*Obligation)(nil),                     // 88: cervane.v1.Obligation
-	(*Account)(nil),                        // 89: cervane.v1.Account
-	(ObligationState)(0),                   // 90: cervane.v1.ObligationState
-	(*CycleSubmission)(nil),                // 91: cervane.v1.CycleSubmission
-	(*Cycle)(nil),                          // 92: cervane.v1.Cycle
-	(CycleStatus)(0),                       // 93: cervane.v1.CycleStatus
-	(ObligationEligibility)(0),             // 94: cervane.v1.ObligationEligibility
-	(*ObligationPayment)(nil),              // 95: cervane.v1.ObligationPayment
-	(*Position)(nil),                       // 96: cervane.v1.Position
-	(*ObligationExplanation)(nil),          // 97: cervane.v1.ObligationExplanation
-	(*Statement)(nil),                      // 98: cervane.v1.Statement
-	(*BusinessDay)(nil),                    // 99: cervane.v1.BusinessDay
-	(*CloseSchedule)(nil),                  // 100: cervane.v1.CloseSchedule
-	(StatementFormat)(0),                   // 101: cervane.v1.StatementFormat
-	(*AccountStatement)(nil),               // 102: cervane.v1.AccountStatement
-	(*SwapTerms)(nil),                      // 103: cervane.v1.SwapTerms
-	(*Leg)(nil),                            // 104: cervane.v1.Leg
-	(*LegStatus)(nil),                      // 105: cervane.v1.LegStatus
-	(*LedgerStatus)(nil),                   // 106: cervane.v1.LedgerStatus
-	(*CoordinatorStatus)(nil),              // 107: cervane.v1.CoordinatorStatus
-	(*FinderStatus)(nil),                   // 108: cervane.v1.FinderStatus
-	(*GetFundingAdviceRequest)(nil),        // 109: cervane.v1.GetFundingAdviceRequest
-	(*ListOperatorActionsRequest)(nil),     // 110: cervane.v1.ListOperatorActionsRequest
-	(*SetCloseScheduleRequest)(nil),        // 111: cervane.v1.SetCloseScheduleRequest
-	(*FundingAdvice)(nil),                  // 112: cervane.v1.FundingAdvice
-	(*ListOperatorActionsResponse)(nil),    // 113: cervane.v1.ListOperatorActionsResponse
-	(*LedgerEventBatch)(nil),               // 114: cervane.v1.LedgerEventBatch
+	(*GetArchiveSignatureRequest)(nil),     // 39: cervane.v1.GetArchiveSignatureRequest
+	(*ArchiveSignature)(nil),               // 40: cervane.v1.ArchiveSignature
+	(*GetArchiveBlockRequest)(nil),         // 41: cervane.v1.GetArchiveBlockRequest
+	(*GetArchiveBlockResponse)(nil),        // 42: cervane.v1.GetArchiveBlockResponse
+	(*ListOpenLegsRequest)(nil),            // 43: cervane.v1.ListOpenLegsRequest
+	(*OpenLeg)(nil),                        // 44: cervane.v1.OpenLeg
+	(*ListOpenLegsResponse)(nil),           // 45: cervane.v1.ListOpenLegsResponse
+	(*LockLegRequest)(nil),                 // 46: cervane.v1.LockLegRequest
+	(*ClaimLegRequest)(nil),                // 47: cervane.v1.ClaimLegRequest
+	(*LegResponse)(nil),                    // 48: cervane.v1.LegResponse
+	(*StreamParticipantEventsRequest)(nil), // 49: cervane.v1.StreamParticipantEventsRequest
+	(*StreamLedgerEventsRequest)(nil),      // 50: cervane.v1.StreamLedgerEventsRequest
+	(*StreamCyclesRequest)(nil),            // 51: cervane.v1.StreamCyclesRequest
+	(*StreamCyclesResponse)(nil),           // 52: cervane.v1.StreamCyclesResponse
+	(*GetIdentityRequest)(nil),             // 53: cervane.v1.GetIdentityRequest
+	(*Identity)(nil),                       // 54: cervane.v1.Identity
+	(*GetNetworkRequest)(nil),              // 55: cervane.v1.GetNetworkRequest
+	(*LedgerDescription)(nil),              // 56: cervane.v1.LedgerDescription
+	(*Network)(nil),                        // 57: cervane.v1.Network
+	(*GetClusterStatusRequest)(nil),        // 58: cervane.v1.GetClusterStatusRequest
+	(*ReplicaInfo)(nil),                    // 59: cervane.v1.ReplicaInfo
+	(*LedgerInfo)(nil),                     // 60: cervane.v1.LedgerInfo
+	(*ShardInfo)(nil),                      // 61: cervane.v1.ShardInfo
+	(*FinderInfo)(nil),                     // 62: cervane.v1.FinderInfo
+	(*ClusterStatus)(nil),                  // 63: cervane.v1.ClusterStatus
+	(*AddMemberRequest)(nil),               // 64: cervane.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 65: cervane.v1.AddMemberResponse
+	(*AddMembersRequest)(nil),              // 66: cervane.v1.AddMembersRequest
+	(*MemberRejection)(nil),                // 67: cervane.v1.MemberRejection
+	(*AddMembersResponse)(nil),             // 68: cervane.v1.AddMembersResponse
+	(*RemoveMemberRequest)(nil),            // 69: cervane.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 70: cervane.v1.RemoveMemberResponse
+	(*ListMembersRequest)(nil),             // 71: cervane.v1.ListMembersRequest
+	(*Member)(nil),                         // 72: cervane.v1.Member
+	(*ListMembersResponse)(nil),            // 73: cervane.v1.ListMembersResponse
+	(*ConfigureParticipantRequest)(nil),    // 74: cervane.v1.ConfigureParticipantRequest
+	(*ConfigureParticipantResponse)(nil),   // 75: cervane.v1.ConfigureParticipantResponse
+	(*PauseLedgerRequest)(nil),             // 76: cervane.v1.PauseLedgerRequest
+	(*PauseLedgerResponse)(nil),            // 77: cervane.v1.PauseLedgerResponse
+	(*IssueTokenRequest)(nil),              // 78: cervane.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),             // 79: cervane.v1.IssueTokenResponse
+	(*RenewTokenRequest)(nil),              // 80: cervane.v1.RenewTokenRequest
+	(*ListTokensRequest)(nil),              // 81: cervane.v1.ListTokensRequest
+	(*ListedToken)(nil),                    // 82: cervane.v1.ListedToken
+	(*ListTokensResponse)(nil),             // 83: cervane.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),             // 84: cervane.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),            // 85: cervane.v1.RevokeTokenResponse
+	(*InjectFaultRequest)(nil),             // 86: cervane.v1.InjectFaultRequest
+	(*InjectFaultResponse)(nil),            // 87: cervane.v1.InjectFaultResponse
+	nil,                                    // 88: cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	(*Error)(nil),                          // 89: cervane.v1.Error
+	(*Obligation)(nil),                     // 90: cervane.v1.Obligation
+	(*Account)(nil),                        // 91: cervane.v1.Account
+	(ObligationState)(0),                   // 92: cervane.v1.ObligationState
+	(*CycleSubmission)(nil),                // 93: cervane.v1.CycleSubmission
+	(*Cycle)(nil),                          // 94: cervane.v1.Cycle
+	(CycleStatus)(0),                       // 95: cervane.v1.CycleStatus
+	(ObligationEligibility)(0),             // 96: cervane.v1.ObligationEligibility
+	(*ObligationPayment)(nil),              // 97: cervane.v1.ObligationPayment
+	(*Position)(nil),                       // 98: cervane.v1.Position
+	(*ObligationExplanation)(nil),          // 99: cervane.v1.ObligationExplanation
+	(*Statement)(nil),                      // 100: cervane.v1.Statement
+	(*BusinessDay)(nil),                    // 101: cervane.v1.BusinessDay
+	(*CloseSchedule)(nil),                  // 102: cervane.v1.CloseSchedule
+	(StatementFormat)(0),                   // 103: cervane.v1.StatementFormat
+	(*AccountStatement)(nil),               // 104: cervane.v1.AccountStatement
+	(*SwapTerms)(nil),                      // 105: cervane.v1.SwapTerms
+	(*Leg)(nil),                            // 106: cervane.v1.Leg
+	(*LegStatus)(nil),                      // 107: cervane.v1.LegStatus
+	(*LedgerStatus)(nil),                   // 108: cervane.v1.LedgerStatus
+	(*CoordinatorStatus)(nil),              // 109: cervane.v1.CoordinatorStatus
+	(*FinderStatus)(nil),                   // 110: cervane.v1.FinderStatus
+	(*GetFundingAdviceRequest)(nil),        // 111: cervane.v1.GetFundingAdviceRequest
+	(*ListOperatorActionsRequest)(nil),     // 112: cervane.v1.ListOperatorActionsRequest
+	(*SetCloseScheduleRequest)(nil),        // 113: cervane.v1.SetCloseScheduleRequest
+	(*FundingAdvice)(nil),                  // 114: cervane.v1.FundingAdvice
+	(*ListOperatorActionsResponse)(nil),    // 115: cervane.v1.ListOperatorActionsResponse
+	(*LedgerEventBatch)(nil),               // 116: cervane.v1.LedgerEventBatch
 }
 var file_cervane_v1_api_proto_depIdxs = []int32{
 	2,   // 0: cervane.v1.PostObligationsRequest.obligations:type_name -> cervane.v1.PostObligationRequest
@@ -6297,58 +6413,58 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 6: cervane.v1.Write.withdraw:type_name -> cervane.v1.FundsRequest
 	6,   // 7: cervane.v1.Write.pay:type_name -> cervane.v1.PayObligationRequest
 	7,   // 8: cervane.v1.Write.hold:type_name -> cervane.v1.HoldObligationRequest
-	87,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
-	88,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
-	89,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
-	90,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
+	89,  // 9: cervane.v1.WriteResult.error:type_name -> cervane.v1.Error
+	90,  // 10: cervane.v1.WriteResult.obligation:type_name -> cervane.v1.Obligation
+	91,  // 11: cervane.v1.WriteResult.account:type_name -> cervane.v1.Account
+	92,  // 12: cervane.v1.WriteResult.obligation_state:type_name -> cervane.v1.ObligationState
 	10,  // 13: cervane.v1.WriteBatchRequest.writes:type_name -> cervane.v1.Write
 	11,  // 14: cervane.v1.WriteBatchResponse.results:type_name -> cervane.v1.WriteResult
-	91,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
-	87,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
-	92,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
+	93,  // 15: cervane.v1.SubmitCyclesRequest.submissions:type_name -> cervane.v1.CycleSubmission
+	89,  // 16: cervane.v1.SubmitResult.error:type_name -> cervane.v1.Error
+	94,  // 17: cervane.v1.SubmitResult.cycle:type_name -> cervane.v1.Cycle
 	15,  // 18: cervane.v1.SubmitCyclesResponse.results:type_name -> cervane.v1.SubmitResult
-	93,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
+	95,  // 19: cervane.v1.ListCyclesRequest.status:type_name -> cervane.v1.CycleStatus
 	0,   // 20: cervane.v1.ListCyclesRequest.selection:type_name -> cervane.v1.CycleSelection
-	92,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
-	90,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
-	94,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
-	88,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
-	95,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
-	96,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
-	88,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
-	97,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
-	89,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
-	98,  // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
-	99,  // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
-	100, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
-	101, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
-	102, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
-	103, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
-	104, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
-	105, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
-	42,  // 38: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
-	105, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
-	86,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
-	92,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	94,  // 21: cervane.v1.ListCyclesResponse.cycles:type_name -> cervane.v1.Cycle
+	92,  // 22: cervane.v1.ListObligationsRequest.state:type_name -> cervane.v1.ObligationState
+	96,  // 23: cervane.v1.ListObligationsRequest.eligibility:type_name -> cervane.v1.ObligationEligibility
+	90,  // 24: cervane.v1.ListObligationsResponse.obligations:type_name -> cervane.v1.Obligation
+	97,  // 25: cervane.v1.ListPaymentsResponse.payments:type_name -> cervane.v1.ObligationPayment
+	98,  // 26: cervane.v1.ListPositionsResponse.positions:type_name -> cervane.v1.Position
+	90,  // 27: cervane.v1.ExplainObligationResponse.obligation:type_name -> cervane.v1.Obligation
+	99,  // 28: cervane.v1.ExplainObligationResponse.explanation:type_name -> cervane.v1.ObligationExplanation
+	91,  // 29: cervane.v1.ListAccountsResponse.accounts:type_name -> cervane.v1.Account
+	100, // 30: cervane.v1.GetStatementResponse.statement:type_name -> cervane.v1.Statement
+	101, // 31: cervane.v1.ListDaysResponse.days:type_name -> cervane.v1.BusinessDay
+	102, // 32: cervane.v1.ListDaysResponse.schedule:type_name -> cervane.v1.CloseSchedule
+	103, // 33: cervane.v1.GetDayStatementRequest.format:type_name -> cervane.v1.StatementFormat
+	104, // 34: cervane.v1.GetDayStatementResponse.accounts:type_name -> cervane.v1.AccountStatement
+	105, // 35: cervane.v1.OpenLeg.terms:type_name -> cervane.v1.SwapTerms
+	106, // 36: cervane.v1.OpenLeg.leg:type_name -> cervane.v1.Leg
+	107, // 37: cervane.v1.OpenLeg.status:type_name -> cervane.v1.LegStatus
+	44,  // 38: cervane.v1.ListOpenLegsResponse.legs:type_name -> cervane.v1.OpenLeg
+	107, // 39: cervane.v1.LegResponse.legs:type_name -> cervane.v1.LegStatus
+	88,  // 40: cervane.v1.StreamParticipantEventsRequest.after_cursors:type_name -> cervane.v1.StreamParticipantEventsRequest.AfterCursorsEntry
+	94,  // 41: cervane.v1.StreamCyclesResponse.cycles:type_name -> cervane.v1.Cycle
 	1,   // 42: cervane.v1.Identity.role:type_name -> cervane.v1.TokenRole
-	54,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
-	54,  // 44: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
-	57,  // 45: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	106, // 46: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
-	57,  // 47: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
-	107, // 48: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
-	108, // 49: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
-	58,  // 50: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
-	59,  // 51: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
-	60,  // 52: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
-	87,  // 53: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
-	65,  // 54: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
-	70,  // 55: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
-	89,  // 56: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
+	56,  // 43: cervane.v1.Network.ledgers:type_name -> cervane.v1.LedgerDescription
+	56,  // 44: cervane.v1.LedgerInfo.description:type_name -> cervane.v1.LedgerDescription
+	59,  // 45: cervane.v1.LedgerInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	108, // 46: cervane.v1.LedgerInfo.status:type_name -> cervane.v1.LedgerStatus
+	59,  // 47: cervane.v1.ShardInfo.replicas:type_name -> cervane.v1.ReplicaInfo
+	109, // 48: cervane.v1.ShardInfo.status:type_name -> cervane.v1.CoordinatorStatus
+	110, // 49: cervane.v1.FinderInfo.status:type_name -> cervane.v1.FinderStatus
+	60,  // 50: cervane.v1.ClusterStatus.ledgers:type_name -> cervane.v1.LedgerInfo
+	61,  // 51: cervane.v1.ClusterStatus.shards:type_name -> cervane.v1.ShardInfo
+	62,  // 52: cervane.v1.ClusterStatus.finders:type_name -> cervane.v1.FinderInfo
+	89,  // 53: cervane.v1.MemberRejection.error:type_name -> cervane.v1.Error
+	67,  // 54: cervane.v1.AddMembersResponse.rejections:type_name -> cervane.v1.MemberRejection
+	72,  // 55: cervane.v1.ListMembersResponse.members:type_name -> cervane.v1.Member
+	91,  // 56: cervane.v1.ConfigureParticipantResponse.accounts:type_name -> cervane.v1.Account
 	1,   // 57: cervane.v1.IssueTokenRequest.role:type_name -> cervane.v1.TokenRole
-	52,  // 58: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
-	52,  // 59: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
-	80,  // 60: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
+	54,  // 58: cervane.v1.IssueTokenResponse.identity:type_name -> cervane.v1.Identity
+	54,  // 59: cervane.v1.ListedToken.identity:type_name -> cervane.v1.Identity
+	82,  // 60: cervane.v1.ListTokensResponse.tokens:type_name -> cervane.v1.ListedToken
 	2,   // 61: cervane.v1.ClearingService.PostObligation:input_type -> cervane.v1.PostObligationRequest
 	3,   // 62: cervane.v1.ClearingService.PostObligations:input_type -> cervane.v1.PostObligationsRequest
 	3,   // 63: cervane.v1.ClearingService.CheckObligations:input_type -> cervane.v1.PostObligationsRequest
@@ -6361,7 +6477,7 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	9,   // 70: cervane.v1.ClearingService.Withdraw:input_type -> cervane.v1.FundsRequest
 	12,  // 71: cervane.v1.ClearingService.WriteBatch:input_type -> cervane.v1.WriteBatchRequest
 	12,  // 72: cervane.v1.ClearingService.WriteStream:input_type -> cervane.v1.WriteBatchRequest
-	91,  // 73: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
+	93,  // 73: cervane.v1.ClearingService.SubmitCycle:input_type -> cervane.v1.CycleSubmission
 	14,  // 74: cervane.v1.ClearingService.SubmitCycles:input_type -> cervane.v1.SubmitCyclesRequest
 	14,  // 75: cervane.v1.ClearingService.SubmitCycleStream:input_type -> cervane.v1.SubmitCyclesRequest
 	17,  // 76: cervane.v1.ClearingService.GetCycle:input_type -> cervane.v1.GetCycleRequest
@@ -6372,95 +6488,97 @@ var file_cervane_v1_api_proto_depIdxs = []int32{
 	20,  // 81: cervane.v1.ClearingService.WatchObligation:input_type -> cervane.v1.GetObligationRequest
 	23,  // 82: cervane.v1.ClearingService.ListPayments:input_type -> cervane.v1.ListPaymentsRequest
 	25,  // 83: cervane.v1.ClearingService.ListPositions:input_type -> cervane.v1.ListPositionsRequest
-	109, // 84: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
+	111, // 84: cervane.v1.ClearingService.GetFundingAdvice:input_type -> cervane.v1.GetFundingAdviceRequest
 	20,  // 85: cervane.v1.ClearingService.ExplainObligation:input_type -> cervane.v1.GetObligationRequest
 	28,  // 86: cervane.v1.ClearingService.GetAccount:input_type -> cervane.v1.GetAccountRequest
 	29,  // 87: cervane.v1.ClearingService.ListAccounts:input_type -> cervane.v1.ListAccountsRequest
 	28,  // 88: cervane.v1.ClearingService.WatchAccount:input_type -> cervane.v1.GetAccountRequest
 	31,  // 89: cervane.v1.ClearingService.GetStatement:input_type -> cervane.v1.GetStatementRequest
-	110, // 90: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
+	112, // 90: cervane.v1.ClearingService.ListOperatorActions:input_type -> cervane.v1.ListOperatorActionsRequest
 	33,  // 91: cervane.v1.ClearingService.CloseDay:input_type -> cervane.v1.CloseDayRequest
-	111, // 92: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
+	113, // 92: cervane.v1.ClearingService.SetCloseSchedule:input_type -> cervane.v1.SetCloseScheduleRequest
 	35,  // 93: cervane.v1.ClearingService.ListDays:input_type -> cervane.v1.ListDaysRequest
 	37,  // 94: cervane.v1.ClearingService.GetDayStatement:input_type -> cervane.v1.GetDayStatementRequest
-	39,  // 95: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
-	41,  // 96: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
-	44,  // 97: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
-	45,  // 98: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
-	47,  // 99: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
-	48,  // 100: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
-	49,  // 101: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
-	51,  // 102: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
-	53,  // 103: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
-	56,  // 104: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
-	62,  // 105: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
-	64,  // 106: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
-	67,  // 107: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
-	69,  // 108: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
-	72,  // 109: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
-	74,  // 110: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
-	76,  // 111: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
-	78,  // 112: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
-	79,  // 113: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
-	82,  // 114: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
-	84,  // 115: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
-	11,  // 116: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
-	13,  // 117: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 118: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
-	11,  // 119: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
-	11,  // 120: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
-	11,  // 121: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
-	11,  // 122: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
-	11,  // 123: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
-	11,  // 124: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
-	11,  // 125: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
-	13,  // 126: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
-	13,  // 127: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
-	92,  // 128: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
-	16,  // 129: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
-	16,  // 130: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
-	92,  // 131: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
-	19,  // 132: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
-	92,  // 133: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
-	88,  // 134: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
-	22,  // 135: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
-	88,  // 136: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
-	24,  // 137: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
-	26,  // 138: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
-	112, // 139: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
-	27,  // 140: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
-	89,  // 141: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
-	30,  // 142: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
-	89,  // 143: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
-	32,  // 144: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
-	113, // 145: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
-	99,  // 146: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
-	34,  // 147: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
-	36,  // 148: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
-	38,  // 149: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
-	40,  // 150: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
-	43,  // 151: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
-	46,  // 152: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
-	46,  // 153: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
-	114, // 154: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
-	114, // 155: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
-	50,  // 156: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
-	52,  // 157: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
-	55,  // 158: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
-	61,  // 159: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
-	63,  // 160: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
-	66,  // 161: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
-	68,  // 162: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
-	71,  // 163: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
-	73,  // 164: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
-	75,  // 165: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
-	77,  // 166: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
-	77,  // 167: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
-	81,  // 168: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
-	83,  // 169: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
-	85,  // 170: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
-	116, // [116:171] is the sub-list for method output_type
-	61,  // [61:116] is the sub-list for method input_type
+	39,  // 95: cervane.v1.ClearingService.GetArchiveSignature:input_type -> cervane.v1.GetArchiveSignatureRequest
+	41,  // 96: cervane.v1.ClearingService.GetArchiveBlock:input_type -> cervane.v1.GetArchiveBlockRequest
+	43,  // 97: cervane.v1.ClearingService.ListOpenLegs:input_type -> cervane.v1.ListOpenLegsRequest
+	46,  // 98: cervane.v1.ClearingService.LockLeg:input_type -> cervane.v1.LockLegRequest
+	47,  // 99: cervane.v1.ClearingService.ClaimLeg:input_type -> cervane.v1.ClaimLegRequest
+	49,  // 100: cervane.v1.ClearingService.StreamParticipantEvents:input_type -> cervane.v1.StreamParticipantEventsRequest
+	50,  // 101: cervane.v1.ClearingService.StreamLedgerEvents:input_type -> cervane.v1.StreamLedgerEventsRequest
+	51,  // 102: cervane.v1.ClearingService.StreamCycles:input_type -> cervane.v1.StreamCyclesRequest
+	53,  // 103: cervane.v1.ClearingService.GetIdentity:input_type -> cervane.v1.GetIdentityRequest
+	55,  // 104: cervane.v1.ClearingService.GetNetwork:input_type -> cervane.v1.GetNetworkRequest
+	58,  // 105: cervane.v1.ClearingService.GetClusterStatus:input_type -> cervane.v1.GetClusterStatusRequest
+	64,  // 106: cervane.v1.ClearingService.AddMember:input_type -> cervane.v1.AddMemberRequest
+	66,  // 107: cervane.v1.ClearingService.AddMembers:input_type -> cervane.v1.AddMembersRequest
+	69,  // 108: cervane.v1.ClearingService.RemoveMember:input_type -> cervane.v1.RemoveMemberRequest
+	71,  // 109: cervane.v1.ClearingService.ListMembers:input_type -> cervane.v1.ListMembersRequest
+	74,  // 110: cervane.v1.ClearingService.ConfigureParticipant:input_type -> cervane.v1.ConfigureParticipantRequest
+	76,  // 111: cervane.v1.ClearingService.PauseLedger:input_type -> cervane.v1.PauseLedgerRequest
+	78,  // 112: cervane.v1.ClearingService.IssueToken:input_type -> cervane.v1.IssueTokenRequest
+	80,  // 113: cervane.v1.ClearingService.RenewToken:input_type -> cervane.v1.RenewTokenRequest
+	81,  // 114: cervane.v1.ClearingService.ListTokens:input_type -> cervane.v1.ListTokensRequest
+	84,  // 115: cervane.v1.ClearingService.RevokeToken:input_type -> cervane.v1.RevokeTokenRequest
+	86,  // 116: cervane.v1.ClearingService.InjectFault:input_type -> cervane.v1.InjectFaultRequest
+	11,  // 117: cervane.v1.ClearingService.PostObligation:output_type -> cervane.v1.WriteResult
+	13,  // 118: cervane.v1.ClearingService.PostObligations:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 119: cervane.v1.ClearingService.CheckObligations:output_type -> cervane.v1.WriteBatchResponse
+	11,  // 120: cervane.v1.ClearingService.AmendObligation:output_type -> cervane.v1.WriteResult
+	11,  // 121: cervane.v1.ClearingService.CancelObligation:output_type -> cervane.v1.WriteResult
+	11,  // 122: cervane.v1.ClearingService.PayObligation:output_type -> cervane.v1.WriteResult
+	11,  // 123: cervane.v1.ClearingService.HoldObligation:output_type -> cervane.v1.WriteResult
+	11,  // 124: cervane.v1.ClearingService.Transfer:output_type -> cervane.v1.WriteResult
+	11,  // 125: cervane.v1.ClearingService.Deposit:output_type -> cervane.v1.WriteResult
+	11,  // 126: cervane.v1.ClearingService.Withdraw:output_type -> cervane.v1.WriteResult
+	13,  // 127: cervane.v1.ClearingService.WriteBatch:output_type -> cervane.v1.WriteBatchResponse
+	13,  // 128: cervane.v1.ClearingService.WriteStream:output_type -> cervane.v1.WriteBatchResponse
+	94,  // 129: cervane.v1.ClearingService.SubmitCycle:output_type -> cervane.v1.Cycle
+	16,  // 130: cervane.v1.ClearingService.SubmitCycles:output_type -> cervane.v1.SubmitCyclesResponse
+	16,  // 131: cervane.v1.ClearingService.SubmitCycleStream:output_type -> cervane.v1.SubmitCyclesResponse
+	94,  // 132: cervane.v1.ClearingService.GetCycle:output_type -> cervane.v1.Cycle
+	19,  // 133: cervane.v1.ClearingService.ListCycles:output_type -> cervane.v1.ListCyclesResponse
+	94,  // 134: cervane.v1.ClearingService.WatchCycle:output_type -> cervane.v1.Cycle
+	90,  // 135: cervane.v1.ClearingService.GetObligation:output_type -> cervane.v1.Obligation
+	22,  // 136: cervane.v1.ClearingService.ListObligations:output_type -> cervane.v1.ListObligationsResponse
+	90,  // 137: cervane.v1.ClearingService.WatchObligation:output_type -> cervane.v1.Obligation
+	24,  // 138: cervane.v1.ClearingService.ListPayments:output_type -> cervane.v1.ListPaymentsResponse
+	26,  // 139: cervane.v1.ClearingService.ListPositions:output_type -> cervane.v1.ListPositionsResponse
+	114, // 140: cervane.v1.ClearingService.GetFundingAdvice:output_type -> cervane.v1.FundingAdvice
+	27,  // 141: cervane.v1.ClearingService.ExplainObligation:output_type -> cervane.v1.ExplainObligationResponse
+	91,  // 142: cervane.v1.ClearingService.GetAccount:output_type -> cervane.v1.Account
+	30,  // 143: cervane.v1.ClearingService.ListAccounts:output_type -> cervane.v1.ListAccountsResponse
+	91,  // 144: cervane.v1.ClearingService.WatchAccount:output_type -> cervane.v1.Account
+	32,  // 145: cervane.v1.ClearingService.GetStatement:output_type -> cervane.v1.GetStatementResponse
+	115, // 146: cervane.v1.ClearingService.ListOperatorActions:output_type -> cervane.v1.ListOperatorActionsResponse
+	101, // 147: cervane.v1.ClearingService.CloseDay:output_type -> cervane.v1.BusinessDay
+	34,  // 148: cervane.v1.ClearingService.SetCloseSchedule:output_type -> cervane.v1.SetCloseScheduleResponse
+	36,  // 149: cervane.v1.ClearingService.ListDays:output_type -> cervane.v1.ListDaysResponse
+	38,  // 150: cervane.v1.ClearingService.GetDayStatement:output_type -> cervane.v1.GetDayStatementResponse
+	40,  // 151: cervane.v1.ClearingService.GetArchiveSignature:output_type -> cervane.v1.ArchiveSignature
+	42,  // 152: cervane.v1.ClearingService.GetArchiveBlock:output_type -> cervane.v1.GetArchiveBlockResponse
+	45,  // 153: cervane.v1.ClearingService.ListOpenLegs:output_type -> cervane.v1.ListOpenLegsResponse
+	48,  // 154: cervane.v1.ClearingService.LockLeg:output_type -> cervane.v1.LegResponse
+	48,  // 155: cervane.v1.ClearingService.ClaimLeg:output_type -> cervane.v1.LegResponse
+	116, // 156: cervane.v1.ClearingService.StreamParticipantEvents:output_type -> cervane.v1.LedgerEventBatch
+	116, // 157: cervane.v1.ClearingService.StreamLedgerEvents:output_type -> cervane.v1.LedgerEventBatch
+	52,  // 158: cervane.v1.ClearingService.StreamCycles:output_type -> cervane.v1.StreamCyclesResponse
+	54,  // 159: cervane.v1.ClearingService.GetIdentity:output_type -> cervane.v1.Identity
+	57,  // 160: cervane.v1.ClearingService.GetNetwork:output_type -> cervane.v1.Network
+	63,  // 161: cervane.v1.ClearingService.GetClusterStatus:output_type -> cervane.v1.ClusterStatus
+	65,  // 162: cervane.v1.ClearingService.AddMember:output_type -> cervane.v1.AddMemberResponse
+	68,  // 163: cervane.v1.ClearingService.AddMembers:output_type -> cervane.v1.AddMembersResponse
+	70,  // 164: cervane.v1.ClearingService.RemoveMember:output_type -> cervane.v1.RemoveMemberResponse
+	73,  // 165: cervane.v1.ClearingService.ListMembers:output_type -> cervane.v1.ListMembersResponse
+	75,  // 166: cervane.v1.ClearingService.ConfigureParticipant:output_type -> cervane.v1.ConfigureParticipantResponse
+	77,  // 167: cervane.v1.ClearingService.PauseLedger:output_type -> cervane.v1.PauseLedgerResponse
+	79,  // 168: cervane.v1.ClearingService.IssueToken:output_type -> cervane.v1.IssueTokenResponse
+	79,  // 169: cervane.v1.ClearingService.RenewToken:output_type -> cervane.v1.IssueTokenResponse
+	83,  // 170: cervane.v1.ClearingService.ListTokens:output_type -> cervane.v1.ListTokensResponse
+	85,  // 171: cervane.v1.ClearingService.RevokeToken:output_type -> cervane.v1.RevokeTokenResponse
+	87,  // 172: cervane.v1.ClearingService.InjectFault:output_type -> cervane.v1.InjectFaultResponse
+	117, // [117:173] is the sub-list for method output_type
+	61,  // [61:117] is the sub-list for method input_type
 	61,  // [61:61] is the sub-list for extension type_name
 	61,  // [61:61] is the sub-list for extension extendee
 	0,   // [0:61] is the sub-list for field type_name
@@ -6488,17 +6606,17 @@ func file_cervane_v1_api_proto_init() {
 		(*Write_Pay)(nil),
 		(*Write_Hold)(nil),
 	}
-	file_cervane_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
-	file_cervane_v1_api_proto_msgTypes[70].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[72].OneofWrappers = []any{}
 	file_cervane_v1_api_proto_msgTypes[74].OneofWrappers = []any{}
+	file_cervane_v1_api_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_api_proto_rawDesc), len(file_cervane_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   85,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -144,7 +144,9 @@ type CoordinatorRequest struct {
 	// From a gateway. They are applied before submissions, and have no results.
 	Refusals []*DerivedRefusal `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// From a gateway: raises the business date of new cycles.
-	BusinessDate  uint32 `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	BusinessDate uint32 `protobuf:"varint,60,opt,name=business_date,json=businessDate,proto3" json:"business_date,omitempty"`
+	// From a gateway: the token of every submission in submission_batch.
+	Actor         *Actor `protobuf:"bytes,61,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,67 @@ func (x *CoordinatorRequest) GetBusinessDate() uint32 {
 	return 0
 }
 
+func (x *CoordinatorRequest) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+// SubmitterRecord is the history value that names the actor of one submission_batch.
+type SubmitterRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Actor *Actor                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The first 8 bytes of the used-ID key of each submission.
+	IdDigests     []byte `protobuf:"bytes,2,opt,name=id_digests,json=idDigests,proto3" json:"id_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitterRecord) Reset() {
+	*x = SubmitterRecord{}
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitterRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitterRecord) ProtoMessage() {}
+
+func (x *SubmitterRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitterRecord.ProtoReflect.Descriptor instead.
+func (*SubmitterRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SubmitterRecord) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+func (x *SubmitterRecord) GetIdDigests() []byte {
+	if x != nil {
+		return x.IdDigests
+	}
+	return nil
+}
+
 // DerivedRefusal is a refusal that a gateway has reported without the shard. It becomes the submission's outcome
 // unless the shard knows the ID.
 type DerivedRefusal struct {
@@ -226,7 +289,7 @@ type DerivedRefusal struct {
 
 func (x *DerivedRefusal) Reset() {
 	*x = DerivedRefusal{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +301,7 @@ func (x *DerivedRefusal) String() string {
 func (*DerivedRefusal) ProtoMessage() {}
 
 func (x *DerivedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[1]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +314,7 @@ func (x *DerivedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DerivedRefusal.ProtoReflect.Descriptor instead.
 func (*DerivedRefusal) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DerivedRefusal) GetSubmission() *CycleSubmission {
@@ -287,7 +350,7 @@ type CoordinatorResponse struct {
 
 func (x *CoordinatorResponse) Reset() {
 	*x = CoordinatorResponse{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +362,7 @@ func (x *CoordinatorResponse) String() string {
 func (*CoordinatorResponse) ProtoMessage() {}
 
 func (x *CoordinatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[2]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +375,7 @@ func (x *CoordinatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorResponse.ProtoReflect.Descriptor instead.
 func (*CoordinatorResponse) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CoordinatorResponse) GetResults() []*SubmissionResult {
@@ -377,7 +440,7 @@ type SubmissionResult struct {
 
 func (x *SubmissionResult) Reset() {
 	*x = SubmissionResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +452,7 @@ func (x *SubmissionResult) String() string {
 func (*SubmissionResult) ProtoMessage() {}
 
 func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[3]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +465,7 @@ func (x *SubmissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionResult.ProtoReflect.Descriptor instead.
 func (*SubmissionResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmissionResult) GetError() *Error {
@@ -452,7 +515,7 @@ type FinderLeaseRequest struct {
 
 func (x *FinderLeaseRequest) Reset() {
 	*x = FinderLeaseRequest{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +527,7 @@ func (x *FinderLeaseRequest) String() string {
 func (*FinderLeaseRequest) ProtoMessage() {}
 
 func (x *FinderLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[4]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +540,7 @@ func (x *FinderLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderLeaseRequest.ProtoReflect.Descriptor instead.
 func (*FinderLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FinderLeaseRequest) GetHolder() string {
@@ -507,7 +570,7 @@ type FinderLease struct {
 
 func (x *FinderLease) Reset() {
 	*x = FinderLease{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +582,7 @@ func (x *FinderLease) String() string {
 func (*FinderLease) ProtoMessage() {}
 
 func (x *FinderLease) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[5]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +595,7 @@ func (x *FinderLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinderLease.ProtoReflect.Descriptor instead.
 func (*FinderLease) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FinderLease) GetHolder() string {
@@ -566,7 +629,7 @@ type CycleBatch struct {
 
 func (x *CycleBatch) Reset() {
 	*x = CycleBatch{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +641,7 @@ func (x *CycleBatch) String() string {
 func (*CycleBatch) ProtoMessage() {}
 
 func (x *CycleBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[6]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +654,7 @@ func (x *CycleBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleBatch.ProtoReflect.Descriptor instead.
 func (*CycleBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CycleBatch) GetCycles() []*Cycle {
@@ -628,7 +691,7 @@ type DriverUpdate struct {
 
 func (x *DriverUpdate) Reset() {
 	*x = DriverUpdate{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +703,7 @@ func (x *DriverUpdate) String() string {
 func (*DriverUpdate) ProtoMessage() {}
 
 func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[7]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +716,7 @@ func (x *DriverUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriverUpdate.ProtoReflect.Descriptor instead.
 func (*DriverUpdate) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DriverUpdate) GetAdmission() *AdmissionConditions {
@@ -733,7 +796,7 @@ type AbortDecision struct {
 
 func (x *AbortDecision) Reset() {
 	*x = AbortDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +808,7 @@ func (x *AbortDecision) String() string {
 func (*AbortDecision) ProtoMessage() {}
 
 func (x *AbortDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[8]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +821,7 @@ func (x *AbortDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortDecision.ProtoReflect.Descriptor instead.
 func (*AbortDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AbortDecision) GetSequence() uint64 {
@@ -807,7 +870,7 @@ type OutcomeDecision struct {
 
 func (x *OutcomeDecision) Reset() {
 	*x = OutcomeDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +882,7 @@ func (x *OutcomeDecision) String() string {
 func (*OutcomeDecision) ProtoMessage() {}
 
 func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[9]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +895,7 @@ func (x *OutcomeDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDecision.ProtoReflect.Descriptor instead.
 func (*OutcomeDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomeDecision) GetSequence() uint64 {
@@ -867,7 +930,7 @@ type OverdueDecision struct {
 
 func (x *OverdueDecision) Reset() {
 	*x = OverdueDecision{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +942,7 @@ func (x *OverdueDecision) String() string {
 func (*OverdueDecision) ProtoMessage() {}
 
 func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[10]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +955,7 @@ func (x *OverdueDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueDecision.ProtoReflect.Descriptor instead.
 func (*OverdueDecision) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OverdueDecision) GetSequence() uint64 {
@@ -933,7 +996,7 @@ type CoordinatorPolicy struct {
 
 func (x *CoordinatorPolicy) Reset() {
 	*x = CoordinatorPolicy{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1008,7 @@ func (x *CoordinatorPolicy) String() string {
 func (*CoordinatorPolicy) ProtoMessage() {}
 
 func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[11]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1021,7 @@ func (x *CoordinatorPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorPolicy.ProtoReflect.Descriptor instead.
 func (*CoordinatorPolicy) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CoordinatorPolicy) GetCurrencies() []string {
@@ -1059,7 +1122,7 @@ type AdmissionConditions struct {
 
 func (x *AdmissionConditions) Reset() {
 	*x = AdmissionConditions{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1134,7 @@ func (x *AdmissionConditions) String() string {
 func (*AdmissionConditions) ProtoMessage() {}
 
 func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[12]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1147,7 @@ func (x *AdmissionConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionConditions.ProtoReflect.Descriptor instead.
 func (*AdmissionConditions) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdmissionConditions) GetLedgers() []*LedgerCondition {
@@ -1115,7 +1178,7 @@ type LedgerCondition struct {
 
 func (x *LedgerCondition) Reset() {
 	*x = LedgerCondition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1190,7 @@ func (x *LedgerCondition) String() string {
 func (*LedgerCondition) ProtoMessage() {}
 
 func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[13]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1203,7 @@ func (x *LedgerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCondition.ProtoReflect.Descriptor instead.
 func (*LedgerCondition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerCondition) GetUnavailable() bool {
@@ -1182,7 +1245,7 @@ type CoordinatorQuery struct {
 
 func (x *CoordinatorQuery) Reset() {
 	*x = CoordinatorQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1257,7 @@ func (x *CoordinatorQuery) String() string {
 func (*CoordinatorQuery) ProtoMessage() {}
 
 func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[14]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1270,7 @@ func (x *CoordinatorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CoordinatorQuery) GetKind() isCoordinatorQuery_Kind {
@@ -1335,7 +1398,7 @@ type CoordinatorStatusQuery struct {
 
 func (x *CoordinatorStatusQuery) Reset() {
 	*x = CoordinatorStatusQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1410,7 @@ func (x *CoordinatorStatusQuery) String() string {
 func (*CoordinatorStatusQuery) ProtoMessage() {}
 
 func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[15]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1423,7 @@ func (x *CoordinatorStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatusQuery.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 // CyclesQuery is answered with one cycle for each submission ID, then one for cycle_id if it is set. The status of
@@ -1369,14 +1432,16 @@ type CyclesQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
 	// The ID of any attempt of a cycle, in hexadecimal.
-	CycleId       string `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	CycleId string `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	// Fills Cycle.actor, at the cost of a read of the history for each cycle.
+	WithActors    bool `protobuf:"varint,20,opt,name=with_actors,json=withActors,proto3" json:"with_actors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CyclesQuery) Reset() {
 	*x = CyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1453,7 @@ func (x *CyclesQuery) String() string {
 func (*CyclesQuery) ProtoMessage() {}
 
 func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[16]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1466,7 @@ func (x *CyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CyclesQuery.ProtoReflect.Descriptor instead.
 func (*CyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CyclesQuery) GetSubmissionIds() []string {
@@ -1416,6 +1481,13 @@ func (x *CyclesQuery) GetCycleId() string {
 		return x.CycleId
 	}
 	return ""
+}
+
+func (x *CyclesQuery) GetWithActors() bool {
+	if x != nil {
+		return x.WithActors
+	}
+	return false
 }
 
 // InFlightCyclesQuery lists the PENDING and IN_DOUBT cycles in submission order. Only the leader knows
@@ -1435,7 +1507,7 @@ type InFlightCyclesQuery struct {
 
 func (x *InFlightCyclesQuery) Reset() {
 	*x = InFlightCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1519,7 @@ func (x *InFlightCyclesQuery) String() string {
 func (*InFlightCyclesQuery) ProtoMessage() {}
 
 func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[17]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1532,7 @@ func (x *InFlightCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InFlightCyclesQuery.ProtoReflect.Descriptor instead.
 func (*InFlightCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InFlightCyclesQuery) GetParticipant() string {
@@ -1512,7 +1584,7 @@ type FinishedCyclesQuery struct {
 
 func (x *FinishedCyclesQuery) Reset() {
 	*x = FinishedCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1596,7 @@ func (x *FinishedCyclesQuery) String() string {
 func (*FinishedCyclesQuery) ProtoMessage() {}
 
 func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[18]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1609,7 @@ func (x *FinishedCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedCyclesQuery.ProtoReflect.Descriptor instead.
 func (*FinishedCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishedCyclesQuery) GetParticipant() string {
@@ -1581,7 +1653,7 @@ type AllCyclesQuery struct {
 
 func (x *AllCyclesQuery) Reset() {
 	*x = AllCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1665,7 @@ func (x *AllCyclesQuery) String() string {
 func (*AllCyclesQuery) ProtoMessage() {}
 
 func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[19]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1678,7 @@ func (x *AllCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllCyclesQuery.ProtoReflect.Descriptor instead.
 func (*AllCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AllCyclesQuery) GetParticipant() string {
@@ -1658,7 +1730,7 @@ type CycleListPosition struct {
 
 func (x *CycleListPosition) Reset() {
 	*x = CycleListPosition{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1742,7 @@ func (x *CycleListPosition) String() string {
 func (*CycleListPosition) ProtoMessage() {}
 
 func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[20]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1755,7 @@ func (x *CycleListPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleListPosition.ProtoReflect.Descriptor instead.
 func (*CycleListPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CycleListPosition) GetLastSequence() uint64 {
@@ -1756,7 +1828,7 @@ type RecentCyclesQuery struct {
 
 func (x *RecentCyclesQuery) Reset() {
 	*x = RecentCyclesQuery{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1840,7 @@ func (x *RecentCyclesQuery) String() string {
 func (*RecentCyclesQuery) ProtoMessage() {}
 
 func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[21]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1853,7 @@ func (x *RecentCyclesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentCyclesQuery.ProtoReflect.Descriptor instead.
 func (*RecentCyclesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecentCyclesQuery) GetParticipant() string {
@@ -1829,7 +1901,7 @@ type CoordinatorQueryResult struct {
 
 func (x *CoordinatorQueryResult) Reset() {
 	*x = CoordinatorQueryResult{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1913,7 @@ func (x *CoordinatorQueryResult) String() string {
 func (*CoordinatorQueryResult) ProtoMessage() {}
 
 func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[22]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1926,7 @@ func (x *CoordinatorQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorQueryResult.ProtoReflect.Descriptor instead.
 func (*CoordinatorQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorQueryResult) GetError() *Error {
@@ -1932,7 +2004,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2016,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[23]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2029,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CoordinatorStatus) GetShard() uint32 {
@@ -2055,7 +2127,7 @@ type OutcomeCount struct {
 
 func (x *OutcomeCount) Reset() {
 	*x = OutcomeCount{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2139,7 @@ func (x *OutcomeCount) String() string {
 func (*OutcomeCount) ProtoMessage() {}
 
 func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[24]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2152,7 @@ func (x *OutcomeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCount.ProtoReflect.Descriptor instead.
 func (*OutcomeCount) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OutcomeCount) GetStatus() CycleStatus {
@@ -2131,7 +2203,7 @@ type CycleRecord struct {
 
 func (x *CycleRecord) Reset() {
 	*x = CycleRecord{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2215,7 @@ func (x *CycleRecord) String() string {
 func (*CycleRecord) ProtoMessage() {}
 
 func (x *CycleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[25]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2228,7 @@ func (x *CycleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRecord.ProtoReflect.Descriptor instead.
 func (*CycleRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CycleRecord) GetSequence() uint64 {
@@ -2273,7 +2345,7 @@ type CoordinatorSnapshot struct {
 
 func (x *CoordinatorSnapshot) Reset() {
 	*x = CoordinatorSnapshot{}
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2357,7 @@ func (x *CoordinatorSnapshot) String() string {
 func (*CoordinatorSnapshot) ProtoMessage() {}
 
 func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_coordinator_proto_msgTypes[26]
+	mi := &file_cervane_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2370,7 @@ func (x *CoordinatorSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorSnapshot.ProtoReflect.Descriptor instead.
 func (*CoordinatorSnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorSnapshot) GetFormatVersion() uint32 {
@@ -2404,13 +2476,18 @@ var File_cervane_v1_coordinator_proto protoreflect.FileDescriptor
 const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ccervane/v1/coordinator.proto\x12\n" +
-	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\x9e\x02\n" +
+	"cervane.v1\x1a\x15cervane/v1/days.proto\x1a\x16cervane/v1/types.proto\"\xc7\x02\n" +
 	"\x12CoordinatorRequest\x12)\n" +
 	"\x10submission_batch\x18\x01 \x01(\fR\x0fsubmissionBatch\x12A\n" +
 	"\ffinder_lease\x18\x02 \x01(\v2\x1e.cervane.v1.FinderLeaseRequestR\vfinderLease\x12=\n" +
 	"\rdriver_update\x18\x03 \x01(\v2\x18.cervane.v1.DriverUpdateR\fdriverUpdate\x126\n" +
 	"\brefusals\x18( \x03(\v2\x1a.cervane.v1.DerivedRefusalR\brefusals\x12#\n" +
-	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\"\x80\x01\n" +
+	"\rbusiness_date\x18< \x01(\rR\fbusinessDate\x12'\n" +
+	"\x05actor\x18= \x01(\v2\x11.cervane.v1.ActorR\x05actor\"Y\n" +
+	"\x0fSubmitterRecord\x12'\n" +
+	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x12\x1d\n" +
+	"\n" +
+	"id_digests\x18\x02 \x01(\fR\tidDigests\"\x80\x01\n" +
 	"\x0eDerivedRefusal\x12;\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
@@ -2499,10 +2576,12 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16CoordinatorStatusQuery\"O\n" +
+	"\x16CoordinatorStatusQuery\"p\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
-	"\bcycle_id\x18\x02 \x01(\tR\acycleId\"\xbf\x01\n" +
+	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
+	"\vwith_actors\x18\x14 \x01(\bR\n" +
+	"withActors\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2626,102 +2705,106 @@ func file_cervane_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cervane_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cervane_v1_coordinator_proto_goTypes = []any{
 	(ReservationStrategy)(0),       // 0: cervane.v1.ReservationStrategy
 	(CyclePhase)(0),                // 1: cervane.v1.CyclePhase
 	(*CoordinatorRequest)(nil),     // 2: cervane.v1.CoordinatorRequest
-	(*DerivedRefusal)(nil),         // 3: cervane.v1.DerivedRefusal
-	(*CoordinatorResponse)(nil),    // 4: cervane.v1.CoordinatorResponse
-	(*SubmissionResult)(nil),       // 5: cervane.v1.SubmissionResult
-	(*FinderLeaseRequest)(nil),     // 6: cervane.v1.FinderLeaseRequest
-	(*FinderLease)(nil),            // 7: cervane.v1.FinderLease
-	(*CycleBatch)(nil),             // 8: cervane.v1.CycleBatch
-	(*DriverUpdate)(nil),           // 9: cervane.v1.DriverUpdate
-	(*AbortDecision)(nil),          // 10: cervane.v1.AbortDecision
-	(*OutcomeDecision)(nil),        // 11: cervane.v1.OutcomeDecision
-	(*OverdueDecision)(nil),        // 12: cervane.v1.OverdueDecision
-	(*CoordinatorPolicy)(nil),      // 13: cervane.v1.CoordinatorPolicy
-	(*AdmissionConditions)(nil),    // 14: cervane.v1.AdmissionConditions
-	(*LedgerCondition)(nil),        // 15: cervane.v1.LedgerCondition
-	(*CoordinatorQuery)(nil),       // 16: cervane.v1.CoordinatorQuery
-	(*CoordinatorStatusQuery)(nil), // 17: cervane.v1.CoordinatorStatusQuery
-	(*CyclesQuery)(nil),            // 18: cervane.v1.CyclesQuery
-	(*InFlightCyclesQuery)(nil),    // 19: cervane.v1.InFlightCyclesQuery
-	(*FinishedCyclesQuery)(nil),    // 20: cervane.v1.FinishedCyclesQuery
-	(*AllCyclesQuery)(nil),         // 21: cervane.v1.AllCyclesQuery
-	(*CycleListPosition)(nil),      // 22: cervane.v1.CycleListPosition
-	(*RecentCyclesQuery)(nil),      // 23: cervane.v1.RecentCyclesQuery
-	(*CoordinatorQueryResult)(nil), // 24: cervane.v1.CoordinatorQueryResult
-	(*CoordinatorStatus)(nil),      // 25: cervane.v1.CoordinatorStatus
-	(*OutcomeCount)(nil),           // 26: cervane.v1.OutcomeCount
-	(*CycleRecord)(nil),            // 27: cervane.v1.CycleRecord
-	(*CoordinatorSnapshot)(nil),    // 28: cervane.v1.CoordinatorSnapshot
-	(*CycleSubmission)(nil),        // 29: cervane.v1.CycleSubmission
-	(RefusalReason)(0),             // 30: cervane.v1.RefusalReason
-	(*Error)(nil),                  // 31: cervane.v1.Error
-	(*Cycle)(nil),                  // 32: cervane.v1.Cycle
-	(CycleStatus)(0),               // 33: cervane.v1.CycleStatus
-	(*ShardDayStatus)(nil),         // 34: cervane.v1.ShardDayStatus
-	(*SwapTerms)(nil),              // 35: cervane.v1.SwapTerms
-	(*Leg)(nil),                    // 36: cervane.v1.Leg
+	(*SubmitterRecord)(nil),        // 3: cervane.v1.SubmitterRecord
+	(*DerivedRefusal)(nil),         // 4: cervane.v1.DerivedRefusal
+	(*CoordinatorResponse)(nil),    // 5: cervane.v1.CoordinatorResponse
+	(*SubmissionResult)(nil),       // 6: cervane.v1.SubmissionResult
+	(*FinderLeaseRequest)(nil),     // 7: cervane.v1.FinderLeaseRequest
+	(*FinderLease)(nil),            // 8: cervane.v1.FinderLease
+	(*CycleBatch)(nil),             // 9: cervane.v1.CycleBatch
+	(*DriverUpdate)(nil),           // 10: cervane.v1.DriverUpdate
+	(*AbortDecision)(nil),          // 11: cervane.v1.AbortDecision
+	(*OutcomeDecision)(nil),        // 12: cervane.v1.OutcomeDecision
+	(*OverdueDecision)(nil),        // 13: cervane.v1.OverdueDecision
+	(*CoordinatorPolicy)(nil),      // 14: cervane.v1.CoordinatorPolicy
+	(*AdmissionConditions)(nil),    // 15: cervane.v1.AdmissionConditions
+	(*LedgerCondition)(nil),        // 16: cervane.v1.LedgerCondition
+	(*CoordinatorQuery)(nil),       // 17: cervane.v1.CoordinatorQuery
+	(*CoordinatorStatusQuery)(nil), // 18: cervane.v1.CoordinatorStatusQuery
+	(*CyclesQuery)(nil),            // 19: cervane.v1.CyclesQuery
+	(*InFlightCyclesQuery)(nil),    // 20: cervane.v1.InFlightCyclesQuery
+	(*FinishedCyclesQuery)(nil),    // 21: cervane.v1.FinishedCyclesQuery
+	(*AllCyclesQuery)(nil),         // 22: cervane.v1.AllCyclesQuery
+	(*CycleListPosition)(nil),      // 23: cervane.v1.CycleListPosition
+	(*RecentCyclesQuery)(nil),      // 24: cervane.v1.RecentCyclesQuery
+	(*CoordinatorQueryResult)(nil), // 25: cervane.v1.CoordinatorQueryResult
+	(*CoordinatorStatus)(nil),      // 26: cervane.v1.CoordinatorStatus
+	(*OutcomeCount)(nil),           // 27: cervane.v1.OutcomeCount
+	(*CycleRecord)(nil),            // 28: cervane.v1.CycleRecord
+	(*CoordinatorSnapshot)(nil),    // 29: cervane.v1.CoordinatorSnapshot
+	(*Actor)(nil),                  // 30: cervane.v1.Actor
+	(*CycleSubmission)(nil),        // 31: cervane.v1.CycleSubmission
+	(RefusalReason)(0),             // 32: cervane.v1.RefusalReason
+	(*Error)(nil),                  // 33: cervane.v1.Error
+	(*Cycle)(nil),                  // 34: cervane.v1.Cycle
+	(CycleStatus)(0),               // 35: cervane.v1.CycleStatus
+	(*ShardDayStatus)(nil),         // 36: cervane.v1.ShardDayStatus
+	(*SwapTerms)(nil),              // 37: cervane.v1.SwapTerms
+	(*Leg)(nil),                    // 38: cervane.v1.Leg
 }
 var file_cervane_v1_coordinator_proto_depIdxs = []int32{
-	6,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
-	9,  // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
-	3,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
-	29, // 3: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
-	30, // 4: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
-	5,  // 5: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
-	7,  // 6: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
-	31, // 7: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
-	31, // 8: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
-	32, // 9: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
-	32, // 10: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
-	14, // 11: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
-	10, // 12: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
-	11, // 13: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
-	12, // 14: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
-	13, // 15: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
-	30, // 16: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
-	33, // 17: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
-	30, // 18: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
-	0,  // 19: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
-	15, // 20: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
-	17, // 21: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
-	18, // 22: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
-	19, // 23: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
-	20, // 24: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
-	23, // 25: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
-	21, // 26: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
-	33, // 27: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 28: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 29: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	33, // 30: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
-	31, // 31: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
-	25, // 32: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
-	32, // 33: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
-	34, // 34: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
-	26, // 35: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
-	14, // 36: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 37: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
-	33, // 38: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
-	30, // 39: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
-	1,  // 40: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
-	35, // 41: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
-	36, // 42: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
-	0,  // 43: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
-	30, // 44: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
-	26, // 45: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
-	13, // 46: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
-	14, // 47: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
-	7,  // 48: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
-	27, // 49: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	7,  // 0: cervane.v1.CoordinatorRequest.finder_lease:type_name -> cervane.v1.FinderLeaseRequest
+	10, // 1: cervane.v1.CoordinatorRequest.driver_update:type_name -> cervane.v1.DriverUpdate
+	4,  // 2: cervane.v1.CoordinatorRequest.refusals:type_name -> cervane.v1.DerivedRefusal
+	30, // 3: cervane.v1.CoordinatorRequest.actor:type_name -> cervane.v1.Actor
+	30, // 4: cervane.v1.SubmitterRecord.actor:type_name -> cervane.v1.Actor
+	31, // 5: cervane.v1.DerivedRefusal.submission:type_name -> cervane.v1.CycleSubmission
+	32, // 6: cervane.v1.DerivedRefusal.reason:type_name -> cervane.v1.RefusalReason
+	6,  // 7: cervane.v1.CoordinatorResponse.results:type_name -> cervane.v1.SubmissionResult
+	8,  // 8: cervane.v1.CoordinatorResponse.finder_lease:type_name -> cervane.v1.FinderLease
+	33, // 9: cervane.v1.CoordinatorResponse.error:type_name -> cervane.v1.Error
+	33, // 10: cervane.v1.SubmissionResult.error:type_name -> cervane.v1.Error
+	34, // 11: cervane.v1.SubmissionResult.cycle:type_name -> cervane.v1.Cycle
+	34, // 12: cervane.v1.CycleBatch.cycles:type_name -> cervane.v1.Cycle
+	15, // 13: cervane.v1.DriverUpdate.admission:type_name -> cervane.v1.AdmissionConditions
+	11, // 14: cervane.v1.DriverUpdate.aborts:type_name -> cervane.v1.AbortDecision
+	12, // 15: cervane.v1.DriverUpdate.outcomes:type_name -> cervane.v1.OutcomeDecision
+	13, // 16: cervane.v1.DriverUpdate.overdue:type_name -> cervane.v1.OverdueDecision
+	14, // 17: cervane.v1.DriverUpdate.policy:type_name -> cervane.v1.CoordinatorPolicy
+	32, // 18: cervane.v1.AbortDecision.reason:type_name -> cervane.v1.RefusalReason
+	35, // 19: cervane.v1.OutcomeDecision.status:type_name -> cervane.v1.CycleStatus
+	32, // 20: cervane.v1.OutcomeDecision.reason:type_name -> cervane.v1.RefusalReason
+	0,  // 21: cervane.v1.CoordinatorPolicy.reservation:type_name -> cervane.v1.ReservationStrategy
+	16, // 22: cervane.v1.AdmissionConditions.ledgers:type_name -> cervane.v1.LedgerCondition
+	18, // 23: cervane.v1.CoordinatorQuery.status:type_name -> cervane.v1.CoordinatorStatusQuery
+	19, // 24: cervane.v1.CoordinatorQuery.cycles:type_name -> cervane.v1.CyclesQuery
+	20, // 25: cervane.v1.CoordinatorQuery.in_flight:type_name -> cervane.v1.InFlightCyclesQuery
+	21, // 26: cervane.v1.CoordinatorQuery.finished:type_name -> cervane.v1.FinishedCyclesQuery
+	24, // 27: cervane.v1.CoordinatorQuery.recent:type_name -> cervane.v1.RecentCyclesQuery
+	22, // 28: cervane.v1.CoordinatorQuery.all:type_name -> cervane.v1.AllCyclesQuery
+	35, // 29: cervane.v1.InFlightCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	35, // 30: cervane.v1.FinishedCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	35, // 31: cervane.v1.AllCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	35, // 32: cervane.v1.RecentCyclesQuery.status:type_name -> cervane.v1.CycleStatus
+	33, // 33: cervane.v1.CoordinatorQueryResult.error:type_name -> cervane.v1.Error
+	26, // 34: cervane.v1.CoordinatorQueryResult.status:type_name -> cervane.v1.CoordinatorStatus
+	34, // 35: cervane.v1.CoordinatorQueryResult.cycles:type_name -> cervane.v1.Cycle
+	36, // 36: cervane.v1.CoordinatorQueryResult.day:type_name -> cervane.v1.ShardDayStatus
+	27, // 37: cervane.v1.CoordinatorStatus.outcomes:type_name -> cervane.v1.OutcomeCount
+	15, // 38: cervane.v1.CoordinatorStatus.admission:type_name -> cervane.v1.AdmissionConditions
+	8,  // 39: cervane.v1.CoordinatorStatus.finder_lease:type_name -> cervane.v1.FinderLease
+	35, // 40: cervane.v1.OutcomeCount.status:type_name -> cervane.v1.CycleStatus
+	32, // 41: cervane.v1.OutcomeCount.reason:type_name -> cervane.v1.RefusalReason
+	1,  // 42: cervane.v1.CycleRecord.phase:type_name -> cervane.v1.CyclePhase
+	37, // 43: cervane.v1.CycleRecord.terms:type_name -> cervane.v1.SwapTerms
+	38, // 44: cervane.v1.CycleRecord.legs:type_name -> cervane.v1.Leg
+	0,  // 45: cervane.v1.CycleRecord.reservation:type_name -> cervane.v1.ReservationStrategy
+	32, // 46: cervane.v1.CycleRecord.reason:type_name -> cervane.v1.RefusalReason
+	27, // 47: cervane.v1.CoordinatorSnapshot.outcomes:type_name -> cervane.v1.OutcomeCount
+	14, // 48: cervane.v1.CoordinatorSnapshot.policy:type_name -> cervane.v1.CoordinatorPolicy
+	15, // 49: cervane.v1.CoordinatorSnapshot.admission:type_name -> cervane.v1.AdmissionConditions
+	8,  // 50: cervane.v1.CoordinatorSnapshot.finder_lease:type_name -> cervane.v1.FinderLease
+	28, // 51: cervane.v1.CoordinatorSnapshot.records:type_name -> cervane.v1.CycleRecord
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_coordinator_proto_init() }
@@ -2731,8 +2814,8 @@ func file_cervane_v1_coordinator_proto_init() {
 	}
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_types_proto_init()
-	file_cervane_v1_coordinator_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cervane_v1_coordinator_proto_msgTypes[14].OneofWrappers = []any{
+	file_cervane_v1_coordinator_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[15].OneofWrappers = []any{
 		(*CoordinatorQuery_Status)(nil),
 		(*CoordinatorQuery_Cycles)(nil),
 		(*CoordinatorQuery_InFlight)(nil),
@@ -2741,14 +2824,14 @@ func file_cervane_v1_coordinator_proto_init() {
 		(*CoordinatorQuery_All)(nil),
 		(*CoordinatorQuery_UndecidedUntilDate)(nil),
 	}
-	file_cervane_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
+	file_cervane_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_coordinator_proto_rawDesc), len(file_cervane_v1_coordinator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,9 +142,11 @@ type BusinessDay struct {
 	// Empty for the first day. A cycle belongs to this day if previous_date < SwapTerms.business_date <= date.
 	PreviousDate string `protobuf:"bytes,2,opt,name=previous_date,json=previousDate,proto3" json:"previous_date,omitempty"`
 	// The earliest phase of the ledgers.
-	Phase         DayPhase             `protobuf:"varint,3,opt,name=phase,proto3,enum=cervane.v1.DayPhase" json:"phase,omitempty"`
-	PayDue        bool                 `protobuf:"varint,4,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
-	Ledgers       []*BusinessDayLedger `protobuf:"bytes,5,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	Phase   DayPhase             `protobuf:"varint,3,opt,name=phase,proto3,enum=cervane.v1.DayPhase" json:"phase,omitempty"`
+	PayDue  bool                 `protobuf:"varint,4,opt,name=pay_due,json=payDue,proto3" json:"pay_due,omitempty"`
+	Ledgers []*BusinessDayLedger `protobuf:"bytes,5,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// The token that began the close. Absent if the cluster did, as on its schedule.
+	Actor         *Actor `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *BusinessDay) GetPayDue() bool {
 func (x *BusinessDay) GetLedgers() []*BusinessDayLedger {
 	if x != nil {
 		return x.Ledgers
+	}
+	return nil
+}
+
+func (x *BusinessDay) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
 	}
 	return nil
 }
@@ -1205,7 +1214,9 @@ type LedgerDay struct {
 	LeaseUntilMs int64    `protobuf:"varint,10,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
 	Seal         *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	// True if the cut-off was repeated after a restore. Each paused ledger may still repeat its own.
-	IsReapplied   bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
+	IsReapplied bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
+	// As in BusinessDay. Only ledger 1 has it.
+	Actor         *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1333,13 @@ func (x *LedgerDay) GetIsReapplied() bool {
 		return x.IsReapplied
 	}
 	return false
+}
+
+func (x *LedgerDay) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
 }
 
 // DaySeal makes one version of a day's statements the final one.
@@ -1522,7 +1540,7 @@ type isDayCommand_Kind interface {
 
 type DayCommand_Advance struct {
 	// Moves a day to a phase up to FENCED, and creates it if needed. It reads the fields up to complete_from_ms,
-	// lease_holder and is_reapplied. With date 0, it only makes the ledger retain its history.
+	// lease_holder, is_reapplied and actor. With date 0, it only makes the ledger retain its history.
 	Advance *LedgerDay `protobuf:"bytes,1,opt,name=advance,proto3,oneof"`
 }
 
@@ -2063,13 +2081,14 @@ var File_cervane_v1_days_proto protoreflect.FileDescriptor
 const file_cervane_v1_days_proto_rawDesc = "" +
 	"\n" +
 	"\x15cervane/v1/days.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\"\xc4\x01\n" +
+	"cervane.v1\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xed\x01\n" +
 	"\vBusinessDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12#\n" +
 	"\rprevious_date\x18\x02 \x01(\tR\fpreviousDate\x12*\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
 	"\apay_due\x18\x04 \x01(\bR\x06payDue\x127\n" +
-	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\"\xf6\x02\n" +
+	"\aledgers\x18\x05 \x03(\v2\x1d.cervane.v1.BusinessDayLedgerR\aledgers\x12'\n" +
+	"\x05actor\x18\x06 \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\xf6\x02\n" +
 	"\x11BusinessDayLedger\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12$\n" +
@@ -2159,7 +2178,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xb2\x03\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xdb\x03\n" +
 	"\tLedgerDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.cervane.v1.DayPhaseR\x05phase\x12\x17\n" +
@@ -2174,7 +2193,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0elease_until_ms\x18\n" +
 	" \x01(\x03R\fleaseUntilMs\x12'\n" +
 	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
-	"\fis_reapplied\x18\f \x01(\bR\visReapplied\"\x91\x02\n" +
+	"\fis_reapplied\x18\f \x01(\bR\visReapplied\x12'\n" +
+	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\x91\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2281,41 +2301,44 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*JournalRange)(nil),            // 21: cervane.v1.JournalRange
 	(*DayResult)(nil),               // 22: cervane.v1.DayResult
 	(*ShardDayStatus)(nil),          // 23: cervane.v1.ShardDayStatus
-	(*StatementEntry)(nil),          // 24: cervane.v1.StatementEntry
+	(*Actor)(nil),                   // 24: cervane.v1.Actor
+	(*StatementEntry)(nil),          // 25: cervane.v1.StatementEntry
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
 	3,  // 1: cervane.v1.BusinessDay.ledgers:type_name -> cervane.v1.BusinessDayLedger
-	0,  // 2: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
-	4,  // 3: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
-	24, // 4: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
-	7,  // 5: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
-	4,  // 6: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
-	9,  // 7: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
-	11, // 8: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
-	6,  // 9: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
-	14, // 10: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
-	5,  // 11: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	0,  // 12: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	15, // 13: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	11, // 14: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 15: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	14, // 16: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	17, // 17: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	18, // 18: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	15, // 19: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	19, // 20: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 21: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 22: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	21, // 23: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	11, // 24: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	14, // 25: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	12, // 26: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 2: cervane.v1.BusinessDay.actor:type_name -> cervane.v1.Actor
+	0,  // 3: cervane.v1.BusinessDayLedger.phase:type_name -> cervane.v1.DayPhase
+	4,  // 4: cervane.v1.BusinessDayLedger.totals:type_name -> cervane.v1.DayTotals
+	25, // 5: cervane.v1.AccountStatement.entries:type_name -> cervane.v1.StatementEntry
+	7,  // 6: cervane.v1.AccountStatement.unpaid:type_name -> cervane.v1.UnpaidDebt
+	4,  // 7: cervane.v1.ArchiveIndex.totals:type_name -> cervane.v1.DayTotals
+	9,  // 8: cervane.v1.ArchiveIndex.blocks:type_name -> cervane.v1.ArchiveBlockEntry
+	11, // 9: cervane.v1.ArchiveBlockEntry.location:type_name -> cervane.v1.ArchiveLocation
+	6,  // 10: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
+	14, // 11: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
+	5,  // 12: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
+	0,  // 13: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	15, // 14: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	24, // 15: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	11, // 16: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 17: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	14, // 18: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	17, // 19: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	18, // 20: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	15, // 21: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	19, // 22: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 23: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 24: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	21, // 25: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	11, // 26: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	14, // 27: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	12, // 28: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -2324,6 +2347,7 @@ func file_cervane_v1_days_proto_init() {
 		return
 	}
 	file_cervane_v1_events_proto_init()
+	file_cervane_v1_types_proto_init()
 	file_cervane_v1_days_proto_msgTypes[14].OneofWrappers = []any{
 		(*DayCommand_Advance)(nil),
 		(*DayCommand_PayDue)(nil),

@@ -23,56 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ActorRole int32
-
-const (
-	// The write precedes the release that records roles.
-	ActorRole_ACTOR_ROLE_UNSPECIFIED ActorRole = 0
-	ActorRole_ACTOR_ROLE_PARTICIPANT ActorRole = 1
-	ActorRole_ACTOR_ROLE_OPERATOR    ActorRole = 2
-)
-
-// Enum value maps for ActorRole.
-var (
-	ActorRole_name = map[int32]string{
-		0: "ACTOR_ROLE_UNSPECIFIED",
-		1: "ACTOR_ROLE_PARTICIPANT",
-		2: "ACTOR_ROLE_OPERATOR",
-	}
-	ActorRole_value = map[string]int32{
-		"ACTOR_ROLE_UNSPECIFIED": 0,
-		"ACTOR_ROLE_PARTICIPANT": 1,
-		"ACTOR_ROLE_OPERATOR":    2,
-	}
-)
-
-func (x ActorRole) Enum() *ActorRole {
-	p := new(ActorRole)
-	*p = x
-	return p
-}
-
-func (x ActorRole) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ActorRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[0].Descriptor()
-}
-
-func (ActorRole) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[0]
-}
-
-func (x ActorRole) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ActorRole.Descriptor instead.
-func (ActorRole) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{0}
-}
-
 // HiddenParty is the party whose funds a participant's event withholds. JSON omits those fields, and they are 0 in
 // the binary encoding.
 type HiddenParty int32
@@ -110,11 +60,11 @@ func (x HiddenParty) String() string {
 }
 
 func (HiddenParty) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[1].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[0].Descriptor()
 }
 
 func (HiddenParty) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[1]
+	return &file_cervane_v1_events_proto_enumTypes[0]
 }
 
 func (x HiddenParty) Number() protoreflect.EnumNumber {
@@ -123,7 +73,7 @@ func (x HiddenParty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HiddenParty.Descriptor instead.
 func (HiddenParty) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{0}
 }
 
 type ObligationAction int32
@@ -173,11 +123,11 @@ func (x ObligationAction) String() string {
 }
 
 func (ObligationAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[1].Descriptor()
 }
 
 func (ObligationAction) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[2]
+	return &file_cervane_v1_events_proto_enumTypes[1]
 }
 
 func (x ObligationAction) Number() protoreflect.EnumNumber {
@@ -186,7 +136,7 @@ func (x ObligationAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ObligationAction.Descriptor instead.
 func (ObligationAction) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{1}
 }
 
 type ReleaseCause int32
@@ -228,11 +178,11 @@ func (x ReleaseCause) String() string {
 }
 
 func (ReleaseCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[3].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[2].Descriptor()
 }
 
 func (ReleaseCause) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[3]
+	return &file_cervane_v1_events_proto_enumTypes[2]
 }
 
 func (x ReleaseCause) Number() protoreflect.EnumNumber {
@@ -241,7 +191,7 @@ func (x ReleaseCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseCause.Descriptor instead.
 func (ReleaseCause) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
 }
 
 type EntryKind int32
@@ -304,11 +254,11 @@ func (x EntryKind) String() string {
 }
 
 func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cervane_v1_events_proto_enumTypes[4].Descriptor()
+	return file_cervane_v1_events_proto_enumTypes[3].Descriptor()
 }
 
 func (EntryKind) Type() protoreflect.EnumType {
-	return &file_cervane_v1_events_proto_enumTypes[4]
+	return &file_cervane_v1_events_proto_enumTypes[3]
 }
 
 func (x EntryKind) Number() protoreflect.EnumNumber {
@@ -317,7 +267,7 @@ func (x EntryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EntryKind.Descriptor instead.
 func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
 }
 
 // LedgerEventBatch holds the events of one committed log entry, which take effect atomically.
@@ -558,68 +508,6 @@ func (*LedgerEvent_Account) isLedgerEvent_Kind() {}
 
 func (*LedgerEvent_Paused) isLedgerEvent_Kind() {}
 
-// Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
-type Actor struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The participant's ID, or the operator's name.
-	Subject       string    `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	TokenId       string    `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Role          ActorRole `protobuf:"varint,3,opt,name=role,proto3,enum=cervane.v1.ActorRole" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Actor) Reset() {
-	*x = Actor{}
-	mi := &file_cervane_v1_events_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Actor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Actor) ProtoMessage() {}
-
-func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Actor.ProtoReflect.Descriptor instead.
-func (*Actor) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Actor) GetSubject() string {
-	if x != nil {
-		return x.Subject
-	}
-	return ""
-}
-
-func (x *Actor) GetTokenId() string {
-	if x != nil {
-		return x.TokenId
-	}
-	return ""
-}
-
-func (x *Actor) GetRole() ActorRole {
-	if x != nil {
-		return x.Role
-	}
-	return ActorRole_ACTOR_ROLE_UNSPECIFIED
-}
-
 type ObligationEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Action     ObligationAction       `protobuf:"varint,1,opt,name=action,proto3,enum=cervane.v1.ObligationAction" json:"action,omitempty"`
@@ -634,7 +522,7 @@ type ObligationEvent struct {
 
 func (x *ObligationEvent) Reset() {
 	*x = ObligationEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[3]
+	mi := &file_cervane_v1_events_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +534,7 @@ func (x *ObligationEvent) String() string {
 func (*ObligationEvent) ProtoMessage() {}
 
 func (x *ObligationEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[3]
+	mi := &file_cervane_v1_events_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +547,7 @@ func (x *ObligationEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationEvent.ProtoReflect.Descriptor instead.
 func (*ObligationEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ObligationEvent) GetAction() ObligationAction {
@@ -709,7 +597,7 @@ type TransferEvent struct {
 
 func (x *TransferEvent) Reset() {
 	*x = TransferEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +609,7 @@ func (x *TransferEvent) String() string {
 func (*TransferEvent) ProtoMessage() {}
 
 func (x *TransferEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[4]
+	mi := &file_cervane_v1_events_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +622,7 @@ func (x *TransferEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvent.ProtoReflect.Descriptor instead.
 func (*TransferEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferEvent) GetRequestId() string {
@@ -805,7 +693,7 @@ type ObligationProgress struct {
 
 func (x *ObligationProgress) Reset() {
 	*x = ObligationProgress{}
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +705,7 @@ func (x *ObligationProgress) String() string {
 func (*ObligationProgress) ProtoMessage() {}
 
 func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[5]
+	mi := &file_cervane_v1_events_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +718,7 @@ func (x *ObligationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationProgress.ProtoReflect.Descriptor instead.
 func (*ObligationProgress) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObligationProgress) GetAmount() int64 {
@@ -890,7 +778,7 @@ type LegEvent struct {
 
 func (x *LegEvent) Reset() {
 	*x = LegEvent{}
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +790,7 @@ func (x *LegEvent) String() string {
 func (*LegEvent) ProtoMessage() {}
 
 func (x *LegEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[6]
+	mi := &file_cervane_v1_events_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +803,7 @@ func (x *LegEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegEvent.ProtoReflect.Descriptor instead.
 func (*LegEvent) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LegEvent) GetTerms() *SwapTerms {
@@ -1031,7 +919,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +931,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[7]
+	mi := &file_cervane_v1_events_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +944,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatementEntry) GetTimeMs() int64 {
@@ -1157,7 +1045,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1057,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[8]
+	mi := &file_cervane_v1_events_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1070,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Statement) GetLedger() uint32 {
@@ -1239,7 +1127,7 @@ type ObligationPayment struct {
 
 func (x *ObligationPayment) Reset() {
 	*x = ObligationPayment{}
-	mi := &file_cervane_v1_events_proto_msgTypes[9]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1139,7 @@ func (x *ObligationPayment) String() string {
 func (*ObligationPayment) ProtoMessage() {}
 
 func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_events_proto_msgTypes[9]
+	mi := &file_cervane_v1_events_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1152,7 @@ func (x *ObligationPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationPayment.ProtoReflect.Descriptor instead.
 func (*ObligationPayment) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_events_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_events_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ObligationPayment) GetTimeMs() int64 {
@@ -1339,11 +1227,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountH\x00R\aaccount\x12\x18\n" +
 	"\x06paused\x18\x06 \x01(\bH\x00R\x06paused\x12'\n" +
 	"\x05actor\x18\a \x01(\v2\x11.cervane.v1.ActorR\x05actorB\x06\n" +
-	"\x04kind\"g\n" +
-	"\x05Actor\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role\"\xaf\x01\n" +
+	"\x04kind\"\xaf\x01\n" +
 	"\x0fObligationEvent\x124\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1c.cervane.v1.ObligationActionR\x06action\x126\n" +
 	"\n" +
@@ -1408,11 +1292,7 @@ const file_cervane_v1_events_proto_rawDesc = "" +
 	"\rsubmission_id\x18\x05 \x01(\tR\fsubmissionId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12\x1a\n" +
-	"\boperator\x18\a \x01(\tR\boperator*\\\n" +
-	"\tActorRole\x12\x1a\n" +
-	"\x16ACTOR_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
-	"\x16ACTOR_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
-	"\x13ACTOR_ROLE_OPERATOR\x10\x02*[\n" +
+	"\boperator\x18\a \x01(\tR\boperator*[\n" +
 	"\vHiddenParty\x12\x1c\n" +
 	"\x18HIDDEN_PARTY_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12HIDDEN_PARTY_PAYER\x10\x01\x12\x16\n" +
@@ -1460,56 +1340,54 @@ func file_cervane_v1_events_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_events_proto_rawDescData
 }
 
-var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cervane_v1_events_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_cervane_v1_events_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cervane_v1_events_proto_goTypes = []any{
-	(ActorRole)(0),             // 0: cervane.v1.ActorRole
-	(HiddenParty)(0),           // 1: cervane.v1.HiddenParty
-	(ObligationAction)(0),      // 2: cervane.v1.ObligationAction
-	(ReleaseCause)(0),          // 3: cervane.v1.ReleaseCause
-	(EntryKind)(0),             // 4: cervane.v1.EntryKind
-	(*LedgerEventBatch)(nil),   // 5: cervane.v1.LedgerEventBatch
-	(*LedgerEvent)(nil),        // 6: cervane.v1.LedgerEvent
-	(*Actor)(nil),              // 7: cervane.v1.Actor
-	(*ObligationEvent)(nil),    // 8: cervane.v1.ObligationEvent
-	(*TransferEvent)(nil),      // 9: cervane.v1.TransferEvent
-	(*ObligationProgress)(nil), // 10: cervane.v1.ObligationProgress
-	(*LegEvent)(nil),           // 11: cervane.v1.LegEvent
-	(*StatementEntry)(nil),     // 12: cervane.v1.StatementEntry
-	(*Statement)(nil),          // 13: cervane.v1.Statement
-	(*ObligationPayment)(nil),  // 14: cervane.v1.ObligationPayment
-	(*Account)(nil),            // 15: cervane.v1.Account
-	(*Obligation)(nil),         // 16: cervane.v1.Obligation
-	(*SwapTerms)(nil),          // 17: cervane.v1.SwapTerms
-	(*Leg)(nil),                // 18: cervane.v1.Leg
-	(*LegStatus)(nil),          // 19: cervane.v1.LegStatus
-	(LegState)(0),              // 20: cervane.v1.LegState
+	(HiddenParty)(0),           // 0: cervane.v1.HiddenParty
+	(ObligationAction)(0),      // 1: cervane.v1.ObligationAction
+	(ReleaseCause)(0),          // 2: cervane.v1.ReleaseCause
+	(EntryKind)(0),             // 3: cervane.v1.EntryKind
+	(*LedgerEventBatch)(nil),   // 4: cervane.v1.LedgerEventBatch
+	(*LedgerEvent)(nil),        // 5: cervane.v1.LedgerEvent
+	(*ObligationEvent)(nil),    // 6: cervane.v1.ObligationEvent
+	(*TransferEvent)(nil),      // 7: cervane.v1.TransferEvent
+	(*ObligationProgress)(nil), // 8: cervane.v1.ObligationProgress
+	(*LegEvent)(nil),           // 9: cervane.v1.LegEvent
+	(*StatementEntry)(nil),     // 10: cervane.v1.StatementEntry
+	(*Statement)(nil),          // 11: cervane.v1.Statement
+	(*ObligationPayment)(nil),  // 12: cervane.v1.ObligationPayment
+	(*Account)(nil),            // 13: cervane.v1.Account
+	(*Actor)(nil),              // 14: cervane.v1.Actor
+	(*Obligation)(nil),         // 15: cervane.v1.Obligation
+	(*SwapTerms)(nil),          // 16: cervane.v1.SwapTerms
+	(*Leg)(nil),                // 17: cervane.v1.Leg
+	(*LegStatus)(nil),          // 18: cervane.v1.LegStatus
+	(LegState)(0),              // 19: cervane.v1.LegState
 }
 var file_cervane_v1_events_proto_depIdxs = []int32{
-	6,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
-	8,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
-	9,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
-	11, // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
-	15, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
-	7,  // 5: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
-	0,  // 6: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
-	2,  // 7: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
-	16, // 8: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
-	1,  // 9: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	17, // 10: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
-	18, // 11: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
-	19, // 12: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
-	20, // 13: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
-	3,  // 14: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
-	10, // 15: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
-	1,  // 16: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
-	4,  // 17: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
-	12, // 18: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: cervane.v1.LedgerEventBatch.events:type_name -> cervane.v1.LedgerEvent
+	6,  // 1: cervane.v1.LedgerEvent.obligation:type_name -> cervane.v1.ObligationEvent
+	7,  // 2: cervane.v1.LedgerEvent.transfer:type_name -> cervane.v1.TransferEvent
+	9,  // 3: cervane.v1.LedgerEvent.leg:type_name -> cervane.v1.LegEvent
+	13, // 4: cervane.v1.LedgerEvent.account:type_name -> cervane.v1.Account
+	14, // 5: cervane.v1.LedgerEvent.actor:type_name -> cervane.v1.Actor
+	1,  // 6: cervane.v1.ObligationEvent.action:type_name -> cervane.v1.ObligationAction
+	15, // 7: cervane.v1.ObligationEvent.obligation:type_name -> cervane.v1.Obligation
+	0,  // 8: cervane.v1.TransferEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	16, // 9: cervane.v1.LegEvent.terms:type_name -> cervane.v1.SwapTerms
+	17, // 10: cervane.v1.LegEvent.leg:type_name -> cervane.v1.Leg
+	18, // 11: cervane.v1.LegEvent.status:type_name -> cervane.v1.LegStatus
+	19, // 12: cervane.v1.LegEvent.previous_state:type_name -> cervane.v1.LegState
+	2,  // 13: cervane.v1.LegEvent.cause:type_name -> cervane.v1.ReleaseCause
+	8,  // 14: cervane.v1.LegEvent.obligations:type_name -> cervane.v1.ObligationProgress
+	0,  // 15: cervane.v1.LegEvent.hidden_party:type_name -> cervane.v1.HiddenParty
+	3,  // 16: cervane.v1.StatementEntry.kind:type_name -> cervane.v1.EntryKind
+	10, // 17: cervane.v1.Statement.entries:type_name -> cervane.v1.StatementEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_events_proto_init() }
@@ -1530,8 +1408,8 @@ func file_cervane_v1_events_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_events_proto_rawDesc), len(file_cervane_v1_events_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   10,
+			NumEnums:      4,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

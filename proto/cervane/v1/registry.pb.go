@@ -291,12 +291,14 @@ func (x *MemberNames) GetNames() []*MemberName {
 }
 
 type TokenRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Scope         string                 `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	IssuedAtMs    int64                  `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TokenId     string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Scope       string                 `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Subject     string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	IssuedAtMs  int64                  `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Set for a token that was signed without a gateway. Its first record then also lists its issue as an action.
+	Issuer        string `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *TokenRecord) GetExpiresAtMs() int64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *TokenRecord) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
 }
 
 type TokenRecords struct {
@@ -845,14 +854,15 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActionsB\x06\n" +
 	"\x04kind\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x9e\x01\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xb6\x01\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12 \n" +
 	"\fissued_at_ms\x18\x04 \x01(\x03R\n" +
 	"issuedAtMs\x12\"\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\"?\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x16\n" +
+	"\x06issuer\x18\x06 \x01(\tR\x06issuer\"?\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\x9e\x01\n" +
 	"\vTokensQuery\x12\x19\n" +

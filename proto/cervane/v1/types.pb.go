@@ -471,6 +471,56 @@ func (CycleStatus) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
+type ActorRole int32
+
+const (
+	// The write precedes the release that records roles.
+	ActorRole_ACTOR_ROLE_UNSPECIFIED ActorRole = 0
+	ActorRole_ACTOR_ROLE_PARTICIPANT ActorRole = 1
+	ActorRole_ACTOR_ROLE_OPERATOR    ActorRole = 2
+)
+
+// Enum value maps for ActorRole.
+var (
+	ActorRole_name = map[int32]string{
+		0: "ACTOR_ROLE_UNSPECIFIED",
+		1: "ACTOR_ROLE_PARTICIPANT",
+		2: "ACTOR_ROLE_OPERATOR",
+	}
+	ActorRole_value = map[string]int32{
+		"ACTOR_ROLE_UNSPECIFIED": 0,
+		"ACTOR_ROLE_PARTICIPANT": 1,
+		"ACTOR_ROLE_OPERATOR":    2,
+	}
+)
+
+func (x ActorRole) Enum() *ActorRole {
+	p := new(ActorRole)
+	*p = x
+	return p
+}
+
+func (x ActorRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ActorRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_cervane_v1_types_proto_enumTypes[6].Descriptor()
+}
+
+func (ActorRole) Type() protoreflect.EnumType {
+	return &file_cervane_v1_types_proto_enumTypes[6]
+}
+
+func (x ActorRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ActorRole.Descriptor instead.
+func (ActorRole) EnumDescriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
 // Error describes a rejected request.
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1773,8 +1823,11 @@ type Cycle struct {
 	// leg without any, these are the payer's oldest 10 debts to the payee that were open and due within 3 s of the
 	// submission, in their present state. An unreachable ledger adds none.
 	CandidateDebts []*Obligation `protobuf:"bytes,25,rep,name=candidate_debts,json=candidateDebts,proto3" json:"candidate_debts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The token that submitted the cycle. Filled by GetCycle and WatchCycle while its shard answers. A found cycle has
+	// none.
+	Actor         *Actor `protobuf:"bytes,26,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -1926,6 +1979,75 @@ func (x *Cycle) GetCandidateDebts() []*Obligation {
 	return nil
 }
 
+func (x *Cycle) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+// Actor identifies the token of a write. A participant sees no other participant's token_id, and no third party.
+type Actor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The participant's ID, or the operator's name.
+	Subject       string    `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	TokenId       string    `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Role          ActorRole `protobuf:"varint,3,opt,name=role,proto3,enum=cervane.v1.ActorRole" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Actor) Reset() {
+	*x = Actor{}
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Actor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Actor) ProtoMessage() {}
+
+func (x *Actor) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_types_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Actor.ProtoReflect.Descriptor instead.
+func (*Actor) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_types_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Actor) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Actor) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Actor) GetRole() ActorRole {
+	if x != nil {
+		return x.Role
+	}
+	return ActorRole_ACTOR_ROLE_UNSPECIFIED
+}
+
 var File_cervane_v1_types_proto protoreflect.FileDescriptor
 
 const file_cervane_v1_types_proto_rawDesc = "" +
@@ -2058,7 +2180,7 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x17\n" +
 	"\ano_wait\x18\x05 \x01(\bR\x06noWait\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xed\x05\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x96\x06\n" +
 	"\x05Cycle\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12/\n" +
@@ -2078,8 +2200,13 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\fleg_statuses\x18\x0e \x03(\v2\x15.cervane.v1.LegStatusR\vlegStatuses\x12\x1b\n" +
 	"\thop_count\x18\x0f \x01(\rR\bhopCount\x12/\n" +
 	"\x13unconfirmed_ledgers\x18\x18 \x03(\rR\x12unconfirmedLedgers\x12?\n" +
-	"\x0fcandidate_debts\x18\x19 \x03(\v2\x16.cervane.v1.ObligationR\x0ecandidateDebtsB\x15\n" +
-	"\x13_blocking_leg_index*\x9f\x06\n" +
+	"\x0fcandidate_debts\x18\x19 \x03(\v2\x16.cervane.v1.ObligationR\x0ecandidateDebts\x12'\n" +
+	"\x05actor\x18\x1a \x01(\v2\x11.cervane.v1.ActorR\x05actorB\x15\n" +
+	"\x13_blocking_leg_index\"g\n" +
+	"\x05Actor\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12)\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x15.cervane.v1.ActorRoleR\x04role*\x9f\x06\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1d\n" +
@@ -2149,7 +2276,11 @@ const file_cervane_v1_types_proto_rawDesc = "" +
 	"\x14CYCLE_STATUS_SETTLED\x10\x03\x12\x18\n" +
 	"\x14CYCLE_STATUS_REFUSED\x10\x04\x12\x19\n" +
 	"\x15CYCLE_STATUS_REFUNDED\x10\x05\x12\x18\n" +
-	"\x14CYCLE_STATUS_PARTIAL\x10\x06B\x9c\x01\n" +
+	"\x14CYCLE_STATUS_PARTIAL\x10\x06*\\\n" +
+	"\tActorRole\x12\x1a\n" +
+	"\x16ACTOR_ROLE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ACTOR_ROLE_PARTICIPANT\x10\x01\x12\x17\n" +
+	"\x13ACTOR_ROLE_OPERATOR\x10\x02B\x9c\x01\n" +
 	"\x0ecom.cervane.v1B\n" +
 	"TypesProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
@@ -2167,8 +2298,8 @@ func file_cervane_v1_types_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_types_proto_rawDescData
 }
 
-var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cervane_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_cervane_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cervane_v1_types_proto_goTypes = []any{
 	(ErrorCode)(0),             // 0: cervane.v1.ErrorCode
 	(ObligationState)(0),       // 1: cervane.v1.ObligationState
@@ -2176,44 +2307,48 @@ var file_cervane_v1_types_proto_goTypes = []any{
 	(LegState)(0),              // 3: cervane.v1.LegState
 	(RefusalReason)(0),         // 4: cervane.v1.RefusalReason
 	(CycleStatus)(0),           // 5: cervane.v1.CycleStatus
-	(*Error)(nil),              // 6: cervane.v1.Error
-	(*Obligation)(nil),         // 7: cervane.v1.Obligation
-	(*DebtTotals)(nil),         // 8: cervane.v1.DebtTotals
-	(*Position)(nil),           // 9: cervane.v1.Position
-	(*ExactPosition)(nil),      // 10: cervane.v1.ExactPosition
-	(*ExactDebtTotals)(nil),    // 11: cervane.v1.ExactDebtTotals
-	(*Account)(nil),            // 12: cervane.v1.Account
-	(*LockRecord)(nil),         // 13: cervane.v1.LockRecord
-	(*Allocation)(nil),         // 14: cervane.v1.Allocation
-	(*Leg)(nil),                // 15: cervane.v1.Leg
-	(*SwapTerms)(nil),          // 16: cervane.v1.SwapTerms
-	(*LegStatus)(nil),          // 17: cervane.v1.LegStatus
-	(*CycleSubmission)(nil),    // 18: cervane.v1.CycleSubmission
-	(*Cycle)(nil),              // 19: cervane.v1.Cycle
+	(ActorRole)(0),             // 6: cervane.v1.ActorRole
+	(*Error)(nil),              // 7: cervane.v1.Error
+	(*Obligation)(nil),         // 8: cervane.v1.Obligation
+	(*DebtTotals)(nil),         // 9: cervane.v1.DebtTotals
+	(*Position)(nil),           // 10: cervane.v1.Position
+	(*ExactPosition)(nil),      // 11: cervane.v1.ExactPosition
+	(*ExactDebtTotals)(nil),    // 12: cervane.v1.ExactDebtTotals
+	(*Account)(nil),            // 13: cervane.v1.Account
+	(*LockRecord)(nil),         // 14: cervane.v1.LockRecord
+	(*Allocation)(nil),         // 15: cervane.v1.Allocation
+	(*Leg)(nil),                // 16: cervane.v1.Leg
+	(*SwapTerms)(nil),          // 17: cervane.v1.SwapTerms
+	(*LegStatus)(nil),          // 18: cervane.v1.LegStatus
+	(*CycleSubmission)(nil),    // 19: cervane.v1.CycleSubmission
+	(*Cycle)(nil),              // 20: cervane.v1.Cycle
+	(*Actor)(nil),              // 21: cervane.v1.Actor
 }
 var file_cervane_v1_types_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.Error.code:type_name -> cervane.v1.ErrorCode
 	1,  // 1: cervane.v1.Obligation.state:type_name -> cervane.v1.ObligationState
-	8,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
-	8,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
-	10, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
-	11, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
-	11, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
-	13, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
-	14, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
+	9,  // 2: cervane.v1.Position.payable:type_name -> cervane.v1.DebtTotals
+	9,  // 3: cervane.v1.Position.receivable:type_name -> cervane.v1.DebtTotals
+	11, // 4: cervane.v1.Position.exact:type_name -> cervane.v1.ExactPosition
+	12, // 5: cervane.v1.ExactPosition.payable:type_name -> cervane.v1.ExactDebtTotals
+	12, // 6: cervane.v1.ExactPosition.receivable:type_name -> cervane.v1.ExactDebtTotals
+	14, // 7: cervane.v1.Account.lock_record:type_name -> cervane.v1.LockRecord
+	15, // 8: cervane.v1.Leg.allocations:type_name -> cervane.v1.Allocation
 	3,  // 9: cervane.v1.LegStatus.state:type_name -> cervane.v1.LegState
 	4,  // 10: cervane.v1.LegStatus.reason:type_name -> cervane.v1.RefusalReason
-	15, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
+	16, // 11: cervane.v1.CycleSubmission.legs:type_name -> cervane.v1.Leg
 	5,  // 12: cervane.v1.Cycle.status:type_name -> cervane.v1.CycleStatus
 	4,  // 13: cervane.v1.Cycle.reason:type_name -> cervane.v1.RefusalReason
-	15, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
-	17, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
-	7,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 14: cervane.v1.Cycle.legs:type_name -> cervane.v1.Leg
+	18, // 15: cervane.v1.Cycle.leg_statuses:type_name -> cervane.v1.LegStatus
+	8,  // 16: cervane.v1.Cycle.candidate_debts:type_name -> cervane.v1.Obligation
+	21, // 17: cervane.v1.Cycle.actor:type_name -> cervane.v1.Actor
+	6,  // 18: cervane.v1.Actor.role:type_name -> cervane.v1.ActorRole
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_types_proto_init() }
@@ -2227,8 +2362,8 @@ func file_cervane_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_types_proto_rawDesc), len(file_cervane_v1_types_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   14,
+			NumEnums:      7,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,6 +137,9 @@ const (
 	// ClearingServiceGetDayStatementProcedure is the fully-qualified name of the ClearingService's
 	// GetDayStatement RPC.
 	ClearingServiceGetDayStatementProcedure = "/cervane.v1.ClearingService/GetDayStatement"
+	// ClearingServiceGetArchiveSignatureProcedure is the fully-qualified name of the ClearingService's
+	// GetArchiveSignature RPC.
+	ClearingServiceGetArchiveSignatureProcedure = "/cervane.v1.ClearingService/GetArchiveSignature"
 	// ClearingServiceGetArchiveBlockProcedure is the fully-qualified name of the ClearingService's
 	// GetArchiveBlock RPC.
 	ClearingServiceGetArchiveBlockProcedure = "/cervane.v1.ClearingService/GetArchiveBlock"
@@ -273,6 +276,8 @@ type ClearingServiceClient interface {
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
 	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
+	// Signs the digests of a closed day's indexes with the key of the gateway's certificate. Operators only.
+	GetArchiveSignature(context.Context, *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error)
 	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
 	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
@@ -561,6 +566,13 @@ func NewClearingServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getArchiveSignature: connect.NewClient[v1.GetArchiveSignatureRequest, v1.ArchiveSignature](
+			httpClient,
+			baseURL+ClearingServiceGetArchiveSignatureProcedure,
+			connect.WithSchema(clearingServiceMethods.ByName("GetArchiveSignature")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getArchiveBlock: connect.NewClient[v1.GetArchiveBlockRequest, v1.GetArchiveBlockResponse](
 			httpClient,
 			baseURL+ClearingServiceGetArchiveBlockProcedure,
@@ -742,6 +754,7 @@ type clearingServiceClient struct {
 	setCloseSchedule        *connect.Client[v1.SetCloseScheduleRequest, v1.SetCloseScheduleResponse]
 	listDays                *connect.Client[v1.ListDaysRequest, v1.ListDaysResponse]
 	getDayStatement         *connect.Client[v1.GetDayStatementRequest, v1.GetDayStatementResponse]
+	getArchiveSignature     *connect.Client[v1.GetArchiveSignatureRequest, v1.ArchiveSignature]
 	getArchiveBlock         *connect.Client[v1.GetArchiveBlockRequest, v1.GetArchiveBlockResponse]
 	listOpenLegs            *connect.Client[v1.ListOpenLegsRequest, v1.ListOpenLegsResponse]
 	lockLeg                 *connect.Client[v1.LockLegRequest, v1.LegResponse]
@@ -1051,6 +1064,15 @@ func (c *clearingServiceClient) GetDayStatement(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// GetArchiveSignature calls cervane.v1.ClearingService.GetArchiveSignature.
+func (c *clearingServiceClient) GetArchiveSignature(ctx context.Context, req *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error) {
+	response, err := c.getArchiveSignature.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetArchiveBlock calls cervane.v1.ClearingService.GetArchiveBlock.
 func (c *clearingServiceClient) GetArchiveBlock(ctx context.Context, req *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error) {
 	response, err := c.getArchiveBlock.CallUnary(ctx, connect.NewRequest(req))
@@ -1300,6 +1322,8 @@ type ClearingServiceHandler interface {
 	ListDays(context.Context, *v1.ListDaysRequest) (*v1.ListDaysResponse, error)
 	// Returns one page of a participant's final statement across its ledgers, for one or more closed days.
 	GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error)
+	// Signs the digests of a closed day's indexes with the key of the gateway's certificate. Operators only.
+	GetArchiveSignature(context.Context, *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error)
 	// Returns the stored index or one stored block of a ledger's closed day. Operators only.
 	GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error)
 	// Lists legs that are queued, reserved or locked.
@@ -1584,6 +1608,13 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clearingServiceGetArchiveSignatureHandler := connect.NewUnaryHandlerSimple(
+		ClearingServiceGetArchiveSignatureProcedure,
+		svc.GetArchiveSignature,
+		connect.WithSchema(clearingServiceMethods.ByName("GetArchiveSignature")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clearingServiceGetArchiveBlockHandler := connect.NewUnaryHandlerSimple(
 		ClearingServiceGetArchiveBlockProcedure,
 		svc.GetArchiveBlock,
@@ -1796,6 +1827,8 @@ func NewClearingServiceHandler(svc ClearingServiceHandler, opts ...connect.Handl
 			clearingServiceListDaysHandler.ServeHTTP(w, r)
 		case ClearingServiceGetDayStatementProcedure:
 			clearingServiceGetDayStatementHandler.ServeHTTP(w, r)
+		case ClearingServiceGetArchiveSignatureProcedure:
+			clearingServiceGetArchiveSignatureHandler.ServeHTTP(w, r)
 		case ClearingServiceGetArchiveBlockProcedure:
 			clearingServiceGetArchiveBlockHandler.ServeHTTP(w, r)
 		case ClearingServiceListOpenLegsProcedure:
@@ -1981,6 +2014,10 @@ func (UnimplementedClearingServiceHandler) ListDays(context.Context, *v1.ListDay
 
 func (UnimplementedClearingServiceHandler) GetDayStatement(context.Context, *v1.GetDayStatementRequest) (*v1.GetDayStatementResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetDayStatement is not implemented"))
+}
+
+func (UnimplementedClearingServiceHandler) GetArchiveSignature(context.Context, *v1.GetArchiveSignatureRequest) (*v1.ArchiveSignature, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cervane.v1.ClearingService.GetArchiveSignature is not implemented"))
 }
 
 func (UnimplementedClearingServiceHandler) GetArchiveBlock(context.Context, *v1.GetArchiveBlockRequest) (*v1.GetArchiveBlockResponse, error) {
