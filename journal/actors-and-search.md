@@ -19,7 +19,12 @@ number, and a statement had no reference. None of this may slow posting or legs.
 action and repeats that until it succeeds: writing first would keep a leaked token valid while shard 1 is down. A gateway that dies
 during such an outage leaves them only in its log.
 
-**Not covered.** A submitted cycle has no actor. It needs a field in the shards' records, which are on the hot path.
+**Submitted cycles.** A field in each record and outcome would add 40 bytes to the shards' hot path, and change a stored format. Instead a
+shard stores one history value for each batch: the actor, and 8 bytes of each ID's digest, which it has computed anyway. `GetCycle` finds
+it by the cycle's time of admission. A refusal that a gateway derives while the shard is down has no actor.
+
+**Closes** have their actor in ledger 1's record of the day, written by the same command, so it outlives the history. **A token signed with
+the key** names the admin as its issuer, and the registry lists that when it first records the token, which makes the action unique.
 
 **Cost.** Rendering a posting's event takes 81 ns and 110 bytes with its actor, against 75 ns and 69 bytes. Legs have none.
 

@@ -53,6 +53,17 @@ A gateway builds the statements, because a ledger's leader has no spare core and
 build different bytes; the first seal wins, and a lease keeps the waste rare. Closing balances come from the live accounts less the later
 days' payments, and not from the previous statement, so that continuity is a real check.
 
+## Signing an export
+
+Digests alone let anyone who can write the files rewrite them consistently.
+
+| Option | Verdict |
+|---|---|
+| The authority's key | It stays with the operator, so an auditor's export could not be signed. |
+| The token key | `cluster rotate --token-key` would void every archive, and members do not have its public half. |
+| A gateway's key, when the day is sealed | The signature would be replicated state, which nothing can renew after a leak of that key. |
+| A gateway's key, at the export | Chosen. It verifies against the `ca.pem` that every client has, and a further export renews it. |
+
 ## Numbers
 
 Three million obligations and 40,000 members, on a 32-core machine with a load average of 80 to 130 from other work:

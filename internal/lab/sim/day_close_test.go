@@ -150,7 +150,8 @@ func (r *closingRun) beginClose() {
 	g, date, payDue := r.gateways[0], uint32(firstClosedDate+2*len(r.dates)), r.drawPercent(40)
 	r.dates = append(r.dates, swap.FormatDate(date))
 	for {
-		err := closing.BeginClose(context.Background(), closingEnvironment{g}, date, payDue)
+		_, err := closing.BeginClose(context.Background(), closingEnvironment{g},
+			&pb.LedgerDay{Date: date, PayDue: payDue})
 		if err == nil {
 			return
 		}

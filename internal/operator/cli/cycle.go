@@ -83,6 +83,9 @@ func writeCycle(s *session, writer io.Writer, cycle *pb.Cycle) {
 		}
 	}
 	writeCells(writer, "CYCLE ID", cmp.Or(cycle.CycleId, "-"))
+	if actor := cycle.Actor; actor != nil {
+		writeCells(writer, "SUBMITTED BY", actor.Subject+", token "+actor.TokenId)
+	}
 	if cycle.BlockingLegIndex != nil {
 		writeCells(writer, "BLOCKING LEG", *cycle.BlockingLegIndex)
 	}

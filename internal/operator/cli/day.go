@@ -20,13 +20,14 @@ var weekdayNames = []string{"mon", "tue", "wed", "thu", "fri", "sat", "sun"}
 const payDueUsage = "first pay the due debts from their debtors' free funds, oldest first"
 
 var dayTable = messageTable[*pb.BusinessDay]{
-	columns: []tableColumn{{"DATE", 0}, {"PHASE", 0}, {"CUT-OFF", 0}, {"PAY DUE", 0}},
+	columns: []tableColumn{{"DATE", 0}, {"PHASE", 0}, {"CUT-OFF", 0}, {"CLOSED BY", 0}, {"PAY DUE", 0}},
 	getCells: func(_ *session, day *pb.BusinessDay) []any {
 		cutOff := "-"
 		if day.Phase >= pb.DayCutOff {
 			cutOff = formatTime(day.Ledgers[0].CutOffAtMs)
 		}
-		return []any{day.Date, formatEnum(day.Phase, "DAY_PHASE_"), cutOff, day.PayDue}
+		closedBy := cmp.Or(day.Actor.GetSubject(), "(automatic)")
+		return []any{day.Date, formatEnum(day.Phase, "DAY_PHASE_"), cutOff, closedBy, day.PayDue}
 	},
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/dayexport"
 	"github.com/cervane/cervane/internal/operator/dayfile"
+	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/settlement/archive"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -32,8 +34,23 @@ type archiveFlags struct {
 func addArchiveFlags(command *cobra.Command) *archiveFlags {
 	flags := &archiveFlags{connection: addConnectionFlags(command)}
 	command.Flags().StringVar(&flags.directory.Path, "archive", "",
-		"read this `directory` of \"day export\", and no cluster")
+		"read this `directory` of \"day export\", and no cluster; --ca-file verifies its signatures")
 	return flags
+}
+
+// loadSignatureVerifier trusts the authority that verifies the gateways. An export's own files could be forged.
+func (f *connectionFlags) loadSignatureVerifier() (*auth.SignatureVerifier, error) {
+	caFile := cmp.Or(f.caFile, os.Getenv("CERVANE_CA_FILE"))
+	if caFile == "" {
+		access, err := f.openCluster()
+		if err != nil {
+			return nil, fmt.Errorf(
+				"an export's signatures need the cluster's ca.pem as --ca-file or $CERVANE_CA_FILE, or a cluster: %w", err)
+		}
+		defer access.Close()
+		caFile = access.GetCAFile()
+	}
+	return auth.LoadSignatureVerifier(caFile)
 }
 
 // withArchive turns run into a cobra RunE function. run gets the closed dates in order.
@@ -56,6 +73,10 @@ func (f *archiveFlags) withArchive(
 		}
 		if len(dates) == 0 {
 			return fmt.Errorf("--archive %q has no subdirectory named YYYY-MM-DD", f.directory.Path)
+		}
+		f.directory.Verifier, err = f.connection.loadSignatureVerifier()
+		if err != nil {
+			return err
 		}
 		return run(arguments, f.directory.ReadContent, dates)
 	}
@@ -180,14 +201,20 @@ func newDayExportCommand() *cobra.Command {
 	}
 	var fromDate string
 	command.Flags().StringVar(&fromDate, "from", "", "the first `date` (default: the first close)")
-	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
+	connection := addConnectionFlags(command)
+	command.RunE = connection.withSession(func(s *session) error {
+		verifier, verifierError := connection.loadSignatureVerifier()
 		dates, err := listClosedDates(s, fromDate)
-		if err != nil {
+		if err := cmp.Or(err, verifierError); err != nil {
 			return err
 		}
-		directory, exported := &dayexport.Directory{Path: s.getArgument(0)}, []string{}
+		directory, exported := &dayexport.Directory{Path: s.getArgument(0), Verifier: verifier}, []string{}
 		for _, date := range dates {
-			isNew, err := directory.ExportDay(s.ctx, s.api.ReadArchive, date)
+			signed, err := s.api.GetArchiveSignature(s.ctx, &pb.GetArchiveSignatureRequest{Date: date})
+			if err != nil {
+				return err
+			}
+			isNew, err := directory.ExportDay(s.ctx, s.api.ReadArchive, date, signed)
 			if err == nil && isNew {
 				exported = append(exported, date)
 				_, err = days.VerifyDays(s.ctx, directory.ReadContent, []string{date})
@@ -206,7 +233,7 @@ func newDayExportCommand() *cobra.Command {
 func newDayVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
-		Short: "Check the closed days' digests and balances, and that each cycle is whole in one day",
+		Short: "Check the closed days' signatures, digests and balances, and that each cycle is whole in one day",
 		Args:  cobra.NoArgs,
 	}
 	var fromDate string

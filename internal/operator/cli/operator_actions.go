@@ -45,7 +45,7 @@ func describeAction(s *session, action *pb.OperatorAction) string {
 func newActionsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "actions [PARTICIPANT]",
-		Short: "List what operators have done, ledger by ledger, and then to tokens and members",
+		Short: "List what operators have done, ledger by ledger, and then to tokens, members and days",
 		Long:  "A participant's token lists the actions on its own accounts and debts. A date means midnight UTC.",
 		Args:  cobra.MaximumNArgs(1),
 	}

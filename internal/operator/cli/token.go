@@ -92,7 +92,7 @@ func (f *connectionFlags) isSignedByGateway() bool {
 }
 
 func (r *tokenRequest) issueWithKey(command *cobra.Command, _ []string, access *cluster.Access) error {
-	token, claims, err := access.GetTokenIssuer().IssueRenewableToken(r.scope, r.subject, r.lifetime, r.renewalPeriod)
+	token, claims, err := access.GetTokenIssuer().IssueAdminToken(r.scope, r.subject, r.lifetime, r.renewalPeriod)
 	if err == nil {
 		err = registerToken(command, access, token, claims)
 	}

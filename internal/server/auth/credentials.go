@@ -121,11 +121,7 @@ func (c *Credentials) GetFingerprint() string { return c.current.Load().fingerpr
 // IsTrusted reports whether an authority that is trusted now signed a peer's
 // certificate. The handshake has checked its validity period.
 func (c *Credentials) IsTrusted(certificate *x509.Certificate) bool {
-	_, err := certificate.Verify(x509.VerifyOptions{
-		Roots:       c.current.Load().authorities,
-		CurrentTime: certificate.NotBefore.Add(backdating),
-	})
-	return err == nil
+	return verifyAtIssue(certificate, c.current.Load().authorities) == nil
 }
 
 // NewServerConfig returns the configuration for one handshake with another

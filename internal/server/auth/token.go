@@ -60,6 +60,8 @@ type Claims struct {
 	// A renewal is valid for LifetimeMS, but not beyond RenewableUntilMS.
 	LifetimeMS       int64 `json:"-"`
 	RenewableUntilMS int64 `json:"renewable_until_ms,omitempty"`
+	// Issuer is set by IssueAdminToken.
+	Issuer string `json:"-"`
 }
 
 type jwtClaims struct {
@@ -83,7 +85,7 @@ func (c jwtClaims) Validate() error {
 
 func (c jwtClaims) convertToClaims() Claims {
 	return Claims{
-		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(),
+		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(), Issuer: c.Issuer,
 		IssuedAtMS: c.IssuedAtMS, LifetimeMS: c.LifetimeMS, RenewableUntilMS: c.RenewableUntilMS,
 	}
 }
@@ -142,6 +144,19 @@ func (i *TokenIssuer) IssueRenewableToken(
 	return i.signClaims(claims)
 }
 
+// IssueAdminToken is IssueRenewableToken for a token that names the admin as its issuer, because no gateway records
+// that issue. The cluster does so at the token's first use.
+func (i *TokenIssuer) IssueAdminToken(
+	scope Scope, subject string, lifetime, renewalPeriod time.Duration,
+) (string, Claims, error) {
+	_, claims, err := i.IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
+	if err != nil {
+		return "", Claims{}, err
+	}
+	claims.Issuer = AdminID.String()
+	return i.signClaims(claims)
+}
+
 // RenewToken signs claims again, with the latest expiry that they allow now. The
 // ID and the time of issue stay, so a revocation covers every renewal.
 func (i *TokenIssuer) RenewToken(claims Claims) (string, Claims, error) {
@@ -154,6 +169,7 @@ func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
 	claims := jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID: content.TokenID, Subject: content.Subject, ExpiresAt: jwt.NewNumericDate(content.ExpiresAt),
+			Issuer: content.Issuer,
 		},
 		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
 		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS,

@@ -83,6 +83,18 @@ func (a *dayArchive) findLocation(
 		}
 		return index.Blocks[blockNumber].Location, nil
 	}
+	seals, err := a.listSeals(ctx, dateText)
+	if err == nil {
+		err = swap.ValidateLedger(ledger, len(seals))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return seals[ledger-1].Index, nil
+}
+
+// listSeals returns the seal of each ledger of a closed day.
+func (a *dayArchive) listSeals(ctx context.Context, dateText string) (seals []*pb.DaySeal, err *pb.Error) {
 	date, err := parseRequiredDate("date", dateText)
 	if err != nil {
 		return nil, err
@@ -95,10 +107,10 @@ func (a *dayArchive) findLocation(
 	if position < 0 {
 		return nil, pb.NewError(codeNotFound, "date=%s is not a closed day", dateText)
 	}
-	if err := swap.ValidateLedger(ledger, len(days[position].Ledgers)); err != nil {
-		return nil, err
+	for index := range days[position].Ledgers {
+		seals = append(seals, calendar.States[index].FindDay(date).Seal)
 	}
-	return calendar.States[ledger-1].FindDay(date).Seal.Index, nil
+	return seals, nil
 }
 
 func (a *dayArchive) getIndex(ctx context.Context, date string, ledger uint32) (*archive.Index, *pb.Error) {
@@ -142,4 +154,23 @@ func (g *Gateway) GetArchiveBlock(
 		return nil, err
 	}
 	return &pb.GetArchiveBlockResponse{Content: content}, nil
+}
+
+// GetArchiveSignature implements ClearingService.
+func (g *Gateway) GetArchiveSignature(
+	ctx context.Context, request *pb.GetArchiveSignatureRequest,
+) (*pb.ArchiveSignature, error) {
+	seals, rejection := g.archive.listSeals(ctx, request.Date)
+	if rejection != nil {
+		return nil, rejection
+	}
+	var digests []byte
+	for index, seal := range seals {
+		digests = append(digests, archive.FormatDigest(uint32(index+1), seal.IndexSha256)...)
+	}
+	signature, certificate, err := g.config.SignContent(digests)
+	if err != nil {
+		return nil, pb.NewError(codeInternal, "sign the digests of date=%s: %v", request.Date, err)
+	}
+	return &pb.ArchiveSignature{Digests: digests, Signature: signature, Certificate: certificate}, nil
 }

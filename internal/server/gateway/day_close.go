@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cervane/cervane/internal/base/wait"
@@ -105,22 +107,27 @@ func (g *Gateway) advanceClosesPeriodically(ctx context.Context) {
 // CloseDay implements ClearingService.
 func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*pb.BusinessDay, error) {
 	date, err := parseRequiredDate("date", request.Date)
-	if err == nil {
-		err = closing.BeginClose(ctx, closingEnvironment{g}, date, request.PayDue)
+	if err != nil {
+		return nil, err
 	}
+	begun := &pb.LedgerDay{Date: date, PayDue: request.PayDue, Actor: describeOperator(ctx)}
+	isNew, err := closing.BeginClose(ctx, closingEnvironment{g}, begun)
 	if err != nil {
 		return nil, err
 	}
 	wait.NotifyWaiter(g.closeRequests)
+	if isNew {
+		g.logAction(ctx, "close of day begun", "request", request.String())
+		g.recordActions(ctx, &pb.OperatorAction{
+			Kind:    pb.ActionKind_ACTION_KIND_CLOSE_DAY,
+			Details: fmt.Sprintf("date=%s pay_due=%t", swap.FormatDate(date), request.PayDue),
+		})
+	}
 	calendar, err := closing.ReadCalendar(ctx, closingEnvironment{g}, date)
 	if err != nil {
 		return nil, err
 	}
-	day := calendar.ListDays()[0]
-	if day.Phase == pb.DayBegun {
-		g.logAction(ctx, "close of day begun", "request", request.String())
-	}
-	return day, nil
+	return calendar.ListDays()[0], nil
 }
 
 func parseRequiredDate(field, text string) (uint32, *pb.Error) {
@@ -168,5 +175,13 @@ func (g *Gateway) SetCloseSchedule(
 		return nil, result.Error
 	}
 	g.logAction(ctx, "close schedule changed", "request", request.String())
+	if !result.Duplicate {
+		action := &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_SCHEDULE_CLOSE, Details: "off"}
+		if schedule := request.Schedule; schedule != nil {
+			action.Details = fmt.Sprintf("time=%s time_zone=%s weekdays=%v pay_due=%t",
+				schedule.Time, cmp.Or(schedule.TimeZone, "UTC"), schedule.Weekdays, schedule.PayDue)
+		}
+		g.recordActions(ctx, action)
+	}
 	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate}, nil
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Finders       []pb.FinderServiceClient
 	TokenVerifier *auth.TokenVerifier
 	TokenIssuer   *auth.TokenIssuer
+	// SignContent is auth.Credentials.SignContent.
+	SignContent func(content []byte) (signature, certificate []byte, err error)
 	// FaultInjector is nil unless the cluster accepts injected faults.
 	FaultInjector pb.SupervisorServiceClient
 	// Console, if not nil, serves every path that is not part of the API.

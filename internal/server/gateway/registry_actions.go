@@ -12,10 +12,16 @@ import (
 // maxUnrecordedBatches bounds the memory while the registry is down. Further actions are only in the gateway's log.
 const maxUnrecordedBatches = 10_000
 
-// actionQueue holds the operators' actions on tokens and members that the registry has yet to confirm.
+// actionQueue holds the operators' actions on tokens, members and days that the registry has yet to confirm.
 type actionQueue struct {
 	mutex   sync.Mutex
 	batches []*pb.ActionBatch
+}
+
+// describeOperator returns the actor of a call that needs an operator's token.
+func describeOperator(ctx context.Context) *pb.Actor {
+	claims := getCaller(ctx).claims
+	return &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
 }
 
 // recordActions adds the caller and the time to actions, and stores them. If the registry does not answer, that is
@@ -24,8 +30,7 @@ func (g *Gateway) recordActions(ctx context.Context, actions ...*pb.OperatorActi
 	if len(actions) == 0 {
 		return
 	}
-	now, claims := time.Now(), getCaller(ctx).claims
-	actor := &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
+	now, actor := time.Now(), describeOperator(ctx)
 	for _, action := range actions {
 		action.TimeMs, action.Actor = now.UnixMilli(), actor
 	}

@@ -18,7 +18,7 @@ const fieldSubmissions = 1
 
 // SubmitCycle implements ClearingService.
 func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmission) (*pb.Cycle, error) {
-	plan := g.newSubmissionPlan(newResultQueue[*pb.SubmitResult]())
+	plan := g.newSubmissionPlan(describeOperator(ctx), newResultQueue[*pb.SubmitResult]())
 	if err := plan.addSubmission(0, submission); err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (g *Gateway) SubmitCycle(ctx context.Context, submission *pb.CycleSubmissio
 
 // SubmitCycles implements ClearingService.
 func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequest) (*pb.SubmitCyclesResponse, error) {
-	plan := g.newSubmissionPlan(newResultQueue[*pb.SubmitResult]())
+	plan := g.newSubmissionPlan(describeOperator(ctx), newResultQueue[*pb.SubmitResult]())
 	count, rejections, refusal := plan.addRequest(request, 0)
 	if refusal != nil {
 		return nil, refusal
@@ -47,10 +47,11 @@ func (g *Gateway) SubmitCycles(ctx context.Context, request *pb.SubmitCyclesRequ
 func (g *Gateway) SubmitCycleStream(
 	ctx context.Context, stream *connect.BidiStream[pb.SubmitCyclesRequest, pb.SubmitCyclesResponse],
 ) error {
+	actor := describeOperator(ctx)
 	start := func(
 		request *pb.SubmitCyclesRequest, firstIndex uint64, queue *resultQueue[*pb.SubmitResult],
 	) (int, *pb.Error) {
-		plan := g.newSubmissionPlan(queue)
+		plan := g.newSubmissionPlan(actor, queue)
 		count, rejections, refusal := plan.addRequest(request, firstIndex)
 		if refusal != nil {
 			return 0, refusal
@@ -74,15 +75,16 @@ func (r resultReceiver) AddResult(result *pb.SubmitResult) { r.queue.addResults(
 // submissionPlan splits the submissions of one message by shard.
 type submissionPlan struct {
 	gateway *Gateway
+	actor   *pb.Actor
 	queue   *resultQueue[*pb.SubmitResult]
 	shards  swap.Shards
 	// batches is indexed by shard - 1.
 	batches []outcome.Batch
 }
 
-func (g *Gateway) newSubmissionPlan(queue *resultQueue[*pb.SubmitResult]) submissionPlan {
+func (g *Gateway) newSubmissionPlan(actor *pb.Actor, queue *resultQueue[*pb.SubmitResult]) submissionPlan {
 	return submissionPlan{
-		gateway: g, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
+		gateway: g, actor: actor, queue: queue, shards: g.config.Cluster.Settings.GetShards(),
 		batches: make([]outcome.Batch, len(g.shards)),
 	}
 }
@@ -141,7 +143,7 @@ func (p submissionPlan) addSubmission(index uint64, submission *pb.CycleSubmissi
 			submission.SubmissionId, swap.FinderPrefix)
 	}
 	batch := &p.batches[p.shards.GetFirst(submission.SubmissionId)-1]
-	batch.Receiver = resultReceiver{p.queue}
+	batch.Receiver, batch.Actor = resultReceiver{p.queue}, p.actor
 	batch.AddSubmission(submission, index)
 	return nil
 }

@@ -16,17 +16,21 @@ import (
 // gateway, so it is also noted at its first use.
 func (r *tokenRegistry) noteToken(claims auth.Claims) {
 	// The command line signs one for each command.
-	if claims.Scope == auth.ScopeOperator && claims.Subject == auth.AdminID.String() {
+	if claims.Scope == auth.ScopeOperator && claims.Subject == auth.AdminID.String() && claims.Issuer == "" {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.unrecorded) < maxCachedTokens &&
 		claims.ExpiresAt.UnixMilli() > r.unrecorded[claims.TokenID].GetExpiresAtMs() {
-		r.unrecorded[claims.TokenID] = &pb.TokenRecord{
-			TokenId: claims.TokenID, Scope: string(claims.Scope), Subject: claims.Subject,
-			IssuedAtMs: claims.IssuedAtMS, ExpiresAtMs: claims.ExpiresAt.UnixMilli(),
-		}
+		r.unrecorded[claims.TokenID] = buildTokenRecord(claims)
+	}
+}
+
+func buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
+	return &pb.TokenRecord{
+		TokenId: claims.TokenID, Scope: string(claims.Scope), Subject: claims.Subject, Issuer: claims.Issuer,
+		IssuedAtMs: claims.IssuedAtMS, ExpiresAtMs: claims.ExpiresAt.UnixMilli(),
 	}
 }
 

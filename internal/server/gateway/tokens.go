@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -85,15 +85,7 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	}
 	g.tokens.noteToken(claims)
 	g.logAction(ctx, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
-	action := &pb.OperatorAction{
-		Kind:    pb.ActionKind_ACTION_KIND_ISSUE_TOKEN,
-		Details: fmt.Sprintf("token_id=%s scope=%s subject=%s", claims.TokenID, scope, claims.Subject),
-	}
-	// An operator may have the name of a participant.
-	if scope == auth.ScopeParticipant {
-		action.Participant = claims.Subject
-	}
-	g.recordActions(ctx, action)
+	g.recordActions(ctx, registry.DescribeIssue(buildTokenRecord(claims)))
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
 }
 

@@ -22,6 +22,7 @@ func startGateway(e *Environment) error {
 		GetLedgerClient: e.GetLedgerClient,
 		Ledgers:         e.GetLedgerClients(),
 		Shards:          listClients(e.Cluster.Settings.ShardCount, e.GetShardClient),
+		SignContent:     e.Credentials.SignContent,
 		FaultInjector:   e.GetFaultInjector(),
 		Logger:          e.Logger,
 		Registerer:      e.Metrics,

@@ -50,6 +50,16 @@ type Index struct {
 	SHA256 [sha256.Size]byte
 }
 
+// GetFileName returns the name of one of a ledger's files in the export of a day.
+func GetFileName(ledger uint32, extension string) string {
+	return fmt.Sprintf("ledger-%d.%s", ledger, extension)
+}
+
+// FormatDigest returns the line of sha256sum for a ledger's index. A day's signature covers its ledgers' lines.
+func FormatDigest(ledger uint32, digest []byte) []byte {
+	return fmt.Appendf(nil, "%x  %s\n", digest, GetFileName(ledger, "index"))
+}
+
 // ReadIndex returns the index of one ledger's day.
 func (s Source) ReadIndex(ctx context.Context, date string, ledger uint32) (*Index, error) {
 	content, err := s(ctx, date, ledger, IndexNumber)

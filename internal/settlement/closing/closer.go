@@ -63,7 +63,9 @@ func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
 	date := findDueDate(calendar.States[0], calendar.timeMS)
 	if date > calendar.getLastDate() && calendar.pausedCount < len(calendar.States) {
-		return true, BeginClose(ctx, c.environment, date, calendar.States[0].Schedule.GetPayDue())
+		due := &pb.LedgerDay{Date: date, PayDue: calendar.States[0].Schedule.GetPayDue()}
+		_, err := BeginClose(ctx, c.environment, due)
+		return true, err
 	}
 	if cutOffDate == 0 {
 		return false, nil

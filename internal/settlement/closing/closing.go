@@ -139,7 +139,7 @@ func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 	merged := c.mergeDay(date)
 	described := &pb.BusinessDay{
 		Date: swap.FormatDate(date), PreviousDate: swap.FormatDate(previousDate),
-		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue,
+		Phase: max(merged.Phase, pb.DayBegun), PayDue: merged.PayDue, Actor: c.States[0].FindDay(date).GetActor(),
 	}
 	for index, state := range c.States[:min(int(merged.LedgerCount), len(c.States))] {
 		day := state.FindDay(date)
@@ -154,29 +154,32 @@ func (c *Calendar) describeDay(date, previousDate uint32) *pb.BusinessDay {
 	return described
 }
 
-// BeginClose logs the close of date, unless that has been done. A Closer does the rest.
-func BeginClose(ctx context.Context, environment Environment, date uint32, payDue bool) *pb.Error {
-	calendar, err := ReadCalendar(ctx, environment, date)
+// BeginClose logs the close of request.Date with its PayDue and Actor, and reports whether that close is new.
+// A Closer does the rest.
+func BeginClose(ctx context.Context, environment Environment, request *pb.LedgerDay) (isNew bool, err *pb.Error) {
+	calendar, err := ReadCalendar(ctx, environment, request.Date)
 	if err != nil {
-		return err
+		return false, err
 	}
-	day := calendar.mergeDay(date)
+	day := calendar.mergeDay(request.Date)
 	if day.LedgerCount == 0 {
-		if err := calendar.checkNewDate(date); err != nil {
-			return err
+		if err := calendar.checkNewDate(request.Date); err != nil {
+			return false, err
 		}
-		begun := &pb.LedgerDay{Date: date, Phase: pb.DayBegun, PayDue: payDue,
-			LedgerCount: uint32(len(calendar.States))}
-		day, err = advanceDay(ctx, environment, 1, begun)
+		result, err := environment.ExecuteOnLedger(ctx, 1, pb.NewAdvanceCommand(&pb.LedgerDay{
+			Date: request.Date, Phase: pb.DayBegun, PayDue: request.PayDue, Actor: request.Actor,
+			LedgerCount: uint32(len(calendar.States)),
+		}))
 		if err != nil {
-			return err
+			return false, err
 		}
+		day, isNew = result.GetDay().GetDay(), !result.Duplicate
 	}
-	if day.PayDue != payDue {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-			"date=%s has been closed with pay_due=%t", swap.FormatDate(date), day.PayDue)
+	if day.PayDue != request.PayDue {
+		return false, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
+			"date=%s has been closed with pay_due=%t", swap.FormatDate(day.Date), day.PayDue)
 	}
-	return nil
+	return isNew, nil
 }
 
 func (c *Calendar) checkNewDate(date uint32) *pb.Error {

@@ -134,7 +134,7 @@ func (f *fixture) advanceCloses() {
 
 func (f *fixture) closeDay(date uint32) {
 	f.t.Helper()
-	if err := closing.BeginClose(f.t.Context(), f, date, false); err != nil {
+	if _, err := closing.BeginClose(f.t.Context(), f, &pb.LedgerDay{Date: date}); err != nil {
 		f.t.Fatal(err)
 	}
 	f.advanceCloses()

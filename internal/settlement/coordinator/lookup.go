@@ -42,6 +42,9 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 		lookup.history = history
 		for index, search := range searches {
 			cycle, err := search()
+			if err == nil && cycle != nil && query.WithActors {
+				cycle.Actor, err = findSubmitter(history, cycle)
+			}
 			if err != nil {
 				return err
 			}

@@ -110,12 +110,14 @@ func (m *Machine) applyRequest(encoded machine.Request, response *pb.Coordinator
 		m.applyFinderLease(request.FinderLease)
 		response.FinderLease = m.finderLease
 	}
+	firstSequence := m.submittedCount + 1
 	for _, refusal := range request.Refusals {
 		if m.applyRefusal(refusal, encoded.Caller) {
 			response.WrongShardRefusalIds = append(response.WrongShardRefusalIds, refusal.Submission.SubmissionId)
 		}
 	}
 	response.Results = m.applyBatch(request.SubmissionBatch, encoded.Caller)
+	m.recordSubmitter(request.Actor, firstSequence)
 	return nil
 }
 

@@ -84,6 +84,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 		// A restore repeats the cut-off between the same writes.
 		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,
+			Actor: day.Actor,
 		}))
 	}
 	if day.Phase >= pb.DayFenced {
@@ -107,6 +108,7 @@ func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 			"date=%s has yet to reach its cut-off on ledger=%d", swap.FormatDate(last.Date), l.config.ID)
 	}
 	day := &pb.LedgerDay{Date: command.Date, PayDue: command.PayDue, IsReapplied: command.IsReapplied}
+	day.Actor = proto.CloneOf(command.Actor)
 	if l.config.ID == 1 && !command.IsReapplied {
 		// An announced ledger may accept writes before the command's gateway knows of it.
 		day.LedgerCount = l.inheritance.announcedLedgerCount

@@ -121,7 +121,7 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 				}
 			}
 		}
-		t.submitToShard(unknown, false)
+		t.resubmitToShard(unknown)
 	}
 	return expired
 }

@@ -17,7 +17,8 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 	if !strings.HasPrefix(submissionID, swap.FinderPrefix) {
 		shards = r.layout.ListVisited(submissionID, nil)
 	}
-	cycle, hasShardAnswered := r.findInShards(ctx, shards, &pb.CyclesQuery{SubmissionIds: []string{submissionID}})
+	query := &pb.CyclesQuery{SubmissionIds: []string{submissionID}, WithActors: true}
+	cycle, hasShardAnswered := r.findInShards(ctx, shards, query)
 	if cycle != nil {
 		return r.addLegStatuses(ctx, cycle), true
 	}
@@ -26,7 +27,8 @@ func (r *Resolver) FindBySubmissionID(ctx context.Context, submissionID string) 
 
 // FindByHashlock is FindBySubmissionID for the ID of an attempt, which only a shard issues.
 func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *pb.Cycle, isConclusive bool) {
-	cycle, isConclusive = r.findInShards(ctx, r.shards, &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock)})
+	query := &pb.CyclesQuery{CycleId: swap.FormatCycleID(hashlock), WithActors: true}
+	cycle, isConclusive = r.findInShards(ctx, r.shards, query)
 	if cycle != nil {
 		return r.addLegStatuses(ctx, cycle), isConclusive
 	}

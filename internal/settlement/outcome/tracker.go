@@ -1,6 +1,8 @@
 package outcome
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -114,6 +116,18 @@ func (t *Tracker) registerWaiters(waiters []*waiter) int {
 	return len(waiters)
 }
 
+// resubmitToShard takes waiters of any clients.
+func (t *Tracker) resubmitToShard(waiters []*waiter) {
+	byToken := map[string][]*waiter{}
+	for _, pending := range waiters {
+		byToken[pending.actor.GetTokenId()] = append(byToken[pending.actor.GetTokenId()], pending)
+	}
+	for _, tokenID := range slices.Sorted(maps.Keys(byToken)) {
+		t.submitToShard(byToken[tokenID], false)
+	}
+}
+
+// submitToShard requires that waiters have one actor.
 func (t *Tracker) submitToShard(waiters []*waiter, isFirstAttempt bool) {
 	for len(waiters) > 0 {
 		batch, count := make([]byte, 0, min(len(waiters)*typicalSubmissionBytes, maxRequestBytes)), 0
@@ -122,7 +136,7 @@ func (t *Tracker) submitToShard(waiters []*waiter, isFirstAttempt bool) {
 		}
 		chunk := waiters[:count]
 		waiters = waiters[count:]
-		request := &pb.CoordinatorRequest{SubmissionBatch: batch, Refusals: t.listRefusals(chunk)}
+		request := &pb.CoordinatorRequest{SubmissionBatch: batch, Actor: chunk[0].actor, Refusals: t.listRefusals(chunk)}
 		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
 			t.submitForwarded(t.handleReply(chunk, response.Results, response.Error, isFirstAttempt))
 		})

@@ -33,6 +33,7 @@ type waiter struct {
 	// index is copied to the result.
 	index    uint64
 	receiver Receiver
+	actor    *pb.Actor
 	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
 	isUndecidedOnLedgers bool
 
@@ -61,6 +62,8 @@ func (w *waiter) buildSubmission() *pb.CycleSubmission {
 // Batch collects one client's submissions for one shard.
 type Batch struct {
 	Receiver Receiver
+	// Actor is the client's token, which the shard records.
+	Actor *pb.Actor
 
 	waiters []*waiter
 	// block and encoded are the unused parts of the latest allocations.
@@ -78,7 +81,7 @@ func (b *Batch) AddSubmission(message *pb.CycleSubmission, index uint64) {
 	b.scratch = submission.SetMessage(message, b.scratch[:0])
 	encoded, added := submission.AppendFields(b.encoded), &b.block[0]
 	*added = waiter{submission: slices.Clip(encoded), id: wire.GetSubmissionID(encoded), index: index,
-		receiver: b.Receiver}
+		receiver: b.Receiver, actor: b.Actor}
 	added.idHash = compact.HashString(added.id)
 	b.waiters, b.block, b.encoded = append(b.waiters, added), b.block[1:], encoded[len(encoded):]
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -26,6 +27,32 @@ func recordActions(history machine.History, batch *pb.ActionBatch) {
 	for index, action := range batch.GetActions() {
 		key := binary.BigEndian.AppendUint64(buildActionKey(action.TimeMs), batch.BatchId)
 		history.Put(binary.BigEndian.AppendUint32(key, uint32(index)), pb.Encode(action))
+	}
+}
+
+// DescribeIssue returns the action of issuing token, without its time and actor.
+func DescribeIssue(token *pb.TokenRecord) *pb.OperatorAction {
+	action := &pb.OperatorAction{
+		Kind:    pb.ActionKind_ACTION_KIND_ISSUE_TOKEN,
+		Details: fmt.Sprintf("token_id=%s scope=%s subject=%s", token.TokenId, token.Scope, token.Subject),
+	}
+	// An operator may have the name of a participant.
+	if token.Scope == "participant" {
+		action.Participant = token.Subject
+	}
+	return action
+}
+
+// recordIssues lists the issue of each new token among tokens that was signed without a gateway.
+func (s *state) recordIssues(history machine.History, tokens []*pb.TokenRecord) {
+	for _, token := range tokens {
+		if token.Issuer == "" || len(s.tokens.findTokens(&pb.TokensQuery{TokenId: token.TokenId})) > 0 {
+			continue
+		}
+		action := DescribeIssue(token)
+		action.TimeMs = token.IssuedAtMs
+		action.Actor = &pb.Actor{Subject: token.Issuer, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
+		history.Put(append(buildActionKey(action.TimeMs), token.TokenId...), pb.Encode(action))
 	}
 }
 

@@ -49,6 +49,9 @@ func (s *state) applyCommand(
 	case *pb.RegistryCommand_RemoveMember:
 		matches = []string{s.members.removeMember(kind.RemoveMember)}
 	case *pb.RegistryCommand_RecordTokens:
+		if entry.Version >= 3 {
+			s.recordIssues(history, kind.RecordTokens.GetTokens())
+		}
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), entry.TimeMS)
 	case *pb.RegistryCommand_RecordActions:
 		if entry.Version < 3 {

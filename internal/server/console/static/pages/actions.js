@@ -13,7 +13,8 @@ import {
 /** @import {OperatorAction, Page} from '../types.js' */
 
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
-  'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member'];
+  'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
+  'close_day', 'schedule_close'];
 
 /** Names what the action has changed, in its state after the action. @param {OperatorAction} action */
 function describeAction({ledger, obligation, account, requestId, cycleId, details}) {
