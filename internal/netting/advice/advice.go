@@ -46,6 +46,10 @@ func (b *Book) ComputeAdvice(request *Request) (result Result) {
 		return result
 	}
 	defer b.undoChanges(0)
+	if start, end := b.getEdgeRange(request.Participant); end-start >= minHubEdgeCount {
+		b.hubSearch = b.newHubSearch(request)
+		defer func() { b.hubSearch = nil }()
+	}
 	// What the present funds clear is not the effect of a deposit.
 	baseline := b.newDryRun(request)
 	for ledger, funds := range request.Funds {

@@ -52,3 +52,28 @@ func TestAdviceForAHubIsCompleteAndLeavesTheBookUnchanged(t *testing.T) {
 		}
 	}
 }
+
+// Every cycle passes a dealer, and both it and the hub have many debts that lie on no cycle.
+func TestQuoteForAHubBehindADealerIsComplete(t *testing.T) {
+	const hub, dealer, broker, firstSpoke, spokeCount, amount = 0, 1, 2, 3, 5_000, 100
+	const participantCount = firstSpoke + 3*spokeCount
+	problem := graph.Problem{ParticipantCount: participantCount, LedgerCount: 1}
+	problem.Cash = slices.Repeat([]int64{spokeCount * amount}, participantCount)
+	addDebt := func(debtor, creditor int32, capacity int64) {
+		problem.Edges = append(problem.Edges, graph.Edge{Capacity: capacity, Debtor: debtor, Creditor: creditor})
+	}
+	for spoke := int32(firstSpoke); spoke < firstSpoke+spokeCount; spoke++ {
+		addDebt(hub, spoke, amount)
+		addDebt(spoke, dealer, amount)
+		addDebt(dealer, spoke+spokeCount, amount)
+		addDebt(spoke+2*spokeCount, hub, amount)
+	}
+	addDebt(dealer, broker, spokeCount*amount)
+	addDebt(broker, hub, spokeCount*amount)
+	slices.SortStableFunc(problem.Edges, func(left, right graph.Edge) int { return int(left.Debtor - right.Debtor) })
+	request := &Request{Funds: make([]int64, 1), CycleLedgers: []graph.LedgerSet{1}}
+	actual := NewBook(&Snapshot{Problem: problem}).ComputeAdvice(request)
+	if actual.IsTruncated || len(actual.Options) == 0 || actual.Options[0].Cleared != spokeCount*amount {
+		t.Errorf("ComputeAdvice = %+v, expected a complete answer with cleared=%d", actual, spokeCount*amount)
+	}
+}

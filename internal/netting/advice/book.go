@@ -38,6 +38,8 @@ type Book struct {
 	searcher *graph.Searcher
 	// dustyAccounts holds the accounts that have a dust record. The funds of any other equal its cash in network.
 	dustyAccounts map[graph.Account]accountState
+	// hubSearch is set during the request of a hub.
+	hubSearch *hubSearch
 	// changes is the undo log.
 	changes []change
 }

@@ -3,6 +3,7 @@ package advice
 import (
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 // Work is counted in scanned arcs.
@@ -13,9 +14,8 @@ const (
 	otherScanLimit = 8_000
 	// hopScanCount is the cost of paying one hop.
 	hopScanCount = 60
-	// firstEdgeScanLimit bounds the first search through each debt of a participant with at least minHubEdgeCount.
-	firstEdgeScanLimit = 200
-	minHubEdgeCount    = 256
+	// A participant with at least minHubEdgeCount debts gets a hubSearch.
+	minHubEdgeCount = 256
 )
 
 type receipt struct {
@@ -48,6 +48,9 @@ type dryRun struct {
 }
 
 func (b *Book) newDryRun(request *Request) *dryRun {
+	if b.hubSearch != nil {
+		b.hubSearch.resetDeadEnds()
+	}
 	return &dryRun{book: b, request: request}
 }
 
@@ -85,18 +88,27 @@ func (r *dryRun) settleAccount(account graph.Account) {
 		r.payCycles(account, compact.None, otherScanLimit)
 		return
 	}
-	// A search from an account reads all the debts of its owner for each cycle, so a hub's are first searched singly.
-	if start, end := r.book.getEdgeRange(account.Participant); end-start >= minHubEdgeCount {
-		for _, scanLimit := range []int{firstEdgeScanLimit, int(end - start)} {
-			for edge := start; edge < end && r.canPay(account); edge++ {
-				r.scanCount++
-				if r.book.problem.Edges[edge].Ledger == account.Ledger {
-					r.payCycles(account, edge, scanLimit)
+	if r.book.hubSearch != nil {
+		r.payHubCycles(account)
+	}
+	r.payCycles(account, compact.None, runScanLimit)
+}
+
+// payHubCycles is payCycles for a hub. It may miss a few cycles.
+func (r *dryRun) payHubCycles(account graph.Account) {
+	start, end := r.book.getEdgeRange(account.Participant)
+	for hopCount := swap.MinHops; hopCount <= swap.MaxHops; hopCount++ {
+		for edge := start; edge < end; edge++ {
+			r.scanCount++
+			for r.book.problem.Edges[edge].Ledger == account.Ledger && r.canPay(account) {
+				cycle, isFound := r.book.hubSearch.findCycle(edge, hopCount, r.request.CycleLedgers[account.Ledger])
+				if !isFound {
+					break
 				}
+				r.payCycle(&cycle)
 			}
 		}
 	}
-	r.payCycles(account, compact.None, runScanLimit)
 }
 
 // canPay reports whether account has cash, and the run is below its scan limit.
@@ -119,9 +131,6 @@ func (r *dryRun) payCycles(account graph.Account, edge int32, scanLimit int) {
 		if found.Outcome != graph.OutcomeFound {
 			return
 		}
-		if edges := found.Cycle.GetEdges(); account == r.funded {
-			r.paidEdges = append(r.paidEdges, paidEdge{edges[0], len(edges)})
-		}
 		r.payCycle(&found.Cycle)
 	}
 }
@@ -131,6 +140,9 @@ func (r *dryRun) payCycle(cycle *graph.Cycle) {
 	debtLimit, cashLimit := network.GetLimits(cycle)
 	amount := min(debtLimit, cashLimit)
 	r.scanCount += hopScanCount * len(edges)
+	if network.GetEdge(edges[0]).GetPayerAccount() == r.funded {
+		r.paidEdges = append(r.paidEdges, paidEdge{edges[0], len(edges)})
+	}
 	for hopIndex, index := range edges {
 		edge := network.GetEdge(index)
 		r.book.reduceDebt(index, amount)
