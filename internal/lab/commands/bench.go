@@ -89,6 +89,9 @@ func newBenchCaseCommand(benchCase bench.Benchmark) *cobra.Command {
 	addDeferAuditFlag(command, &load.DeferAudit)
 	flags.Float64Var(&load.ReadsPerSecond, "reads", load.ReadsPerSecond,
 		"look-ups, statements and lists per second, of each kind")
+	flags.Float64Var(&load.TreasuryReadsPerSecond, "treasury-reads", 0,
+		"positions, searches by counterparty and funding advice per second, of each kind")
+	flags.DurationVar(&load.CloseAt, "close-at", 0, "close a business day this long after the start of the traffic")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
 	addLocalClusterFlags(command, &options.Cluster)
 	if !benchCase.NeedsOwnClusters {

@@ -34,6 +34,12 @@ type benchmarkCluster struct {
 
 // startStoredDay returns the standard profile with the stored day.
 func startStoredDay(b *testing.B) *benchmarkCluster {
+	c := startBenchmarkCluster(b)
+	c.storeDay(b)
+	return c
+}
+
+func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 	local, err := cluster.Start(b.Context(), cluster.Options{
 		Directory: b.TempDir(), EnablePprof: true,
 		Overrides: []string{"finder_count=0", "operator_posts_add_members=true"},
@@ -51,7 +57,6 @@ func startStoredDay(b *testing.B) *benchmarkCluster {
 	if err != nil {
 		b.Fatal(err)
 	}
-	c.storeDay(b)
 	return c
 }
 
@@ -59,9 +64,22 @@ func startStoredDay(b *testing.B) *benchmarkCluster {
 // two thirds of them, and times each look-up. Run it with -benchtime 20x.
 func BenchmarkStoredDay(b *testing.B) {
 	c := startStoredDay(b)
-	for _, lookup := range c.listLookups(b.Context()) {
+	c.measureLookups(b, c.listLookups(b.Context()))
+}
+
+// measureLookups also reports the CPU time of the whole cluster, less what it uses while idle.
+func (c *benchmarkCluster) measureLookups(b *testing.B, lookups []lookup) {
+	meter := c.StartUsageMeter(b.Context())
+	defer meter.Stop()
+	time.Sleep(10 * time.Second)
+	settled := meter.GetUsage(b.Context())
+	time.Sleep(3 * time.Second)
+	idle := meter.GetUsage(b.Context())
+	idleCores := (idle.CPUSeconds - settled.CPUSeconds) / (idle.Elapsed - settled.Elapsed).Seconds()
+	for _, lookup := range lookups {
 		b.Run(lookup.name, func(b *testing.B) {
 			var slowest time.Duration
+			before := meter.GetUsage(b.Context())
 			for b.Loop() {
 				start := time.Now()
 				if err := lookup.call(); err != nil {
@@ -69,6 +87,9 @@ func BenchmarkStoredDay(b *testing.B) {
 				}
 				slowest = max(slowest, time.Since(start))
 			}
+			after := meter.GetUsage(b.Context())
+			cpuSeconds := after.CPUSeconds - before.CPUSeconds - idleCores*(after.Elapsed-before.Elapsed).Seconds()
+			b.ReportMetric(cpuSeconds*1000/float64(b.N), "cpu-ms/op")
 			b.ReportMetric(slowest.Seconds()*1000, "max-ms")
 		})
 	}
@@ -194,6 +215,7 @@ func (c *benchmarkCluster) listLookups(ctx context.Context) []lookup {
 		newSearch("settled-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(paidLeg)}),
 		newSearch("open-invoice", &pb.ListObligationsRequest{CounterpartyId: formatInvoiceID(openLeg)}),
 		newSearch("counterparty", &pb.ListObligationsRequest{Counterparty: paidLeg.Payer}),
+		newLookup(ctx, "ListPositions/busy", api.ListPositions, &pb.ListPositionsRequest{Participant: busy}),
 		newLookup(ctx, "ListOperatorActions/quiet", api.ListOperatorActions,
 			&pb.ListOperatorActionsRequest{Participant: quiet}),
 		newLookup(ctx, "GetAccount", api.GetAccount, &pb.GetAccountRequest{Ledger: 14, Participant: quiet}),

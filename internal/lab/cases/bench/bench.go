@@ -4,6 +4,9 @@ package bench
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cervane/cervane/internal/lab/cases"
 	"github.com/cervane/cervane/internal/lab/fault"
@@ -28,6 +31,10 @@ type Load struct {
 	DeferAudit bool
 	// ReadsPerSecond is the rate of each of readKinds during the traffic.
 	ReadsPerSecond float64
+	// TreasuryReadsPerSecond is the rate of each of treasuryReadKinds.
+	TreasuryReadsPerSecond float64
+	// CloseAt, unless 0, is the time in the traffic at which a business day is closed.
+	CloseAt time.Duration
 }
 
 // Benchmark is one named case.
@@ -72,8 +79,13 @@ func (b Benchmark) BuildCase() cases.Case {
 }
 
 func (l Load) createDay(settings config.Settings) (*replay.Day, error) {
-	if !(l.ReadsPerSecond >= 0 && l.ReadsPerSecond <= maxReadsPerSecond) {
-		return nil, fmt.Errorf("reads=%g, expected 0 to %d", l.ReadsPerSecond, maxReadsPerSecond)
+	for _, rate := range []float64{l.ReadsPerSecond, l.TreasuryReadsPerSecond} {
+		if !(rate >= 0 && rate <= maxReadsPerSecond) {
+			return nil, fmt.Errorf("reads=%g, expected 0 to %d", rate, maxReadsPerSecond)
+		}
+	}
+	if l.CloseAt < 0 || l.CloseAt > l.Duration {
+		return nil, fmt.Errorf("close-at=%s, expected 0 to duration=%s", l.CloseAt, l.Duration)
 	}
 	l.LedgerCount = settings.LedgerCount
 	generator, err := workload.New(l.Parameters)
@@ -108,10 +120,26 @@ func (s *session) replayLoad(
 		return nil, err
 	}
 	day.Faults = faults
-	if load.ReadsPerSecond == 0 {
-		return s.Replay(ctx, name, day, replay.Options{})
+	var tasks []func(context.Context, replay.Traffic) error
+	var options replay.Options
+	if load.ReadsPerSecond > 0 || load.TreasuryReadsPerSecond > 0 {
+		reads := newReadLoad(load)
+		defer reads.addFigures(s)
+		tasks, options.OnOutcome = reads.listTasks(), reads.observeOutcome
 	}
-	reads := newReadLoad(load)
-	defer reads.addFigures(s)
-	return s.Replay(ctx, name, day, replay.Options{During: reads.sendReads, OnOutcome: reads.observeOutcome})
+	if load.CloseAt > 0 {
+		closer := &dayClose{startAt: load.CloseAt, trafficDuration: load.Duration}
+		defer closer.addFigures(s)
+		tasks = append(tasks, closer.closeDay)
+	}
+	if len(tasks) > 0 {
+		options.During = func(ctx context.Context, traffic replay.Traffic) error {
+			group, ctx := errgroup.WithContext(ctx)
+			for _, task := range tasks {
+				group.Go(func() error { return task(ctx, traffic) })
+			}
+			return group.Wait()
+		}
+	}
+	return s.Replay(ctx, name, day, options)
 }

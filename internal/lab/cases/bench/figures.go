@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+
 	"github.com/cervane/cervane/internal/lab/replay"
 )
 
@@ -14,6 +16,10 @@ func (s *session) addTrendFigures(report *replay.Report) {
 		s.AddFigure("worst p99 of one second, last quarter", float64(getWorstLatency(last).P99), "ms")
 		s.AddFigure("last settlement after the end of the traffic", report.DurationSeconds-s.load.Duration.Seconds(),
 			"s")
+	}
+	if report.ObligationsPosted > 0 {
+		s.AddFigure("CPU time of the cluster for each posted obligation",
+			1e6*report.CPUCores*math.Ceil(report.DurationSeconds)/float64(report.ObligationsPosted), "µs")
 	}
 	if report.HistoryBytes > 0 && report.ObligationsPosted > 0 {
 		s.AddFigure("history of all replicas for each posted obligation",

@@ -26,8 +26,8 @@ const (
 
 // readSubject is a leg of a settled cycle. Busy participants are drawn as often as they pay.
 type readSubject struct {
-	submissionID, cycleID, payer, obligationID string
-	ledger                                     uint32
+	submissionID, cycleID, payer, payee, obligationID string
+	ledger                                            uint32
 }
 
 type readKind struct {
@@ -64,24 +64,49 @@ var readKinds = []readKind{
 	}},
 }
 
+var treasuryReadKinds = []readKind{
+	{"position", func(ctx context.Context, api *client.Client, s readSubject) error {
+		return getError(api.ListPositions(ctx, &pb.ListPositionsRequest{Participant: s.payer}))
+	}},
+	{"position by counterparty", func(ctx context.Context, api *client.Client, s readSubject) error {
+		return getError(api.ListPositions(ctx, &pb.ListPositionsRequest{Participant: s.payer, ByCounterparty: true}))
+	}},
+	{"search by counterparty", func(ctx context.Context, api *client.Client, s readSubject) error {
+		return getError(api.ListObligations(ctx, &pb.ListObligationsRequest{Participant: s.payer, Counterparty: s.payee}))
+	}},
+	{"funding advice", func(ctx context.Context, api *client.Client, s readSubject) error {
+		return getError(api.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: s.payer}))
+	}},
+}
+
 // readLoad makes reads of every kind, in an open loop, about cycles from the whole run so far.
 type readLoad struct {
-	perSecond    float64
-	length       time.Duration
+	load         Load
 	outcomeCount atomic.Int64
 
 	mutex    sync.Mutex
 	subjects []readSubject
-	// latencies has one entry for each of readKinds.
-	latencies    [][]time.Duration
+	// latencies is keyed by the name of a readKind.
+	latencies    map[string][]time.Duration
 	failureCount int
 	firstFailure error
 }
 
 func newReadLoad(load Load) *readLoad {
-	return &readLoad{
-		perSecond: load.ReadsPerSecond, length: load.Duration, latencies: make([][]time.Duration, len(readKinds)),
+	return &readLoad{load: load, latencies: map[string][]time.Duration{}}
+}
+
+func (r *readLoad) listTasks() (tasks []func(context.Context, replay.Traffic) error) {
+	addTask := func(kinds []readKind, perSecond float64) {
+		if perSecond > 0 {
+			tasks = append(tasks, func(ctx context.Context, traffic replay.Traffic) error {
+				return r.sendReads(ctx, traffic, kinds, perSecond)
+			})
+		}
 	}
+	addTask(readKinds, r.load.ReadsPerSecond)
+	addTask(treasuryReadKinds, r.load.TreasuryReadsPerSecond)
+	return tasks
 }
 
 func (r *readLoad) observeOutcome(cycle *pb.Cycle) {
@@ -93,7 +118,8 @@ func (r *readLoad) observeOutcome(cycle *pb.Cycle) {
 	defer r.mutex.Unlock()
 	r.subjects = append(r.subjects, readSubject{
 		submissionID: strings.Clone(cycle.SubmissionId), cycleID: strings.Clone(cycle.CycleId), ledger: leg.Ledger,
-		payer: strings.Clone(leg.Payer), obligationID: strings.Clone(leg.Allocations[0].ObligationId),
+		payer: strings.Clone(leg.Payer), payee: strings.Clone(leg.Payee),
+		obligationID: strings.Clone(leg.Allocations[0].ObligationId),
 	})
 }
 
@@ -106,22 +132,22 @@ func (r *readLoad) drawSubject() (subject readSubject, found bool) {
 	return r.subjects[rand.IntN(len(r.subjects))], true
 }
 
-func (r *readLoad) sendReads(ctx context.Context, traffic replay.Traffic) error {
+func (r *readLoad) sendReads(ctx context.Context, traffic replay.Traffic, kinds []readKind, perSecond float64) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	interval := max(time.Duration(float64(time.Second)/r.perSecond/float64(len(readKinds))), 1)
-	for index := range int(r.length / interval) {
-		dueAt, kind := traffic.StartTime.Add(time.Duration(index)*interval), index%len(readKinds)
+	interval := max(time.Duration(float64(time.Second)/perSecond/float64(len(kinds))), 1)
+	for index := range int(r.load.Duration / interval) {
+		dueAt, kind := traffic.StartTime.Add(time.Duration(index)*interval), kinds[index%len(kinds)]
 		if err := wait.SleepFor(ctx, time.Until(dueAt)); err != nil {
 			return err
 		}
 		if subject, found := r.drawSubject(); found {
 			calls.Go(func() {
-				err := readKinds[kind].call(ctx, traffic.Client, subject)
+				err := kind.call(ctx, traffic.Client, subject)
 				latency := time.Since(dueAt)
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
-				r.latencies[kind] = append(r.latencies[kind], latency)
+				r.latencies[kind.name] = append(r.latencies[kind.name], latency)
 				if err != nil {
 					r.failureCount++
 					r.firstFailure = cmp.Or(r.firstFailure, err)
@@ -134,9 +160,9 @@ func (r *readLoad) sendReads(ctx context.Context, traffic replay.Traffic) error 
 
 func (r *readLoad) addFigures(s *session) {
 	readCount := 0
-	for index, latencies := range r.latencies {
-		readCount += len(latencies)
-		s.addLatencyFigures(readKinds[index].name, latencies)
+	for _, kind := range slices.Concat(readKinds, treasuryReadKinds) {
+		readCount += len(r.latencies[kind.name])
+		s.addLatencyFigures(kind.name, r.latencies[kind.name])
 	}
 	s.AddCheck(readCount > 0 && r.failureCount == 0, "every read is answered",
 		"%d of %d failed; first error: %v", r.failureCount, readCount, r.firstFailure)
