@@ -39,6 +39,7 @@ func (f *Finder) GetGraphSize() (participantCount, debtCount int) {
 // CopyPart copies the debts and funds of the next debtors, and reports whether the snapshot is complete.
 func (c *Copier) CopyPart() (isComplete bool) {
 	f, problem := c.finder, &c.Snapshot.Problem
+	defer f.ignoreLockWindows()()
 	isUnknown := func(edge graph.Edge) bool { return int(edge.Creditor) >= problem.ParticipantCount }
 	for readCount := 0; readCount < copyStepCount && int(c.nextDebtor) < problem.ParticipantCount; c.nextDebtor++ {
 		start := len(problem.Edges)

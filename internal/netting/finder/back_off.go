@@ -99,6 +99,7 @@ func (f *Finder) applyLockReport(report participantReport) {
 	}
 	if report.isUnresponsive && !record.isUnresponsive {
 		record.isUnresponsive, record.unresponsiveSinceMS = true, f.nowMS
+		f.resetLockWindow(report.participant)
 		if report.isLoaded {
 			record.unresponsiveSinceMS -= report.missAgeMS
 		}

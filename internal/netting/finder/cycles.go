@@ -109,6 +109,7 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 			f.startProbe(route.getDebt(hopIndex).getPayer(), number)
 		}
 	}
+	f.awaitLocks(&record, number)
 	f.cycles.records.Push(record)
 	f.cycles.inFlightCount++
 	f.cycles.started = append(f.cycles.started, Cycle{Number: number, Amount: amount, Route: *route})
@@ -153,6 +154,7 @@ func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *legChange) {
 func (f *Finder) finishCycle(number uint64) {
 	record := f.cycles.findCycle(number)
 	f.cycles.inFlightCount--
+	f.stopAwaitingLocks(record, number)
 	if record.isFromPlan {
 		f.batch.inFlightCount--
 	}

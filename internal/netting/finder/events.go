@@ -157,6 +157,9 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 			hop = own.findHop(paid.Debtor)
 		}
 	}
+	if hop != 0 && len(f.lockWindows.cycles) > 0 {
+		f.followAwaitedLeg(own, hop, e)
+	}
 	switch e.kind {
 	case kindLegGranted:
 		change.addGrant(cash)

@@ -36,6 +36,7 @@ func (f *Finder) Explain(request *pb.FinderExplainRequest) *pb.ObligationExplana
 		explainPlanned(result)
 		return result
 	}
+	defer f.ignoreLockWindows()()
 	view := f.loadFullView(f.ledgers[owed.ledger].sameCurrency)
 	payers := view.findShortestCycle(pair)
 	result.HopCount = uint32(len(payers))

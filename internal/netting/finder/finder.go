@@ -47,6 +47,8 @@ type Config struct {
 	// CycleTimeout is the time after which a submitted cycle can no longer
 	// reserve anything, so that the finder may forget it without an outcome.
 	CycleTimeout time.Duration
+	// LockTimeout is the time that a payer without a mandate has to lock.
+	LockTimeout time.Duration
 	// WorkerCount is the number of goroutines that may search. Below 2, the
 	// finder starts no goroutine and is deterministic.
 	WorkerCount int
@@ -81,12 +83,13 @@ type Finder struct {
 	nowMS         int64
 
 	graph *pairgraph.Graph
-	// While workers search, commitMutex guards the changes of graph, and the five tables below.
+	// While workers search, commitMutex guards the changes of graph, and the six tables below.
 	commitMutex  sync.Mutex
 	debts        compact.Map[int64]
 	accounts     accountTable
 	participants participantTable
 	backOffs     backOffTable
+	lockWindows  lockWindowTable
 	cycles       cycleTable
 
 	window   windowState
@@ -114,6 +117,7 @@ func New(config Config) *Finder {
 		accounts:           accountTable{limits: map[graph.Account]*accountLimits{}},
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
+		lockWindows:        newLockWindowTable(),
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
 	}

@@ -57,7 +57,7 @@ type fixture struct {
 func newConfig() finder.Config {
 	return finder.Config{
 		Ledgers: slices.Repeat([]finder.LedgerConfig{{Currency: "USD"}}, 3),
-		SetOff:  true, MaxInFlight: 1000, CycleTimeout: time.Minute,
+		SetOff:  true, MaxInFlight: 1000, CycleTimeout: time.Minute, LockTimeout: 3 * time.Second,
 	}
 }
 
@@ -255,8 +255,7 @@ type attempt struct {
 	secret     [32]byte
 }
 
-// lockLegs starts an attempt. If a leg is not locked, it cancels the attempt, tells the finder and returns nil.
-func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attempt {
+func (f *fixture) startAttempt(submission *pb.CycleSubmission, number uint32) *attempt {
 	secret := sha256.Sum256([]byte(f.newID()))
 	hashlock := sha256.Sum256(secret[:])
 	started := &attempt{submission: submission, secret: secret, terms: &pb.SwapTerms{
@@ -267,38 +266,59 @@ func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attem
 	for _, leg := range swap.ArrangeLegs(submission.Legs, func(uint32) int64 { return 0 }, f.config.SetOff) {
 		started.terms.Ledgers = append(started.terms.Ledgers, leg.Ledger)
 	}
-	for index, leg := range submission.Legs {
-		legIndex := uint32(index)
-		result, statuses := f.executeSwapCommand(leg.Ledger, &wire.Command{
-			Kind: wire.CommandReserve, Terms: wire.ConvertTerms(started.terms), LegIndex: uint8(index), Lock: true,
-			Payer: leg.Payer, Payee: leg.Payee, SetOff: leg.SetOff,
-			Allocations: wire.AppendAllocationMessages(nil, leg.Allocations),
-		})
-		if result.ErrorCode != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
-			f.t.Fatalf("reserve leg %v: %s", leg, result.ErrorCode)
-		}
-		status := statuses[0]
+	return started
+}
+
+// reserveLeg also locks the leg if its payer has a mandate.
+func (f *fixture) reserveLeg(started *attempt, index int) wire.LegStatus {
+	leg := started.submission.Legs[index]
+	result, statuses := f.executeSwapCommand(leg.Ledger, &wire.Command{
+		Kind: wire.CommandReserve, Terms: wire.ConvertTerms(started.terms), LegIndex: uint8(index), Lock: true,
+		Payer: leg.Payer, Payee: leg.Payee, SetOff: leg.SetOff,
+		Allocations: wire.AppendAllocationMessages(nil, leg.Allocations),
+	})
+	if result.ErrorCode != pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		f.t.Fatalf("reserve leg %v: %s", leg, result.ErrorCode)
+	}
+	return statuses[0]
+}
+
+func (f *fixture) lockAsPayer(started *attempt, index int) wire.LegStatus {
+	leg := started.submission.Legs[index]
+	locked := f.executeCommand(leg.Ledger, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{
+		Lock: &pb.LockCommand{Hashlock: started.terms.Hashlock, LegIndex: uint32(index), Payer: leg.Payer}}})
+	return wire.ConvertLegStatus(locked.Legs[0])
+}
+
+// refuseAttempt cancels an attempt because of the leg at index, and tells the finder.
+func (f *fixture) refuseAttempt(refused *attempt, index int, reason pb.RefusalReason) {
+	f.cancelWithReason(refused, reason, false)
+	f.refusedCount++
+	outcome := wire.ConvertCycle(&pb.Cycle{
+		SubmissionId: refused.submission.SubmissionId, Status: pb.CycleStatus_CYCLE_STATUS_REFUSED,
+		Reason: reason, Legs: refused.submission.Legs, BlockingLegIndex: new(uint32(index)),
+	})
+	refusals, err := f.finder.DecodeRefusals(wire.AppendOutcome(nil, &outcome))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.finder.ApplyRefusals(refusals)
+}
+
+// lockLegs starts an attempt. If a leg is not locked, it refuses the attempt and returns nil.
+func (f *fixture) lockLegs(submission *pb.CycleSubmission, number uint32) *attempt {
+	started := f.startAttempt(submission, number)
+	for index := range submission.Legs {
+		status := f.reserveLeg(started, index)
 		if status.AwaitsPayer && f.approveLock != nil && f.approveLock(submission) {
-			locked := f.executeCommand(leg.Ledger, machine.RoleGateway, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{
-				Lock: &pb.LockCommand{Hashlock: hashlock[:], LegIndex: legIndex, Payer: leg.Payer}}})
-			status = wire.ConvertLegStatus(locked.Legs[0])
+			status = f.lockAsPayer(started, index)
 		}
 		if status.State != pb.LegState_LEG_STATE_LOCKED {
 			if status.AwaitsPayer {
 				status.Reason = pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT
 				f.abandoned = append(f.abandoned, submission)
 			}
-			f.cancelWithReason(started, status.Reason, false)
-			f.refusedCount++
-			outcome := wire.ConvertCycle(&pb.Cycle{
-				SubmissionId: submission.SubmissionId, Status: pb.CycleStatus_CYCLE_STATUS_REFUSED,
-				Reason: status.Reason, Legs: submission.Legs, BlockingLegIndex: &legIndex,
-			})
-			refusals, err := f.finder.DecodeRefusals(wire.AppendOutcome(nil, &outcome))
-			if err != nil {
-				f.t.Fatal(err)
-			}
-			f.finder.ApplyRefusals(refusals)
+			f.refuseAttempt(started, index, status.Reason)
 			return nil
 		}
 	}

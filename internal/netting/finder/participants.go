@@ -49,15 +49,24 @@ func (f *Finder) setSelfLocking(account graph.Account, isSelfLocking bool) {
 // updateBlocked recomputes the ledgers on which participant is left out, and
 // queues the participant's accounts if it returns on any.
 func (f *Finder) updateBlocked(participant int32) {
-	constraints := f.graph.GetConstraints(participant)
-	previous := constraints.Blocked
-	constraints.Blocked = f.participants.suspended[participant] | f.getBackOffLedgers(participant)
-	f.graph.SetConstraints(participant, constraints)
-	if previous&^constraints.Blocked != 0 {
+	blocked := f.getExcludedLedgers(participant) | f.getThrottledLedgers(participant)
+	if previous := f.setBlocked(participant, blocked); previous&^blocked != 0 {
 		for ledger := range graph.Ledger(len(f.ledgers)) {
 			f.queueAccount(graph.Account{Participant: participant, Ledger: ledger})
 		}
 	}
+}
+
+// getExcludedLedgers returns the ledgers on which participant is suspended or backed off.
+func (f *Finder) getExcludedLedgers(participant int32) graph.LedgerSet {
+	return f.participants.suspended[participant] | f.getBackOffLedgers(participant)
+}
+
+func (f *Finder) setBlocked(participant int32, blocked graph.LedgerSet) (previous graph.LedgerSet) {
+	constraints := f.graph.GetConstraints(participant)
+	previous, constraints.Blocked = constraints.Blocked, blocked
+	f.graph.SetConstraints(participant, constraints)
+	return previous
 }
 
 // getBlocked returns the ledgers on which participant may neither pay nor be paid.

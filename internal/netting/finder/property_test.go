@@ -219,6 +219,28 @@ func TestFinderLeavesNoFundableCycleAfterDisruptions(t *testing.T) {
 	}
 }
 
+func TestFinderLeavesNoFundableCycleBehindLockWindows(t *testing.T) {
+	for _, seed := range listSeeds(40) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			run := newRandomRun(t, seed)
+			// The windows start at their minimum.
+			run.config.LockTimeout, run.config.MaxInFlight = time.Millisecond, 1000
+			run.restartFinder()
+			run.approveLock = func(*pb.CycleSubmission) bool { return true }
+			for index := range 3 {
+				run.setSelfLocking(fmt.Sprint("p", index), true)
+			}
+			for range 200 {
+				run.postFunded(run.drawLedger(), run.drawParticipant(), run.drawParticipant(), run.drawAmount())
+			}
+			for range 400 {
+				run.takeOrderlyStep()
+			}
+			run.finishRun()
+		})
+	}
+}
+
 func TestFinderIsDeterministic(t *testing.T) {
 	for _, seed := range listSeeds(20) {
 		first, second := runWithDisruptions(t, seed).settled, runWithDisruptions(t, seed).settled

@@ -16,10 +16,13 @@ import (
 //     exactly. So only participants that have paid for nearly all of a balance see the rest.
 const minRemainderRatio = 16
 
+// getFirst returns the lowest index of a hop. s must not be empty.
+func (s hopSet) getFirst() int { return bits.TrailingZeros8(uint8(s)) }
+
 // listHops yields the indexes of the hops.
 func (s hopSet) listHops() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for ; s != 0 && yield(bits.TrailingZeros8(uint8(s))); s &= s - 1 {
+		for ; s != 0 && yield(s.getFirst()); s &= s - 1 {
 		}
 	}
 }

@@ -64,6 +64,7 @@ func (s Settings) BuildFinderConfig(incarnation string) finder.Config {
 		MaxInFlight: max(s.MaxInFlightCycles*3/4, 1) * s.ShardCount,
 		MinInFlight: shardConfig.GetMinInFlight(),
 		DrainTime:   shardConfig.GetDrainTime(),
+		LockTimeout: s.LockTimeout,
 		// No lease outlasts the first timeout, on a clock that may be skewed against the coordinator's.
 		CycleTimeout: s.FirstTimeout + 2*s.GetClockSkewMargin() + maxSubmitDelay,
 	}
