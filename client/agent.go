@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,8 +16,14 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxAgentCalls bounds an agent's concurrent locks and claims.
-const maxAgentCalls = 4096
+const (
+	// maxAgentCalls bounds an agent's concurrent locks and claims.
+	maxAgentCalls = 4096
+	// With more than busyCycleCount open cycles, an agent leaves each claim to the coordinator for
+	// guardedClaimDelay, so that its calls are mostly locks. The refund guard keeps the leg claimable.
+	busyCycleCount    = 256
+	guardedClaimDelay = time.Second
+)
 
 // AgentConfig describes the participant that an Agent acts for.
 type AgentConfig struct {
@@ -46,6 +53,13 @@ type Agent struct {
 	mutex   sync.Mutex
 	cursors map[uint32]uint64
 	cycles  map[string]*agentCycle
+	// deferredClaims is in order of dueAt.
+	deferredClaims []deferredClaim
+}
+
+type deferredClaim struct {
+	cycleID string
+	dueAt   time.Time
 }
 
 // NewAgent returns an agent that acts with the client's token.
@@ -85,7 +99,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	calls.Go(func() error {
 		return a.client.FollowParticipant(callCtx, request, func(batch *pb.LedgerEventBatch) error {
-			for _, cycleID := range a.applyBatch(batch) {
+			for _, cycleID := range a.applyBatch(batch, time.Now()) {
 				calls.Go(func() error { reconcile(cycleID); return nil })
 			}
 			// Legs that opened before the stream's start have no event in it.
@@ -125,26 +139,40 @@ func (a *Agent) loadOpenLegs(ctx context.Context, ledger uint32, reconcile func(
 	return nil
 }
 
-// applyBatch records a batch's leg events and returns the cycles that they concern.
-func (a *Agent) applyBatch(batch *pb.LedgerEventBatch) (cycleIDs []string) {
+// applyBatch records a batch's leg events and returns the cycles in which an action is due.
+// The stream's progress batches make deferred claims due while there are no events.
+func (a *Agent) applyBatch(batch *pb.LedgerEventBatch, now time.Time) (cycleIDs []string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.cursors[batch.Ledger] = batch.Cursor
 	for _, event := range batch.Events {
 		if legEvent := event.GetLeg(); legEvent != nil {
 			leg := contract.DescribeLeg(legEvent.Terms, legEvent.Leg, legEvent.Status)
-			a.recordLeg(leg, legEvent.Secret)
+			cycle := a.recordLeg(leg, legEvent.Secret)
+			if leg.Terms.RefundGuard && len(legEvent.Secret) > 0 && len(a.cycles) > busyCycleCount {
+				cycle.isClaimDeferred = true
+				a.deferredClaims = append(a.deferredClaims, deferredClaim{leg.CycleId, now.Add(guardedClaimDelay)})
+			}
 			cycleIDs = append(cycleIDs, leg.CycleId)
+		}
+	}
+	for ; len(a.deferredClaims) > 0 && !a.deferredClaims[0].dueAt.After(now); a.deferredClaims = a.deferredClaims[1:] {
+		if cycleID := a.deferredClaims[0].cycleID; a.cycles[cycleID] != nil {
+			a.cycles[cycleID].isClaimDeferred = false
+			cycleIDs = append(cycleIDs, cycleID)
 		}
 	}
 	if len(batch.Events) == 0 {
 		maps.DeleteFunc(a.cycles, func(_ string, cycle *agentCycle) bool { return batch.TimeMs > cycle.expiresAtMS })
 	}
-	return cycleIDs
+	return slices.DeleteFunc(cycleIDs, func(cycleID string) bool {
+		cycle := a.cycles[cycleID]
+		return cycle == nil || !cycle.needsLock() && !cycle.needsClaim()
+	})
 }
 
 // recordLeg requires a.mutex.
-func (a *Agent) recordLeg(leg *pb.OpenLeg, secret []byte) {
+func (a *Agent) recordLeg(leg *pb.OpenLeg, secret []byte) *agentCycle {
 	cycle := a.cycles[leg.CycleId]
 	if cycle == nil {
 		cycle = &agentCycle{expiresAtMS: swap.GetFinalTimeoutMS(leg.Terms) + swap.ReleaseBoundMS}
@@ -154,6 +182,7 @@ func (a *Agent) recordLeg(leg *pb.OpenLeg, secret []byte) {
 	if cycle.hasEnded() {
 		delete(a.cycles, leg.CycleId)
 	}
+	return cycle
 }
 
 // startAction returns the lock or claim that is due in a cycle, or nil.

@@ -14,6 +14,7 @@ type agentCycle struct {
 	incoming, outgoing        *pb.OpenLeg
 	secret                    []byte
 	lockStarted, claimStarted bool
+	isClaimDeferred           bool
 	// expiresAtMS is a ledger time after which no lock or claim can succeed.
 	expiresAtMS int64
 }
@@ -45,7 +46,8 @@ func (c *agentCycle) needsLock() bool {
 }
 
 func (c *agentCycle) needsClaim() bool {
-	return !c.claimStarted && c.secret != nil && getLegState(c.incoming) == pb.LegState_LEG_STATE_LOCKED
+	return !c.claimStarted && !c.isClaimDeferred && c.secret != nil &&
+		getLegState(c.incoming) == pb.LegState_LEG_STATE_LOCKED
 }
 
 // checkTerms verifies that paying outgoing entitles the participant to incoming.

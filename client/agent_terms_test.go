@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,4 +85,40 @@ func TestAgentActsOnlyOnObservedLegs(t *testing.T) {
 	// A list that was read before the last events changes nothing.
 	observe(newTestLeg(1, "bob", "carol"), pb.LegState_LEG_STATE_RESERVED, nil, false, true)
 	observe(newTestLeg(0, "alice", "bob"), pb.LegState_LEG_STATE_CLAIMED, nil, false, false)
+}
+
+func TestOnlyABusyAgentDefersAGuardedClaim(t *testing.T) {
+	testCases := []struct {
+		name                         string
+		otherCycleCount              int
+		hasGuard, isDeferralExpected bool
+	}{
+		{name: "idle", hasGuard: true},
+		{name: "busy without the guard", otherCycleCount: busyCycleCount},
+		{name: "busy", otherCycleCount: busyCycleCount, hasGuard: true, isDeferralExpected: true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			agent, batch := NewAgent(nil, AgentConfig{Participant: "bob"}), &pb.LedgerEventBatch{}
+			addEvent := func(cycleNumber int, leg *pb.OpenLeg, state pb.LegState, secret []byte) {
+				leg.Terms.Hashlock = []byte{byte(cycleNumber >> 8), byte(cycleNumber)}
+				leg.Terms.RefundGuard, leg.Status.State = testCase.hasGuard, state
+				batch.Events = append(batch.Events, &pb.LedgerEvent{Kind: &pb.LedgerEvent_Leg{
+					Leg: &pb.LegEvent{Terms: leg.Terms, Leg: leg.Leg, Status: leg.Status, Secret: secret}}})
+			}
+			for number := range 1 + testCase.otherCycleCount {
+				addEvent(number, newTestLeg(0, "alice", "bob"), pb.LegState_LEG_STATE_LOCKED, nil)
+			}
+			addEvent(0, newTestLeg(1, "bob", "carol"), pb.LegState_LEG_STATE_CLAIMED, []byte("secret"))
+			start := time.Now()
+			if due := agent.applyBatch(batch, start); slices.Contains(due, "0000") == testCase.isDeferralExpected {
+				t.Fatalf("due cycles=%v at once, expected deferral=%t", due, testCase.isDeferralExpected)
+			}
+			due := agent.applyBatch(&pb.LedgerEventBatch{}, start.Add(guardedClaimDelay))
+			if slices.Contains(due, "0000") != testCase.isDeferralExpected || agent.startAction("0000") == nil {
+				t.Errorf("due cycles=%v after the delay, expected deferral=%t and a claim",
+					due, testCase.isDeferralExpected)
+			}
+		})
+	}
 }
