@@ -8,18 +8,20 @@ import (
 )
 
 const (
-	// flushDelay is how long a message of a coalesced stream waits for others.
-	flushDelay          = 40 * time.Millisecond
-	coalesceBufferBytes = 128 << 10
+	ledgerFlushDelay = 40 * time.Millisecond
+	// On an agent's connection, each flush waits for the replies to its locks. See journal/lock-window.md.
+	participantFlushDelay = 5 * time.Millisecond
+	coalesceBufferBytes   = 128 << 10
 )
 
-// coalesceWrites makes the messages of a bulk stream share frames and system
-// calls; Connect flushes after each one. See journal/gateway-data-path.md.
-func coalesceWrites(handler http.Handler) http.Handler {
+// coalesceBuffers lets a stream hold a buffer only while it has something to flush.
+var coalesceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalesceBufferBytes) }}
+
+// coalesceWrites lets each message of a stream wait flushDelay for others, so that they share frames
+// and system calls; Connect flushes after each one. See journal/gateway-data-path.md.
+func coalesceWrites(handler http.Handler, flushDelay time.Duration) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		coalescing := &coalescingWriter{
-			ResponseWriter: writer, buffer: bufio.NewWriterSize(writer, coalesceBufferBytes),
-		}
+		coalescing := &coalescingWriter{ResponseWriter: writer, flushDelay: flushDelay}
 		defer coalescing.close()
 		handler.ServeHTTP(coalescing, request)
 	})
@@ -28,8 +30,10 @@ func coalesceWrites(handler http.Handler) http.Handler {
 // coalescingWriter relies on bufio.Writer to return a flush's error from the next Write.
 type coalescingWriter struct {
 	http.ResponseWriter
+	flushDelay time.Duration
 
-	mutex  sync.Mutex
+	mutex sync.Mutex
+	// buffer is nil while it would be empty.
 	buffer *bufio.Writer
 	// flushTimer is not nil while a flush is scheduled.
 	flushTimer *time.Timer
@@ -39,6 +43,10 @@ type coalescingWriter struct {
 func (w *coalescingWriter) Write(data []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.buffer == nil {
+		w.buffer = coalesceBuffers.Get().(*bufio.Writer)
+		w.buffer.Reset(w.ResponseWriter)
+	}
 	return w.buffer.Write(data)
 }
 
@@ -50,7 +58,7 @@ func (w *coalescingWriter) Flush() {
 		// The first flush reads the headers, which only the handler's goroutine may do.
 		w.flushLocked()
 	case w.flushTimer == nil:
-		w.flushTimer = time.AfterFunc(flushDelay, func() {
+		w.flushTimer = time.AfterFunc(w.flushDelay, func() {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			if w.flushTimer != nil {
@@ -62,7 +70,7 @@ func (w *coalescingWriter) Flush() {
 
 func (w *coalescingWriter) flushLocked() {
 	w.flushTimer, w.hasFlushed = nil, true
-	if w.buffer.Flush() == nil {
+	if w.drainBufferLocked() == nil {
 		_ = http.NewResponseController(w.ResponseWriter).Flush()
 	}
 }
@@ -72,5 +80,19 @@ func (w *coalescingWriter) close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.flushTimer = nil
-	_ = w.buffer.Flush()
+	_ = w.drainBufferLocked()
+}
+
+// drainBufferLocked keeps a buffer that has failed, with its error.
+func (w *coalescingWriter) drainBufferLocked() error {
+	if w.buffer == nil {
+		return nil
+	}
+	if err := w.buffer.Flush(); err != nil {
+		return err
+	}
+	w.buffer.Reset(nil)
+	coalesceBuffers.Put(w.buffer)
+	w.buffer = nil
+	return nil
 }

@@ -101,7 +101,9 @@ func (g *Gateway) newHandler() http.Handler {
 	mux.Handle("/"+cervanev1connect.ClearingServiceName+"/", g.requireToken(service, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamCyclesProcedure, g.requireToken(bulkService, errorWriter))
 	mux.Handle(cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
-		g.requireToken(coalesceWrites(bulkService), errorWriter))
+		g.requireToken(coalesceWrites(bulkService, ledgerFlushDelay), errorWriter))
+	mux.Handle(cervanev1connect.ClearingServiceStreamParticipantEventsProcedure,
+		g.requireToken(coalesceWrites(service, participantFlushDelay), errorWriter))
 	mux.Handle("/", limitAnonymousResponse(g.newAnonymousHandler(options)))
 	return limitBody(mux, getBodyLimits)
 }
