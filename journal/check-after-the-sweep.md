@@ -45,7 +45,7 @@ a few thousand slow ones held all later ones in the client. Submissions now back
 - **A busy dealer without a mandate does not drain its backlog.** For 225 s after the faults of C1, bursts of thousands of found cycles
   were refused with `PARTICIPANT_TIMEOUT` (467,852 in the run, with `lock_timeout=1s`), although its agent ran. One dealer was a payer
   in each of 5,000 sampled refusals. It was given a mandate by hand at second 289, and the run ended at second 361. The likely cause is
-  that one locked probe releases all of a participant's cycles at once. A window that grows with its locks was not tried.
+  that one locked probe releases all of a participant's cycles at once. [lock-window.md](lock-window.md) confirms that, and has the fix.
 - **A retention shorter than the run has no verdict.** The black-box check needs the whole history. The final audit of C2 ended with
   `CURSOR_EXPIRED`, a documented limit. On seed 81204, `cervane audit` refused a retention of 45 s, and that run was interrupted.
 - Not exercised: a restore with reapplied writes, inherited controls, and outages beyond the bounds.

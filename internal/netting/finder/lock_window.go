@@ -18,6 +18,9 @@ const (
 	targetQueueShare = 1.0 / 3
 	// A lock without such time adds maxWindowGrowth cycles. One at the timeout removes twice as many.
 	maxWindowGrowth = 0.5
+	// One ledger's locks can be late while most are prompt. So a lock beyond lateQueueShare multiplies
+	// the limit by lateLockFactor, unless its cycle was planned before the last such reduction.
+	lateQueueShare, lateLockFactor = 0.5, 0.7
 	// A full window opens again at this share of its limit, so that one search starts many cycles.
 	reopeningShare = 0.875
 )
@@ -28,6 +31,8 @@ type lockWindow struct {
 	isFull       bool
 	// The cycles below busyEndNumber were planned before the last time that half of the window was in use.
 	busyEndNumber uint64
+	// The cycles below reducedEndNumber were planned before the last reduction for a late lock.
+	reducedEndNumber uint64
 	// baseDelayMS is the delay of the agent's locks without a queue, less the commit delay.
 	baseDelayMS int64
 }
@@ -39,7 +44,9 @@ type awaitedCycle struct {
 	selfLockingHops, awaitedHops hopSet
 	// unqueuedHops holds those that were planned while their payers had almost nothing else to lock.
 	unqueuedHops hopSet
-	grantedAtMS  [swap.MaxHops]int64
+	// lockedHops holds those that were locked in any attempt.
+	lockedHops  hopSet
+	grantedAtMS [swap.MaxHops]int64
 }
 
 type lockWindowTable struct {
@@ -135,6 +142,7 @@ func (f *Finder) followAwaitedLeg(record *cycleRecord, hop hopSet, e *event) {
 		f.setAwaited(record, awaited, awaited.awaitedHops|hop&awaited.selfLockingHops)
 	case e.kind == kindLegLocked && awaited.awaitedHops&hop != 0:
 		f.resizeLockWindow(record, awaited, hopIndex)
+		awaited.lockedHops |= hop
 		f.setAwaited(record, awaited, awaited.awaitedHops&^hop)
 	}
 }
@@ -151,10 +159,14 @@ func (f *Finder) resizeLockWindow(record *cycleRecord, awaited *awaitedCycle, ho
 	availableMS := max(f.config.LockTimeout.Milliseconds()-commitDelayMS-window.baseDelayMS, 1)
 	queueShare := min(float64(delayMS-window.baseDelayMS)/float64(availableMS), 1)
 	change := maxWindowGrowth * (1 - queueShare/targetQueueShare)
-	// Prompt locks tell nothing about a limit that is far from reached.
-	if change < 0 || awaited.number < window.busyEndNumber {
-		window.limit = max(window.limit+change, minLockWindow)
+	if awaited.number >= window.busyEndNumber || awaited.lockedHops&getHop(hopIndex) != 0 {
+		// Prompt locks tell nothing about a limit that is far from reached, and count once for each cycle.
+		change = min(change, 0)
 	}
+	if queueShare > lateQueueShare && awaited.number >= window.reducedEndNumber {
+		change, window.reducedEndNumber = (lateLockFactor-1)*window.limit, f.cycles.getNextNumber()
+	}
+	window.limit = max(window.limit+change, minLockWindow)
 }
 
 // stopAwaitingLocks follows the end of a cycle.
