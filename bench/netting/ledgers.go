@@ -66,8 +66,8 @@ func (l *modelLedger) extendNettable(pair *pairState) (change int64) {
 func (l *modelLedger) postObligation(added posting) {
 	l.encoder.AddObligation(&journal.ObligationChange{
 		Debtor: uint32(added.debtor), Creditor: uint32(added.creditor),
-		Obligation:     journal.Obligation{Amount: added.amount, PostedAmount: added.amount},
-		NettableChange: l.addObligation(added),
+		Obligation: journal.Obligation{Amount: added.amount, PostedAmount: added.amount},
+		Action:     pb.ObligationAction_OBLIGATION_ACTION_POSTED, NettableChange: l.addObligation(added),
 	})
 }
 

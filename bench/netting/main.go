@@ -115,7 +115,7 @@ type measurement struct {
 	trafficMS, idleAfterMS int64
 	// These are CPU times. finishTime is that of planning after the last posting.
 	decodeTime, applyTime, planTime, encodeTime, finishTime, jobTime time.Duration
-	planWallTime                                                     time.Duration
+	applyWallTime, planWallTime                                      time.Duration
 }
 
 func (m *measurement) String() string {
@@ -135,9 +135,10 @@ func (m *measurement) printDetails() {
 			getQuantile(0.5), getQuantile(0.99), getQuantile(0.995), getQuantile(0.999), m.idleAfterMS)
 	}
 	fmt.Printf(
-		"  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f; plan_wall_seconds=%.1f\n",
+		"  cpu_seconds: decode=%.1f apply=%.1f plan=%.1f encode=%.1f finish=%.1f jobs=%.1f\n",
 		m.decodeTime.Seconds(), m.applyTime.Seconds(), m.planTime.Seconds(), m.encodeTime.Seconds(),
-		m.finishTime.Seconds(), m.jobTime.Seconds(), m.planWallTime.Seconds())
+		m.finishTime.Seconds(), m.jobTime.Seconds())
+	fmt.Printf("  wall_seconds: apply=%.1f plan=%.1f\n", m.applyWallTime.Seconds(), m.planWallTime.Seconds())
 }
 
 func startProfile(path string) (stop func(), err error) {

@@ -191,11 +191,9 @@ func (s *stream) deliverEvents() (err error) {
 				func(input *finder.Input) { s.inputs = append(s.inputs, input) }))
 		}
 	})
-	measureCPU(&s.result.applyTime, func() {
-		for _, input := range s.inputs {
-			s.finder.Apply(input)
-		}
-	})
+	startTime := time.Now()
+	measureCPU(&s.result.applyTime, func() { s.finder.ApplyAll(s.inputs) })
+	s.result.applyWallTime += time.Since(startTime)
 	s.inputs = s.inputs[:0]
 	return err
 }

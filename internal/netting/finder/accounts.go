@@ -36,13 +36,19 @@ type accountLimits struct {
 }
 
 type accountTable struct {
-	// records has one element for each participant and ledger.
-	records compact.Table[accountRecord]
+	// records has a table for each ledger, with one element for each participant.
+	records []compact.Table[accountRecord]
 	limits  map[graph.Account]*accountLimits
 }
 
+func newAccountTable(ledgerCount int) accountTable {
+	return accountTable{
+		records: make([]compact.Table[accountRecord], ledgerCount), limits: map[graph.Account]*accountLimits{},
+	}
+}
+
 func (f *Finder) getAccount(account graph.Account) *accountRecord {
-	return f.accounts.records.Get(account.Participant*int32(len(f.ledgers)) + int32(account.Ledger))
+	return f.accounts.records[account.Ledger].Get(account.Participant)
 }
 
 func (f *Finder) getLimits(account graph.Account) accountLimits {
@@ -83,19 +89,24 @@ func (f *Finder) getCash(account graph.Account) int64 {
 	return limits.dust.LimitCash(limits.limitByExposure(record.concealFunds(record.getFunds(limits.escrowCap))))
 }
 
-// publishAccount tells the graph whether account can pay cash, and retries the cycles that waited for it.
-func (f *Finder) publishAccount(account graph.Account) {
+// needsPublishing reports whether the graph is wrong about whether account can pay cash.
+func (f *Finder) needsPublishing(account graph.Account) bool {
 	record := f.getAccount(account)
 	isOwing := record.owed != 0 || record.owedCarry != 0
-	isUnfunded := isOwing && f.getCash(account) == 0
-	if isUnfunded == record.isUnfunded {
+	return record.isUnfunded != (isOwing && f.getCash(account) == 0)
+}
+
+// publishAccount tells the graph whether account can pay cash, and retries the cycles that waited for it.
+func (f *Finder) publishAccount(account graph.Account) {
+	if !f.needsPublishing(account) {
 		return
 	}
-	record.isUnfunded = isUnfunded
+	record := f.getAccount(account)
+	record.isUnfunded = !record.isUnfunded
 	constraints := f.graph.GetConstraints(account.Participant)
 	constraints.Unfunded ^= account.Ledger.AsSet()
 	f.graph.SetConstraints(account.Participant, constraints)
-	if !isUnfunded {
+	if !record.isUnfunded {
 		f.queueAccount(account)
 	}
 }

@@ -33,7 +33,7 @@ func (f *Finder) NewCopier(participantCount, debtCount int) *Copier {
 
 // GetGraphSize returns the arguments of NewCopier.
 func (f *Finder) GetGraphSize() (participantCount, debtCount int) {
-	return f.graph.GetParticipantCount(), f.debts.GetCount()
+	return f.graph.GetParticipantCount(), f.debts.getCount()
 }
 
 // CopyPart copies the debts and funds of the next debtors, and reports whether the snapshot is complete.

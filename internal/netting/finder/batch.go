@@ -97,13 +97,13 @@ func (f *Finder) finishLoading(ledger graph.Ledger) {
 // isBatchSized reports whether debtCount unsearched debts justify a planning job.
 func (f *Finder) isBatchSized(debtCount int) bool {
 	// Copying the graph also reads every participant.
-	return debtCount > 1 && debtCount*batchShare >= max(f.debts.GetCount(), f.graph.GetParticipantCount()/batchShare)
+	return debtCount > 1 && debtCount*batchShare >= max(f.debts.getCount(), f.graph.GetParticipantCount()/batchShare)
 }
 
 // isWorthPlanning reports whether postingCount postings, which leave the window together, should wait for
 // a plan. In a steady stream with a short window they should not, even if a stall has made them many.
 func (f *Finder) isWorthPlanning(postingCount int, isBurst bool) bool {
-	isBatch := isBurst || f.config.NettingWindow.Milliseconds() > chainSpanMS || f.debts.GetCount() <= maxQuickDebtCount
+	isBatch := isBurst || f.config.NettingWindow.Milliseconds() > chainSpanMS || f.debts.getCount() <= maxQuickDebtCount
 	return isBatch && f.isActive && f.batch.job == nil && len(f.batch.cycles) == 0 && f.isBatchSized(postingCount)
 }
 

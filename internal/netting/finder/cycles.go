@@ -1,7 +1,6 @@
 package finder
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -43,7 +42,7 @@ func (c *cycleRecord) findHop(payer int32) hopSet {
 }
 
 // setHeld subtracts hop from the view or stops doing so, by adding to change. With an empty hop, c may be nil.
-func (c *cycleRecord) setHeld(hop hopSet, isHeld bool, change *legChange) {
+func (c *cycleRecord) setHeld(hop hopSet, isHeld bool, change *figureChange) {
 	if hop == 0 || c.heldHops&hop != 0 == isHeld {
 		return
 	}
@@ -86,10 +85,7 @@ func (t *cycleTable) findCycle(number uint64) *cycleRecord {
 // startCycle plans amount on route, or less if a payer may decline to lock, and returns the planned
 // amount. amount is positive and within the route's limits, of which debtLimit is the first.
 func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
-	record := cycleRecord{
-		Route: *route, startedAtMS: uint32(f.nowMS), openHops: getHop(int(route.HopCount)) - 1,
-		cashHops: f.getCashHops(route),
-	}
+	record := f.newCycleRecord(route)
 	exposedHops, isProbe := f.assessRisk(route)
 	record.exposedHops = exposedHops & record.cashHops
 	if exposedHops == 0 {
@@ -110,43 +106,58 @@ func (f *Finder) startCycle(route *Route, amount, debtLimit int64) int64 {
 		}
 	}
 	f.awaitLocks(&record, number)
-	f.cycles.records.Push(record)
-	f.cycles.inFlightCount++
-	f.cycles.started = append(f.cycles.started, Cycle{Number: number, Amount: amount, Route: *route})
+	f.cycles.addRecord(&record)
 	return amount
+}
+
+func (f *Finder) newCycleRecord(route *Route) cycleRecord {
+	return cycleRecord{
+		Route: *route, startedAtMS: uint32(f.nowMS), openHops: getHop(int(route.HopCount)) - 1,
+		cashHops: f.getCashHops(route),
+	}
+}
+
+func (t *cycleTable) addRecord(record *cycleRecord) {
+	t.started = append(t.started, Cycle{Number: t.getNextNumber(), Amount: record.amount, Route: record.Route})
+	t.records.Push(*record)
+	t.inFlightCount++
+}
+
+// holdNewLeg returns what starting the leg of hop changes.
+func (c *cycleRecord) holdNewLeg(hop hopSet) (change figureChange) {
+	if c.cashHops&hop == 0 {
+		change.owed = c.amount
+	}
+	c.setHeld(hop, true, &change)
+	return change
 }
 
 func (f *Finder) openLeg(record *cycleRecord, hopIndex int, debtLimit int64) {
 	hop, paid := getHop(hopIndex), record.getDebt(hopIndex)
 	payer, isExposed := paid.getPayer(), record.exposedHops&hop != 0
-	if record.cashHops&hop == 0 {
-		f.getAccount(payer).addOwed(record.amount)
-	} else if graph.IsDust(record.amount, debtLimit) &&
+	if record.cashHops&hop != 0 && graph.IsDust(record.amount, debtLimit) &&
 		(record.amount == f.getCash(payer) || isExposed && record.amount == f.getExposedCash(payer)) {
 		f.countDust(payer, debtLimit)
 	}
 	if isExposed {
 		f.addExposure(payer, record.amount)
 	}
-	var change legChange
-	record.setHeld(hop, true, &change)
-	f.applyLegChange(paid, change)
+	f.applyLegChange(paid, record.holdNewLeg(hop))
 }
 
 // closeLeg ends an open leg, and adds the release of its hold to change. hop may be empty.
-func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *legChange) {
+func (f *Finder) closeLeg(record *cycleRecord, hop hopSet, change *figureChange) {
 	if hop == 0 {
 		return
 	}
 	record.setHeld(hop, false, change)
 	record.endRounding(hop, change)
 	record.openHops &^= hop
-	payer := record.getDebt(bits.TrailingZeros8(uint8(hop))).getPayer()
 	if record.cashHops&hop == 0 {
-		f.getAccount(payer).addOwed(-record.amount)
+		change.owed -= record.amount
 	}
 	if record.exposedHops&hop != 0 {
-		f.addExposure(payer, -record.amount)
+		f.addExposure(record.getDebt(hop.getFirst()).getPayer(), -record.amount)
 	}
 }
 
@@ -159,8 +170,8 @@ func (f *Finder) finishCycle(number uint64) {
 		f.batch.inFlightCount--
 	}
 	for record.openHops != 0 {
-		var change legChange
-		hopIndex := bits.TrailingZeros8(uint8(record.openHops))
+		var change figureChange
+		hopIndex := record.openHops.getFirst()
 		f.closeLeg(record, getHop(hopIndex), &change)
 		f.applyLegChange(record.getDebt(hopIndex), change)
 	}

@@ -1,12 +1,10 @@
 package finder
 
 import (
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
-
-// A debt's key has 29 bits for each participant and these for the ledger.
-const ledgerBitCount = 6
 
 // debt identifies everything that one participant owes another on one ledger. Its amount
 // is what new cycles may take. It is negative if a cycle in flight has become stale.
@@ -17,39 +15,87 @@ type debt struct {
 	ledger graph.Ledger
 }
 
-func (d debt) getKey() uint64 {
-	return (uint64(d.Debtor)<<29|uint64(d.Creditor))<<ledgerBitCount | uint64(d.ledger)
-}
-
 func (d debt) getPayer() graph.Account {
 	return graph.Account{Participant: d.Debtor, Ledger: d.ledger}
 }
 
+func (d debt) getPayee() graph.Account {
+	return graph.Account{Participant: d.Creditor, Ledger: d.ledger}
+}
+
+// debtTable holds the amounts of each ledger's debts. Goroutines may change different ledgers
+// concurrently, or different partitions of pairs.
+type debtTable []compact.PartitionedMap[int64]
+
+func (t debtTable) getCount() (count int) {
+	for ledger := range t {
+		count += t[ledger].GetCount()
+	}
+	return count
+}
+
+func (t debtTable) prefetchAmount(prefetcher *compact.Prefetcher, owed debt) {
+	t[owed.ledger].Prefetch(prefetcher, owed.GetPartition(), owed.GetKey())
+}
+
+// addAmount returns the sum, which may be negative. It moves no other debt unless changed is new or becomes 0.
+func (t debtTable) addAmount(changed debt, change int64) int64 {
+	amounts, partition, key := &t[changed.ledger], changed.GetPartition(), changed.GetKey()
+	amount := amounts.Find(partition, key)
+	if amount == nil {
+		amount = amounts.Insert(partition, key)
+	}
+	sum := *amount + change
+	*amount = sum
+	if sum == 0 {
+		amounts.Remove(partition, key)
+	}
+	return sum
+}
+
 func (f *Finder) getDebtAmount(owed debt) int64 {
-	if amount := f.debts.Find(owed.getKey()); amount != nil {
+	if amount := f.debts[owed.ledger].Find(owed.GetPartition(), owed.GetKey()); amount != nil {
 		return max(*amount, 0)
 	}
 	return 0
 }
 
-// changeDebt adds to the amount of a debt, and reports whether that has made it
-// positive. The caller publishes the payer's account.
-func (f *Finder) changeDebt(changed debt, change int64) (isOpened bool) {
-	if change == 0 {
-		return false
+// figureChange is what an event or a hold adds to a debt, and to the account of its debtor.
+type figureChange struct {
+	debt, free, committed int64
+	// owed is added to the account's sum of debts, besides the change of the debt.
+	owed int64
+}
+
+// addGrant adds the cash of a granted leg or, with a negative amount, of a returned one.
+func (c *figureChange) addGrant(cash int64) {
+	c.free -= cash
+	c.committed += cash
+}
+
+// changeFigures applies change to the tables of one ledger, and leaves the graph to the caller.
+// It returns the amounts of the debt, or zeros if that does not change.
+func (f *Finder) changeFigures(changed debt, change *figureChange) (before, after int64) {
+	record := f.getAccount(changed.getPayer())
+	record.free += change.free
+	record.committed += change.committed
+	record.addOwed(change.owed)
+	if change.debt != 0 {
+		after = f.debts.addAmount(changed, change.debt)
+		before = after - change.debt
+		record.addOwed(max(after, 0) - max(before, 0))
 	}
-	amount := f.debts.Find(changed.getKey())
-	if amount == nil {
-		amount = f.debts.Insert(changed.getKey())
+	return before, after
+}
+
+// applyLegChange is changeFigures with its effects on the graph.
+func (f *Finder) applyLegChange(paid debt, change figureChange) {
+	before, after := f.changeFigures(paid, &change)
+	if before > 0 && after <= 0 {
+		f.graph.RemoveLedger(paid.Pair, paid.ledger)
 	}
-	before, after := max(*amount, 0), max(*amount+change, 0)
-	*amount += change
-	if *amount == 0 {
-		f.debts.Remove(changed.getKey())
+	f.publishAccount(paid.getPayer())
+	if before <= 0 && after > 0 {
+		f.linkDebt(paid, after, false)
 	}
-	f.getAccount(changed.getPayer()).addOwed(after - before)
-	if before > 0 && after == 0 {
-		f.graph.RemoveLedger(changed.Pair, changed.ledger)
-	}
-	return before == 0 && after > 0
 }

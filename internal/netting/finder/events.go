@@ -14,14 +14,45 @@ const prefetchCount = 64
 
 // Apply updates the view with input, which the caller must not use again.
 func (f *Finder) Apply(input *Input) {
+	f.ApplyAll([]*Input{input})
+}
+
+// ApplyAll is Apply for each of inputs. It follows cycles and participants in their order, and
+// then changes the figures of each ledger, and the netting window, concurrently.
+func (f *Finder) ApplyAll(inputs []*Input) {
+	eventCount := 0
+	for _, input := range inputs {
+		f.applyInput(input)
+		eventCount += len(input.events)
+	}
+	f.runTasks(1+len(f.pending), eventCount*eventScanCount, func(w *worker, index int) {
+		if index == 0 {
+			f.addPostings(&w.prefetcher, inputs)
+		} else {
+			f.changeLedgerFigures(&w.prefetcher, &f.pending[index-1])
+		}
+	})
+	for ledger := range f.pending {
+		f.followChanges(&f.pending[ledger])
+	}
+	for _, input := range inputs {
+		if input.isOpenState && input.isLast {
+			f.ledgers[input.ledger].isLoaded = true
+			f.loadedLedgers |= input.ledger.AsSet()
+			f.finishLoading(input.ledger)
+		}
+		inputPool.Put(input)
+	}
+}
+
+func (f *Finder) applyInput(input *Input) {
 	for f.graph.GetParticipantCount() < input.participantCount {
 		f.addParticipant()
 	}
 	state := &f.ledgers[input.ledger]
 	state.timeMS = max(state.timeMS, input.header.TimeMS)
 	for batch := range slices.Chunk(input.events, prefetchCount) {
-		f.window.reserveAmounts(len(batch))
-		f.prefetchEvents(input.ledger, batch)
+		f.prefetchEvents(batch)
 		for index := range batch {
 			f.applyEvent(input, &batch[index])
 		}
@@ -30,47 +61,23 @@ func (f *Finder) Apply(input *Input) {
 	if input.header != (journal.Header{}) {
 		state.openObligationCount = uint64(input.header.OpenObligationCount)
 	}
-	if input.isOpenState && input.isLast {
-		state.isLoaded = true
-		f.loadedLedgers |= input.ledger.AsSet()
-		f.finishLoading(input.ledger)
-	}
-	inputPool.Put(input)
 }
 
-func (f *Finder) prefetchEvents(ledger graph.Ledger, events []event) {
+func (f *Finder) prefetchEvents(events []event) {
 	pairs := make([]pairgraph.Pair, 0, prefetchCount)
 	for index := range events {
-		e := &events[index]
-		if e.Debtor == compact.None {
-			continue
-		}
-		if e.isOwn {
+		if e := &events[index]; e.isOwn {
 			if cycle := f.cycles.findCycle(e.number); cycle != nil {
 				compact.Prefetch(&f.prefetcher, cycle)
 			}
-			if e.kind == kindLegGranted && e.debtChange == -e.amount {
-				continue
-			}
-		}
-		compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: e.Debtor, Ledger: ledger}))
-		if e.isCredited {
-			compact.Prefetch(&f.prefetcher, f.getAccount(graph.Account{Participant: e.Creditor, Ledger: ledger}))
-		}
-		if e.debtChange != 0 {
-			f.debts.Prefetch(&f.prefetcher, debt{e.Pair, ledger}.getKey())
-		}
-		if e.kind == kindDebt && e.debtChange > 0 {
-			bucket, _ := f.window.recent.findBucket(e.debtChange)
-			compact.Prefetch(&f.prefetcher, bucket)
-		} else if e.debtChange != 0 {
+		} else if e.kind == kindLoadedDebt && e.Debtor != compact.None {
 			pairs = append(pairs, e.Pair)
 		}
 	}
-	// A standby removes an arc for most legs.
 	f.graph.PrefetchPairs(&f.prefetcher, pairs)
 }
 
+// applyEvent leaves the event's change of figures pending.
 func (f *Finder) applyEvent(input *Input, e *event) {
 	changed := debt{e.Pair, input.ledger}
 	switch {
@@ -79,26 +86,12 @@ func (f *Finder) applyEvent(input *Input, e *event) {
 		f.updateUsable(input.ledger)
 	case e.Debtor == compact.None:
 	case e.kind == kindDebt:
-		f.changeDebt(changed, e.debtChange)
-		if e.debtChange > 0 {
-			f.resetDust(changed.getPayer())
-			f.addPosting(changed, e.debtChange)
-		} else if amount := f.debts.Find(changed.getKey()); amount != nil {
-			f.noteShortfall(changed, e, *amount, e.debtChange)
-		}
-		f.publishAccount(changed.getPayer())
+		f.queueChange(changed, e, figureChange{debt: e.debtChange})
 	case e.kind == kindLoadedDebt:
-		f.changeDebt(changed, e.debtChange)
-		f.publishAccount(changed.getPayer())
+		f.queueChange(changed, e, figureChange{debt: e.debtChange})
 		f.addToBacklog(changed)
 	case e.kind == kindTransfer:
-		record := f.getAccount(changed.getPayer())
-		record.free += e.amount
-		if e.amount > 0 {
-			f.resetDust(changed.getPayer())
-		}
-		f.noteShortfall(newAccountSearch(changed.getPayer()).debt, e, record.free, e.amount)
-		f.publishAccount(changed.getPayer())
+		f.queueChange(changed, e, figureChange{free: e.amount})
 	case e.kind == kindEligibility:
 		f.setEligibility(changed, input.eligibilities[e.number])
 	case e.kind == kindAccount:
@@ -130,22 +123,11 @@ func (f *Finder) applyAccount(account graph.Account, figures *journal.Account, i
 	}
 }
 
-// legChange is what a leg's transition or a hold adds to the view.
-type legChange struct {
-	debt, free, committed int64
-}
-
-// addGrant adds the cash of a granted leg or, with a negative amount, of a returned one.
-func (c *legChange) addGrant(cash int64) {
-	c.free -= cash
-	c.committed += cash
-}
-
 // applyLeg applies a leg's transition. If the leg is this finder's, its hold changes
 // in the same step, so that no amount is counted twice or seems free in between.
 // The grant of such a leg therefore usually changes nothing.
 func (f *Finder) applyLeg(paid debt, e *event) {
-	change, cash := legChange{debt: e.debtChange}, e.amount
+	change, cash := figureChange{debt: e.debtChange}, e.amount
 	if e.isSetOff {
 		cash = 0
 	}
@@ -182,26 +164,11 @@ func (f *Finder) applyLeg(paid debt, e *event) {
 			f.congestion.observedClaimCount++
 		}
 	}
-	if change != (legChange{}) || e.kind == kindLegClaimed {
-		f.applyLegChange(paid, change)
-	}
-	if payee := (graph.Account{Participant: paid.Creditor, Ledger: paid.ledger}); e.isCredited {
-		f.getAccount(payee).free += e.amount
-		f.publishAccount(payee)
+	if change != (figureChange{}) || e.kind == kindLegClaimed {
+		f.queueChange(paid, e, change)
 	}
 	if hop != 0 && own.openHops == 0 {
 		f.cycles.settledCount++
 		f.finishCycle(e.number)
-	}
-}
-
-func (f *Finder) applyLegChange(paid debt, change legChange) {
-	record := f.getAccount(paid.getPayer())
-	record.free += change.free
-	record.committed += change.committed
-	isOpened := f.changeDebt(paid, change.debt)
-	f.publishAccount(paid.getPayer())
-	if isOpened {
-		f.linkDebt(paid, f.getDebtAmount(paid), false)
 	}
 }

@@ -85,18 +85,20 @@ type Finder struct {
 	graph *pairgraph.Graph
 	// While workers search, commitMutex guards the changes of graph, and the six tables below.
 	commitMutex  sync.Mutex
-	debts        compact.Map[int64]
+	debts        debtTable
 	accounts     accountTable
 	participants participantTable
 	backOffs     backOffTable
 	lockWindows  lockWindowTable
 	cycles       cycleTable
 
-	window   windowState
-	schedule schedule
-	batch    batchState
-	sweeps   sweepState
-	workers  []*worker
+	pending   []pendingChanges
+	window    windowState
+	linkTasks [linkTaskCount]linkTask
+	schedule  schedule
+	batch     batchState
+	sweeps    sweepState
+	workers   []*worker
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
 
@@ -114,7 +116,9 @@ func New(config Config) *Finder {
 		idPrefix:           swap.FinderPrefix + config.Incarnation + "/",
 		ledgers:            make([]ledgerState, len(config.Ledgers)),
 		graph:              pairgraph.New(config.SetOff),
-		accounts:           accountTable{limits: map[graph.Account]*accountLimits{}},
+		debts:              make(debtTable, len(config.Ledgers)),
+		accounts:           newAccountTable(len(config.Ledgers)),
+		pending:            make([]pendingChanges, len(config.Ledgers)),
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),

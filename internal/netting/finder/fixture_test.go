@@ -79,6 +79,7 @@ func (f *fixture) newID() string {
 func (f *fixture) restartFinder() {
 	f.config.Incarnation = f.newID()
 	f.finder = finder.New(f.config)
+	f.finder.UseEveryWorker()
 	if f.hubDegree > 0 {
 		f.finder.ForceSweeps(f.hubDegree)
 	}
@@ -198,10 +199,19 @@ func (f *fixture) setPaused(ledgerID uint32, paused bool) {
 		SetPaused: &pb.SetPausedCommand{RequestId: f.newID(), Paused: paused}}})
 }
 
-func (f *fixture) deliverEvents(ledgerID uint32) {
+// deliverEvents applies the new events of the ledgers in one call.
+func (f *fixture) deliverEvents(ledgerIDs ...uint32) {
+	var inputs []*finder.Input
+	for _, ledgerID := range ledgerIDs {
+		f.decodeEvents(ledgerID, func(input *finder.Input) { inputs = append(inputs, input) })
+	}
+	f.finder.ApplyAll(inputs)
+}
+
+func (f *fixture) decodeEvents(ledgerID uint32, visit func(*finder.Input)) {
 	source := f.ledgers[ledgerID-1]
 	deliver := func(cursor uint64, record []byte) bool {
-		if err := source.decoder.DecodeEvents(cursor, journal.ReduceBatch(record), f.finder.Apply); err != nil {
+		if err := source.decoder.DecodeEvents(cursor, journal.ReduceBatch(record), visit); err != nil {
 			f.t.Fatal(err)
 		}
 		return true
@@ -242,9 +252,11 @@ func (f *fixture) planCycles() {
 
 // runStep delivers every event and plans.
 func (f *fixture) runStep() {
+	var ledgerIDs []uint32
 	for index := range f.ledgers {
-		f.deliverEvents(uint32(index + 1))
+		ledgerIDs = append(ledgerIDs, uint32(index+1))
 	}
+	f.deliverEvents(ledgerIDs...)
 	f.planCycles()
 }
 

@@ -51,6 +51,7 @@ type ineligibleTable struct {
 }
 
 func getObligationKey(sequence uint64, ledger graph.Ledger) uint64 {
+	const ledgerBitCount = 6
 	return sequence<<ledgerBitCount | uint64(ledger)
 }
 

@@ -82,7 +82,7 @@ func (r *JobResult) addUnchecked(problem *graph.Problem, edgeIndexes []int32) {
 func (f *Finder) copyProblem(ledgers graph.LedgerSet) *graph.Problem {
 	problem := &graph.Problem{
 		ParticipantCount: f.graph.GetParticipantCount(), LedgerCount: len(f.ledgers), SetOff: f.config.SetOff,
-		Edges: make([]graph.Edge, 0, f.debts.GetCount()),
+		Edges: make([]graph.Edge, 0, f.debts.getCount()),
 		Cash:  make([]int64, f.graph.GetParticipantCount()*len(f.ledgers)),
 	}
 	for debtor := range int32(problem.ParticipantCount) {
@@ -101,7 +101,7 @@ func (f *Finder) appendDebts(edges []graph.Edge, debtor int32, ledgers graph.Led
 	for creditor, pairLedgers := range f.graph.ListArcs(debtor, pairgraph.Forward) {
 		for ledger := range (pairLedgers & ledgers &^ f.getBlocked(debtor) &^ f.getBlocked(creditor)).ListLedgers() {
 			edges = append(edges, graph.Edge{Debtor: debtor, Creditor: creditor, Ledger: ledger})
-			f.debts.Prefetch(&f.prefetcher, debt{pairgraph.Pair{Debtor: debtor, Creditor: creditor}, ledger}.getKey())
+			f.debts.prefetchAmount(&f.prefetcher, debt{pairgraph.Pair{Debtor: debtor, Creditor: creditor}, ledger})
 		}
 	}
 	f.prefetcher.Flush()

@@ -1,6 +1,8 @@
 package finder
 
 import (
+	"slices"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
 )
@@ -9,82 +11,127 @@ import (
 // while sweeps run. Such a debt then does not wait for a sweep, which an import can make long.
 const maxSearchedDegree = 8
 
-// linkPostings ends the wait of postings, and adds their debts to the graph.
-func (f *Finder) linkPostings(indexes []int32, isBacklog bool) {
-	window := &f.window
-	f.prefetchPostings(indexes)
-	window.linked = window.linked[:0]
-	for _, index := range indexes {
-		window.unindexPosting(index)
-		due := window.postings.Get(index).debt
-		window.postings.Remove(index)
-		switch {
-		case f.getDebtAmount(due) == 0:
-		case isBacklog:
-			f.addToBacklog(due)
-		case !f.graph.GetLedgers(due.Pair).Contains(due.ledger):
-			isNetted := f.netMutualDebts(due)
-			if f.getDebtAmount(due) > 0 {
-				window.linked = append(window.linked, linkedDebt{due, isNetted})
-			}
-		}
-	}
-	window.pairs = window.pairs[:0]
-	for _, linked := range window.linked {
-		window.pairs = append(window.pairs, linked.Pair)
-	}
-	f.graph.PrefetchPairs(&f.prefetcher, window.pairs)
-	for _, linked := range window.linked {
-		if amount := f.getDebtAmount(linked.debt); amount > 0 {
-			f.linkDebt(linked.debt, amount, linked.isNetted)
-		}
-	}
-}
-
-// linkedDebt is what netMutualDebts has left of a debt.
-type linkedDebt struct {
+// dueDebt is the debt of a posting that has left the window.
+type dueDebt struct {
 	debt
+	// isMatched tells that a cycle of equal amounts has taken the posting, so that the debt is probably 0.
+	isMatched bool
+	// isNetted tells that the debt has just been left without a fundable cycle of two hops.
 	isNetted bool
 }
 
-// prefetchPostings loads the debts of postings, and what netting them against their reverse changes.
-func (f *Finder) prefetchPostings(indexes []int32) {
-	window, prefetcher := &f.window, &f.prefetcher
-	for _, index := range indexes {
-		compact.Prefetch(prefetcher, window.postings.Get(index))
+// linkPostings ends the wait of postings, and adds their debts to the graph.
+func (f *Finder) linkPostings(indexes []int32, isBacklog bool) {
+	debts := f.window.removePostings(&f.prefetcher, indexes)
+	workers := f.selectWorkers(linkTaskCount, len(debts)*postingScanCount)
+	switch {
+	case isBacklog:
+		for batch := range slices.Chunk(debts, prefetchCount) {
+			f.workers[0].prefetchDueDebts(batch)
+			for _, due := range batch {
+				if f.getDebtAmount(due.debt) > 0 {
+					f.addToBacklog(due.debt)
+				}
+			}
+		}
+	case len(workers) > 1:
+		f.linkConcurrently(debts)
+	default:
+		f.netAndLinkDebts(debts)
 	}
-	prefetcher.Flush()
-	for _, index := range indexes {
-		due := window.postings.Get(index)
-		f.debts.Prefetch(prefetcher, due.getKey())
-		if due.amount == 0 {
+}
+
+// removePostings returns the debts of the postings at indexes, which are valid until the next call.
+func (w *windowState) removePostings(prefetcher *compact.Prefetcher, indexes []int32) []dueDebt {
+	w.dueDebts = w.dueDebts[:0]
+	for batch := range slices.Chunk(indexes, prefetchCount) {
+		for _, index := range batch {
+			if due := w.postings.Get(index); due.hasEqual && due.amount != 0 {
+				w.prefetchIndex(prefetcher, due.Pair, due.amount)
+			}
+		}
+		prefetcher.Flush()
+		for _, index := range batch {
+			due := w.postings.Get(index)
+			w.dueDebts = append(w.dueDebts, dueDebt{debt: due.debt, isMatched: due.amount == 0})
+			w.unindexPosting(index)
+			w.postings.Remove(index)
+		}
+	}
+	return w.dueDebts
+}
+
+func (f *Finder) netAndLinkDebts(debts []dueDebt) {
+	for batch := range slices.Chunk(debts, prefetchCount) {
+		f.linkDebts(f.workers[0].netDebts(batch, f))
+	}
+}
+
+// netDebts calls netMutualDebts for those of debts that are not in the graph, and returns what is left, in place.
+func (w *worker) netDebts(debts []dueDebt, starter mutualStarter) []dueDebt {
+	f, rest := w.finder, debts[:0]
+	w.prefetchDueDebts(debts)
+	for _, due := range debts {
+		if f.getDebtAmount(due.debt) == 0 || f.graph.GetLedgers(due.Pair).Contains(due.ledger) {
 			continue
 		}
-		if due.hasEqual {
-			window.prefetchIndex(prefetcher, due.Pair, due.amount)
+		var isUsedUp bool
+		due.isNetted, isUsedUp = f.netMutualDebts(due.debt, starter)
+		if !isUsedUp {
+			rest = append(rest, due)
 		}
-		f.graph.PrefetchPair(prefetcher, due.Pair)
-		f.graph.PrefetchPair(prefetcher, due.Reverse())
+	}
+	return rest
+}
+
+// linkDebts calls linkDebt for those of debts that are still positive.
+func (f *Finder) linkDebts(debts []dueDebt) {
+	f.workers[0].prefetchArcs(debts)
+	for _, due := range debts {
+		if amount := f.getDebtAmount(due.debt); amount > 0 {
+			f.linkDebt(due.debt, amount, due.isNetted)
+		}
+	}
+}
+
+// prefetchArcs loads what adding each of debts to the graph changes.
+func (w *worker) prefetchArcs(debts []dueDebt) {
+	w.pairs = w.pairs[:0]
+	for _, due := range debts {
+		w.finder.debts.prefetchAmount(&w.prefetcher, due.debt)
+		w.pairs = append(w.pairs, due.Pair)
+	}
+	w.finder.graph.PrefetchPairs(&w.prefetcher, w.pairs)
+}
+
+// prefetchDueDebts loads the amounts of debts, and what netting them against their reverse changes.
+func (w *worker) prefetchDueDebts(debts []dueDebt) {
+	f, prefetcher := w.finder, &w.prefetcher
+	for _, due := range debts {
+		f.debts.prefetchAmount(prefetcher, due.debt)
+		if !due.isMatched {
+			f.graph.PrefetchPair(prefetcher, due.Pair)
+			f.graph.PrefetchPair(prefetcher, due.Reverse())
+		}
 	}
 	prefetcher.Flush()
-	window.pairs = window.pairs[:0]
-	for _, index := range indexes {
-		due := window.postings.Get(index)
-		if due.amount == 0 || !f.isActive {
+	w.pairs = w.pairs[:0]
+	for _, due := range debts {
+		if due.isMatched || !f.isActive {
 			continue
 		}
 		if ledgers := f.graph.GetLedgers(due.Reverse()); ledgers != 0 {
-			window.pairs = append(window.pairs, due.Reverse())
+			w.pairs = append(w.pairs, due.Reverse())
 			compact.Prefetch(prefetcher, f.getAccount(due.getPayer()))
 			f.prefetchDebt(prefetcher, debt{due.Reverse(), f.chooseReverseLedger(due.ledger, ledgers)})
 		}
 	}
-	f.graph.PrefetchPairs(prefetcher, window.pairs)
+	f.graph.PrefetchPairs(prefetcher, w.pairs)
 }
 
 // prefetchDebt queues the amount of owed and the account of its debtor.
 func (f *Finder) prefetchDebt(prefetcher *compact.Prefetcher, owed debt) {
-	f.debts.Prefetch(prefetcher, owed.getKey())
+	f.debts.prefetchAmount(prefetcher, owed)
 	compact.Prefetch(prefetcher, f.getAccount(owed.getPayer()))
 }
 
@@ -96,42 +143,78 @@ func (f *Finder) chooseReverseLedger(ledger graph.Ledger, reverseLedgers graph.L
 	return f.chooseLedger(reverseLedgers)
 }
 
+// mutualStarter starts cycles of two hops.
+type mutualStarter interface {
+	// startMutualCycle starts a cycle on route or on another of choices, and reports whether it has.
+	// isDeclined tells that it has not, although one may be fundable.
+	startMutualCycle(route Route, choices ledgerChoices) (isStarted, isDeclined bool)
+}
+
+func (f *Finder) startMutualCycle(route Route, choices ledgerChoices) (isStarted, isDeclined bool) {
+	return f.startWidestCycle(&route, &choices), false
+}
+
 // netMutualDebts starts the cycles of two hops through a debt that is not yet in the graph. Many debts are
-// used up by those, and so never enter it. It reports false if such a cycle may remain.
-func (f *Finder) netMutualDebts(owed debt) (isNetted bool) {
+// used up by those, and so never enter it. isNetted is false if such a cycle may remain.
+func (f *Finder) netMutualDebts(owed debt, starter mutualStarter) (isNetted, isUsedUp bool) {
 	// A queue gives the turns to the right debts while capacity is short.
 	if f.schedule.isImporting || f.schedule.getLimitedCount() > f.getCapacity(shareBackground) {
-		return false
+		return false, false
 	}
 	for range maxTaskRoundCount {
 		choices := ledgerChoices{
 			owed.ledger.AsSet(), f.getUsableLedgers(owed.Reverse()) & f.getCycleLedgers(owed.ledger),
 		}
 		if choices[1] == 0 || !f.hasCapacity(shareSearch) {
-			return choices[1] == 0 && f.usableLedgers == f.loadedLedgers
+			return choices[1] == 0 && f.usableLedgers == f.loadedLedgers, false
 		}
 		route := Route{Path: owed.GetMutualPath()}
 		route.Ledgers[0], route.Ledgers[1] = owed.ledger, f.chooseReverseLedger(owed.ledger, choices[1])
-		if !f.startWidestCycle(&route, &choices) || f.getDebtAmount(owed) == 0 {
-			return f.usableLedgers == f.loadedLedgers
+		isStarted, isDeclined := starter.startMutualCycle(route, choices)
+		if !isStarted || f.getDebtAmount(owed) == 0 {
+			return !isDeclined && f.usableLedgers == f.loadedLedgers, isStarted
 		}
 	}
-	return false
+	return false, false
 }
 
-// linkDebt adds a debt to the graph, and queues a search if it can close a new cycle.
-// isNetted tells that it has just been left without a fundable cycle of two hops.
+// linkAction is what a debt needs after it has entered the graph.
+type linkAction uint8
+
+const (
+	actionNone linkAction = iota
+	actionSweep
+	actionSearch
+)
+
+// linkDebt adds a debt to the graph, and queues a search if it can close a new cycle. isNetted is as in dueDebt.
 func (f *Finder) linkDebt(linked debt, amount int64, isNetted bool) {
 	previous := f.graph.AddLedger(linked.Pair, linked.ledger)
+	f.runLinkAction(f.chooseLinkAction(linked, previous, isNetted), linked, amount)
+}
+
+// chooseLinkAction follows the addition of linked to a pair that had the previous ledgers.
+func (f *Finder) chooseLinkAction(linked debt, previous graph.LedgerSet, isNetted bool) linkAction {
 	switch {
 	case previous.Contains(linked.ledger):
 	case isNetted && f.sweeps.isEnabled && f.graph.GetDegree(linked.Pair) > maxSearchedDegree:
-		f.sweeps.addChange(search{linked})
+		return actionSweep
 	case !f.isInterchangeable(linked, previous):
-		f.queueSearch(search{linked}, amount)
+		return actionSearch
 	case f.sweeps.hasWork():
 		// A sweep may know the pair only on its previous ledgers.
+		return actionSweep
+	}
+	return actionNone
+}
+
+func (f *Finder) runLinkAction(action linkAction, linked debt, amount int64) {
+	switch action {
+	case actionSweep:
 		f.sweeps.addChange(search{linked})
+	case actionSearch:
+		f.queueSearch(search{linked}, amount)
+	case actionNone:
 	}
 }
 

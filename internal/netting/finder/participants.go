@@ -27,7 +27,9 @@ func (f *Finder) addParticipant() {
 	f.graph.AddParticipant()
 	f.participants.queued = append(f.participants.queued, queuedCounts{})
 	f.ineligible.firstIndexes = append(f.ineligible.firstIndexes, [2]int32{compact.None, compact.None})
-	f.accounts.records.Extend(int32(f.graph.GetParticipantCount()*len(f.ledgers) - 1))
+	for ledger := range f.accounts.records {
+		f.accounts.records[ledger].Extend(int32(f.graph.GetParticipantCount() - 1))
+	}
 }
 
 func (f *Finder) setSuspended(account graph.Account, isSuspended bool) {

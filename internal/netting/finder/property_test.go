@@ -22,8 +22,9 @@ type randomRun struct {
 	locked           []*attempt
 }
 
-// The runs from firstSweepSeed on leave their searches to sweeps.
-const firstSweepSeed = 1000
+// The runs from firstSweepSeed on leave their searches to sweeps. Of those from
+// firstConcurrentSeed on, which have several workers and some ample accounts, half do.
+const firstSweepSeed, firstConcurrentSeed = 1000, 2000
 
 // listSeeds returns count seeds of each kind.
 func listSeeds(count uint64) (seeds []uint64) {
@@ -40,10 +41,17 @@ func newRandomRun(t *testing.T, seed uint64) *randomRun {
 	if random.IntN(4) == 0 {
 		config.Ledgers[2].Currency = "EUR"
 	}
+	if seed >= firstConcurrentSeed {
+		// Each of the concurrent tasks gets a sixteenth of the capacity.
+		config.WorkerCount, config.MaxInFlight = 3, 20*config.MaxInFlight
+	}
 	run := &randomRun{fixture: newFixture(t, config), random: random, participantCount: 3 + random.IntN(22)}
-	if seed >= firstSweepSeed {
+	if seed >= firstSweepSeed && (seed < firstConcurrentSeed || seed%2 == 0) {
 		run.hubDegree = 1 + int32(seed%6)
 		run.restartFinder()
+	}
+	for count := 0; seed >= firstConcurrentSeed && count < 3*run.participantCount; count++ {
+		run.depositFunds(run.drawLedger(), run.drawParticipant(), 10+random.Int64N(100))
 	}
 	return run
 }
@@ -186,18 +194,20 @@ func (r *randomRun) rejectFundableCycle(path, usable []*pb.Obligation, getAccoun
 	}
 }
 
+func checkOrderlyRun(t *testing.T, seed uint64) {
+	run := newRandomRun(t, seed)
+	for range 400 {
+		run.takeOrderlyStep()
+	}
+	run.finishRun()
+	if run.refusedCount > 0 {
+		t.Errorf("%d cycles were refused, expected 0", run.refusedCount)
+	}
+}
+
 func TestFinderNeverCompetesWithItself(t *testing.T) {
 	for _, seed := range listSeeds(150) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			run := newRandomRun(t, seed)
-			for range 400 {
-				run.takeOrderlyStep()
-			}
-			run.finishRun()
-			if run.refusedCount > 0 {
-				t.Errorf("%d cycles were refused, expected 0", run.refusedCount)
-			}
-		})
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkOrderlyRun(t, seed) })
 	}
 }
 
@@ -237,6 +247,15 @@ func TestFinderLeavesNoFundableCycleBehindLockWindows(t *testing.T) {
 				run.takeOrderlyStep()
 			}
 			run.finishRun()
+		})
+	}
+}
+
+func TestConcurrentWorkersLeaveNoFundableCycle(t *testing.T) {
+	for seed := uint64(firstConcurrentSeed); seed < firstConcurrentSeed+100; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runWithDisruptions(t, seed)
+			checkOrderlyRun(t, seed)
 		})
 	}
 }

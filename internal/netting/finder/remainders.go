@@ -86,7 +86,7 @@ func (f *Finder) startRemainder(locked *cycleRecord, hopIndex int) {
 }
 
 // endRounding makes hop count as in flight again, by adding to change, because the ledger has ended its leg.
-func (c *cycleRecord) endRounding(hop hopSet, change *legChange) {
+func (c *cycleRecord) endRounding(hop hopSet, change *figureChange) {
 	if hop != 0 && c.isLocked && c.roundedHops&hop != 0 {
 		change.committed += c.amount
 		c.roundedHops &^= hop

@@ -57,12 +57,10 @@ func (f *Finder) getRetractions() *retractionTable {
 	return table
 }
 
-// noteShortfall remembers the actor of cause if its change has made remainder negative.
-func (f *Finder) noteShortfall(changed debt, cause *event, remainder, change int64) {
-	if remainder < 0 && remainder >= change {
-		actors := [...]int32{actorOther: compact.None, actorPayer: cause.Debtor, actorPayee: cause.Creditor}
-		f.getRetractions().shortfalls[changed] = shortfall{actor: actors[cause.actor], atMS: f.nowMS}
-	}
+// noteShortfall remembers the actor of cause, which has made the debt or the funds of changed negative.
+func (f *Finder) noteShortfall(changed debt, cause *event) {
+	actors := [...]int32{actorOther: compact.None, actorPayer: cause.Debtor, actorPayee: cause.Creditor}
+	f.getRetractions().shortfalls[changed] = shortfall{actor: actors[cause.actor], atMS: f.nowMS}
 }
 
 // findRetractor returns the participant that has taken the debt or the funds of stale from refused, or compact.None.

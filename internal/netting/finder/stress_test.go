@@ -21,7 +21,6 @@ func checkConcurrentWorkers(t *testing.T, hubDegree int32) {
 	config := newConfig()
 	config.WorkerCount, config.MaxInFlight = 8, 100_000
 	f, random := newFixture(t, config), rand.New(rand.NewPCG(1, 0))
-	f.finder.UseEveryWorker()
 	if hubDegree > 0 {
 		f.finder.ForceSweeps(hubDegree)
 	}

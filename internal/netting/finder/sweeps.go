@@ -224,22 +224,38 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 	}
 	w.prefetcher.Flush()
 	w.sweeper.ScanCount += legScanCount / passScanCost * int(path.HopCount)
-	f.lockCommits()
-	defer f.commitMutex.Unlock()
-	for {
-		if !f.hasCapacity(f.getSweepShare()) {
+	// A failure is final only if no other worker has removed one of its choices since they were listed.
+	for failed := (ledgerChoices{}); ; {
+		choices, isComplete := f.updateHops(path, ledgers, hops)
+		if !isComplete || choices == failed {
+			return true
+		}
+		route := f.chooseFirstLedgers(path, &choices)
+		f.lockCommits()
+		hasCapacity := f.hasCapacity(f.getSweepShare())
+		if hasCapacity && !f.startWidestCycle(&route, &choices) {
+			failed = choices
+		}
+		f.commitMutex.Unlock()
+		if !hasCapacity {
 			return false
 		}
-		choices, isComplete := f.listChoices(path, ledgers)
-		route := f.chooseFirstLedgers(path, &choices)
-		if !isComplete || !f.startWidestCycle(&route, &choices) {
-			break
+	}
+}
+
+// updateHops removes from hops, which may be nil, what the graph no longer has. It returns what listChoices does.
+func (f *Finder) updateHops(
+	path *pairgraph.Path, ledgers graph.LedgerSet, hops []sweep.Hop,
+) (choices ledgerChoices, isComplete bool) {
+	isComplete = true
+	for hopIndex := range int(path.HopCount) {
+		pair := path.GetPair(hopIndex)
+		usable := f.getUsableLedgers(pair)
+		choices[hopIndex], isComplete = usable&ledgers, isComplete && usable&ledgers != 0
+		if hops != nil {
+			hops[hopIndex].Ledgers &= usable
+			hops[hopIndex].Funded &^= f.graph.GetConstraints(pair.Debtor).Unfunded
 		}
 	}
-	for hopIndex := range hops {
-		pair := path.GetPair(hopIndex)
-		hops[hopIndex].Ledgers &= f.getUsableLedgers(pair)
-		hops[hopIndex].Funded &^= f.graph.GetConstraints(pair.Debtor).Unfunded
-	}
-	return true
+	return choices, isComplete
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/netting/graph"
-	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
 
 const (
@@ -67,8 +66,29 @@ type windowState struct {
 
 	// Scratch memory.
 	dueIndexes []int32
-	pairs      []pairgraph.Pair
-	linked     []linkedDebt
+	dueDebts   []dueDebt
+}
+
+// addPostings starts the wait of the debts that inputs increase. It changes only the window.
+func (f *Finder) addPostings(prefetcher *compact.Prefetcher, inputs []*Input) {
+	postings := make([]*event, 0, prefetchCount)
+	for _, input := range inputs {
+		for batch := range slices.Chunk(input.events, prefetchCount) {
+			f.window.reserveAmounts(len(batch))
+			for index := range batch {
+				if e := &batch[index]; e.kind == kindDebt && e.debtChange > 0 && e.Debtor != compact.None {
+					bucket, _ := f.window.recent.findBucket(e.debtChange)
+					compact.Prefetch(prefetcher, bucket)
+					postings = append(postings, e)
+				}
+			}
+			prefetcher.Flush()
+			for _, e := range postings {
+				f.addPosting(debt{e.Pair, input.ledger}, e.debtChange)
+			}
+			postings = postings[:0]
+		}
+	}
 }
 
 func (f *Finder) addPosting(changed debt, amount int64) {
@@ -123,9 +143,7 @@ func (f *Finder) closeWindow() {
 		}
 	}
 	isBacklog := isDue && f.isWorthPlanning(len(window.dueIndexes), isBurst)
-	for batch := range slices.Chunk(window.dueIndexes, prefetchCount) {
-		f.linkPostings(batch, isBacklog)
-	}
+	f.linkPostings(window.dueIndexes, isBacklog)
 }
 
 // spareBusiestLedger moves a seventh of the legs of the ledger that limits a cluster to slower ones.

@@ -28,6 +28,8 @@ const (
 	spinAttemptCount = 20_000
 	// legScanCount is the cost of planning one leg, in scanned arcs.
 	legScanCount = 60
+	// eventScanCount is the cost of applying one event, and postingScanCount that of linking one posting.
+	eventScanCount, postingScanCount = 40, 150
 )
 
 // task is a search of one step.
@@ -71,16 +73,33 @@ type worker struct {
 	sweeper    sweep.Worker
 	prefetcher compact.Prefetcher
 	running    []runningTask
+	// pairs is scratch memory.
+	pairs []pairgraph.Pair
 	// The padding keeps the workers from writing to a common cache line.
 	_ [128]byte
 }
 
 // runWorkers runs tasks on as many goroutines as expectedScanCount pays for.
 func (f *Finder) runWorkers(tasks []task, expectedScanCount int) {
-	workers := f.workers[:max(min(len(f.workers), len(tasks), expectedScanCount/f.minWorkerScanCount), 1)]
+	workers := f.selectWorkers(len(tasks), expectedScanCount)
 	batch := &taskBatch{tasks: tasks}
-	batch.roundSize = min(1+f.debts.GetCount()/debtsPerTask, 1+len(tasks)/len(workers)/minRoundCount, maxRoundSize)
+	batch.roundSize = min(1+f.debts.getCount()/debtsPerTask, 1+len(tasks)/len(workers)/minRoundCount, maxRoundSize)
 	runOnEach(workers, func(w *worker) { w.runBatch(batch) })
+}
+
+// selectWorkers returns as many workers as expectedScanCount pays for, from 1 to taskCount.
+func (f *Finder) selectWorkers(taskCount, expectedScanCount int) []*worker {
+	return f.workers[:max(min(len(f.workers), taskCount, expectedScanCount/f.minWorkerScanCount), 1)]
+}
+
+// runTasks calls run for each index below taskCount, on as many goroutines as expectedScanCount pays for.
+func (f *Finder) runTasks(taskCount, expectedScanCount int, run func(w *worker, index int)) {
+	var takenCount atomic.Int64
+	runOnEach(f.selectWorkers(taskCount, expectedScanCount), func(w *worker) {
+		for index := int(takenCount.Add(1)) - 1; index < taskCount; index = int(takenCount.Add(1)) - 1 {
+			run(w, index)
+		}
+	})
 }
 
 // runOnEach calls run for every worker concurrently, the first on this goroutine, and waits for them.

@@ -4,8 +4,9 @@
 //
 // Searches run concurrently with each other, and with one goroutine at a time
 // that calls RemoveLedger and SetConstraints. Those calls may only remove
-// cycles meanwhile, so a search that finds none is right. Every other change
-// needs exclusive access.
+// cycles meanwhile, so a search that finds none is right. Without searches, goroutines
+// may call RemoveLedger and AddLedgerInPlace for pairs of different partitions. Every
+// other change needs exclusive access.
 package pairgraph
 
 import (
@@ -40,8 +41,14 @@ func (p Pair) Reverse() Pair {
 	return Pair{Debtor: p.Creditor, Creditor: p.Debtor}
 }
 
-func (p Pair) getKey() uint64 {
+// GetKey returns a number that identifies the pair. It is 0 only if both participants are number 0.
+func (p Pair) GetKey() uint64 {
 	return uint64(p.Debtor)<<32 | uint64(p.Creditor)
+}
+
+// GetPartition returns the partition of the pair, which is also that of its reverse.
+func (p Pair) GetPartition() compact.Partition {
+	return compact.SelectPartition(uint64(p.Debtor+p.Creditor) * 0x9e3779b97f4a7c15)
 }
 
 // getEnds returns the participant whose list in direction holds the pair's arc, and the other one.
@@ -91,8 +98,9 @@ type Graph struct {
 	constraints [][2]uint64
 	// usedLedgers holds every ledger that an arc has had.
 	usedLedgers graph.LedgerSet
-	// emptied holds the pairs that wait for RemoveEmptyPairs.
-	emptied    []Pair
+	// emptied holds the pairs of each partition that wait for RemoveEmptyPairs, which joins them in removed.
+	emptied    [compact.PartitionCount][]Pair
+	removed    []Pair
 	prefetcher compact.Prefetcher
 }
 
@@ -147,7 +155,7 @@ func (g *Graph) SetConstraints(participant int32, constraints Constraints) {
 
 // GetLedgers returns the ledgers of pair.
 func (g *Graph) GetLedgers(pair Pair) graph.LedgerSet {
-	if record := g.pairs.Find(pair.getKey()); record != nil {
+	if record := g.pairs.Find(pair.GetKey()); record != nil {
 		return graph.LedgerSet(atomic.LoadUint64(&record.ledgers))
 	}
 	return 0
@@ -160,32 +168,53 @@ func (g *Graph) GetDegree(pair Pair) int32 {
 
 // AddLedger adds ledger to pair, and returns the pair's previous ledgers.
 func (g *Graph) AddLedger(pair Pair, ledger graph.Ledger) (previous graph.LedgerSet) {
-	record := g.pairs.Insert(pair.getKey())
-	previous = graph.LedgerSet(record.ledgers)
-	if previous.Contains(ledger) {
-		return previous
-	}
+	record := g.pairs.Insert(pair.GetKey())
 	g.usedLedgers |= ledger.AsSet()
-	record.ledgers |= uint64(ledger.AsSet())
+	if record.isListed {
+		return g.addToListedPair(pair, record, ledger)
+	}
+	record.ledgers, record.isListed = uint64(ledger.AsSet()), true
 	for direction := range Backward + 1 {
 		owner, neighbor := pair.getEnds(direction)
 		arcs := &g.arcs[direction]
 		position := int(arcs.lines[owner].length)
-		if record.isListed {
-			position = g.findArc(pair, record, direction)
-		} else {
-			arcs.resizeArcs(owner, position+1)
-			record.positions[direction] = int32(position)
-		}
+		arcs.resizeArcs(owner, position+1)
+		record.positions[direction] = int32(position)
 		arcs.getNeighbors(owner)[position], arcs.getLedgers(owner)[position] = neighbor, record.ledgers
 	}
-	record.isListed = true
+	return 0
+}
+
+// AddLedgerInPlace is AddLedger for a pair that has an arc already. It reports false, and changes nothing,
+// if the pair has none or the graph has never had ledger.
+func (g *Graph) AddLedgerInPlace(pair Pair, ledger graph.Ledger) (previous graph.LedgerSet, isAdded bool) {
+	record := g.pairs.Find(pair.GetKey())
+	if record == nil || !record.isListed || !g.usedLedgers.Contains(ledger) {
+		return 0, false
+	}
+	return g.addToListedPair(pair, record, ledger), true
+}
+
+func (g *Graph) addToListedPair(pair Pair, record *pairRecord, ledger graph.Ledger) (previous graph.LedgerSet) {
+	previous = graph.LedgerSet(record.ledgers)
+	if previous.Contains(ledger) {
+		return previous
+	}
+	record.ledgers |= uint64(ledger.AsSet())
+	for direction := range Backward + 1 {
+		owner, neighbor := pair.getEnds(direction)
+		position := g.findArc(pair, record, direction)
+		g.arcs[direction].getLedgers(owner)[position] = record.ledgers
+		if previous == 0 {
+			atomic.StoreInt32(&g.arcs[direction].getNeighbors(owner)[position], neighbor)
+		}
+	}
 	return previous
 }
 
 // RemoveLedger removes ledger from pair, if it is there.
 func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
-	record := g.pairs.Find(pair.getKey())
+	record := g.pairs.Find(pair.GetKey())
 	if record == nil || !graph.LedgerSet(record.ledgers).Contains(ledger) {
 		return
 	}
@@ -201,7 +230,8 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 	}
 	atomic.StoreUint64(&record.ledgers, ledgers)
 	if ledgers == 0 {
-		g.emptied = append(g.emptied, pair)
+		emptied := &g.emptied[pair.GetPartition()]
+		*emptied = append(*emptied, pair)
 	}
 }
 
@@ -209,18 +239,24 @@ func (g *Graph) RemoveLedger(pair Pair, ledger graph.Ledger) {
 func (g *Graph) findArc(pair Pair, record *pairRecord, direction Direction) int {
 	owner, neighbor := pair.getEnds(direction)
 	neighbors := g.arcs[direction].getNeighbors(owner)
-	if position := slices.Index(neighbors[:min(len(neighbors), scannedArcCount)], neighbor); position >= 0 {
-		return position
+	for position := range neighbors[:min(len(neighbors), scannedArcCount)] {
+		if atomic.LoadInt32(&neighbors[position]) == neighbor {
+			return position
+		}
 	}
 	return int(record.positions[direction])
 }
 
 // RemoveEmptyPairs frees the arcs of the pairs that have lost their last ledger.
 func (g *Graph) RemoveEmptyPairs() {
-	for batch := range slices.Chunk(g.emptied, prefetchCount) {
+	g.removed = g.removed[:0]
+	for partition, pairs := range &g.emptied {
+		g.removed, g.emptied[partition] = append(g.removed, pairs...), pairs[:0]
+	}
+	for batch := range slices.Chunk(g.removed, prefetchCount) {
 		g.PrefetchPairs(&g.prefetcher, batch)
 		for _, pair := range batch {
-			record := g.pairs.Find(pair.getKey())
+			record := g.pairs.Find(pair.GetKey())
 			if record == nil || record.ledgers != 0 || !record.isListed {
 				continue
 			}
@@ -228,11 +264,10 @@ func (g *Graph) RemoveEmptyPairs() {
 			g.removeArc(Backward, pair.Creditor, int(record.positions[Backward]))
 			record.isListed = false
 			if record.marks == 0 {
-				g.pairs.Remove(pair.getKey())
+				g.pairs.Remove(pair.GetKey())
 			}
 		}
 	}
-	g.emptied = g.emptied[:0]
 }
 
 // removeArc frees the emptied arc at position. It fills the hole from the end of the list, but never moves
@@ -248,7 +283,7 @@ func (g *Graph) removeArc(direction Direction, owner int32, position int) {
 		neighbors[position], ledgers[position] = neighbors[last], ledgers[last]
 		if moved := (Pair{Debtor: owner, Creditor: neighbors[last]}); position >= scannedArcCount {
 			moved.Debtor, moved.Creditor = moved.getEnds(direction)
-			g.pairs.Find(moved.getKey()).positions[direction] = int32(position)
+			g.pairs.Find(moved.GetKey()).positions[direction] = int32(position)
 		}
 		last--
 	}
@@ -257,7 +292,7 @@ func (g *Graph) removeArc(direction Direction, owner int32, position int) {
 
 // AddMark sets mark on a pair that has a ledger. It reports false if the pair has none, or already has mark.
 func (g *Graph) AddMark(pair Pair, mark Marks) bool {
-	record := g.pairs.Find(pair.getKey())
+	record := g.pairs.Find(pair.GetKey())
 	if record == nil || record.ledgers == 0 || record.marks&mark != 0 {
 		return false
 	}
@@ -267,10 +302,10 @@ func (g *Graph) AddMark(pair Pair, mark Marks) bool {
 
 // RemoveMark clears a mark that pair has, and reports whether the pair has a ledger.
 func (g *Graph) RemoveMark(pair Pair, mark Marks) (hasLedger bool) {
-	record := g.pairs.Find(pair.getKey())
+	record := g.pairs.Find(pair.GetKey())
 	record.marks &^= mark
 	if record.marks == 0 && !record.isListed {
-		g.pairs.Remove(pair.getKey())
+		g.pairs.Remove(pair.GetKey())
 		return false
 	}
 	return record.ledgers != 0
@@ -304,7 +339,7 @@ func (g *Graph) CopyPairs() []Pair {
 
 // PrefetchPair queues the record of pair.
 func (g *Graph) PrefetchPair(prefetcher *compact.Prefetcher, pair Pair) {
-	g.pairs.Prefetch(prefetcher, pair.getKey())
+	g.pairs.Prefetch(prefetcher, pair.GetKey())
 }
 
 // PrefetchSearch queues what a search through first reads first.

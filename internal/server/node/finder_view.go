@@ -35,10 +35,12 @@ const (
 // finderView is one finder.Finder with the streams that feed it. One goroutine
 // owns the Finder; others decode its inputs and encode its submissions.
 type finderView struct {
-	role        *finderRole
-	settings    *config.Settings
-	core        *finder.Finder
-	advisor     *advisor
+	role     *finderRole
+	settings *config.Settings
+	core     *finder.Finder
+	advisor  *advisor
+	// batches holds what the ledgers have sent, and inputs everything else.
+	batches     chan ledgerBatch
 	inputs      chan func()
 	submissions chan []finder.Cycle
 	stopped     chan struct{}
@@ -53,6 +55,13 @@ type finderView struct {
 	ledgers, shards []finderSource
 	// now is the start of the current step.
 	startTime, now time.Time
+	applied        []*finder.Input
+}
+
+type ledgerBatch struct {
+	input *finder.Input
+	// source is nil for a part of the open state.
+	source *finderSource
 }
 
 type finderSource struct {
@@ -68,6 +77,7 @@ func newFinderView(role *finderRole) *finderView {
 		settings:    settings,
 		role:        role,
 		core:        finder.New(settings.BuildFinderConfig(newIncarnation())),
+		batches:     make(chan ledgerBatch, finderInputCapacity),
 		inputs:      make(chan func(), finderInputCapacity),
 		submissions: make(chan []finder.Cycle, finderInputCapacity),
 		stopped:     make(chan struct{}),
@@ -119,6 +129,13 @@ func (v *finderView) queueInput(input func()) {
 	}
 }
 
+func (v *finderView) queueBatch(batch ledgerBatch) {
+	select {
+	case v.batches <- batch:
+	case <-v.stopped:
+	}
+}
+
 // postInput is queueInput for an input that an idle planning goroutine must not delay.
 func (v *finderView) postInput(input func()) {
 	v.queueInput(input)
@@ -139,17 +156,15 @@ func (v *finderView) followLedger(ctx context.Context, ledger uint32) error {
 		return fmt.Errorf("query the open state of ledger %d: %w", ledger, err)
 	}
 	cursor, err := decoder.DecodeOpenState(answer, func(input *finder.Input) {
-		v.postInput(func() { v.core.Apply(input) })
+		v.queueBatch(ledgerBatch{input: input})
+		v.wakePlanner()
 	})
 	if err != nil {
 		return err
 	}
 	return source.client.SubscribeReduced(ctx, cursor, func(cursor uint64, _ int64, record []byte) error {
 		return decoder.DecodeEvents(cursor, record, func(input *finder.Input) {
-			v.queueInput(func() {
-				v.core.Apply(input)
-				source.heardAt = v.now
-			})
+			v.queueBatch(ledgerBatch{input, source})
 			if len(record) > 0 {
 				v.wakePlanner()
 			}
@@ -199,9 +214,7 @@ func (v *finderView) planCycles() error {
 	for v.waitForStep(timer) {
 		v.now = time.Now()
 		v.core.SetTime(v.now.Sub(v.startTime).Milliseconds())
-		for range len(v.inputs) {
-			(<-v.inputs)()
-		}
+		v.applyInputs()
 		v.checkSources()
 		v.core.SetActive(v.isStarted.Load() && v.role.holdsLease.Load())
 		v.dispatchWork(v.core.Plan(time.Since(v.startTime).Milliseconds()), v.core.TakeJob())
@@ -213,11 +226,28 @@ func (v *finderView) planCycles() error {
 	return nil
 }
 
+// applyInputs runs each waiting input after the batches that were queued before it.
+func (v *finderView) applyInputs() {
+	inputCount := len(v.inputs)
+	v.applied = v.applied[:0]
+	for range len(v.batches) {
+		batch := <-v.batches
+		v.applied = append(v.applied, batch.input)
+		if batch.source != nil {
+			batch.source.heardAt = v.now
+		}
+	}
+	v.core.ApplyAll(v.applied)
+	for range inputCount {
+		(<-v.inputs)()
+	}
+}
+
 // waitForStep returns when the next step is due, and reports false if the view has stopped.
 func (v *finderView) waitForStep(timer *time.Timer) bool {
 	interval, wakeUp := finderIdleInterval, v.wakeUp
 	switch {
-	case v.core.HasWork() || len(v.inputs) > finderInputCapacity/2:
+	case v.core.HasWork() || max(len(v.batches), len(v.inputs)) > finderInputCapacity/2:
 		interval = 0
 	case v.core.IsWaitingForTime():
 		interval, wakeUp = finderTickInterval, nil
