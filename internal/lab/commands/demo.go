@@ -71,8 +71,6 @@ func runDemo(command *cobra.Command, settings config.Settings, local cluster.Opt
 		return err
 	}
 	day := replay.NewGeneratedDay(generator)
-	// The day's withdrawals leave a few payers without cash for seconds, which would pass for the cost of the faults.
-	day.IsFundingScarce = true
 	ledgerLeader := fmt.Sprintf("ledger/%d/leader", (settings.LedgerCount+1)/2)
 	day.Faults = []fault.Fault{
 		{AtMS: 4000, DurationMS: new(int64(demoOutageMS)), Action: fault.ActionKill, Target: ledgerLeader},

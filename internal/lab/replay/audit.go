@@ -89,8 +89,8 @@ func (r *run) createAuditor() *audit.Auditor {
 		OnLegRow:  r.options.OnLegRow,
 	}
 	// One runner does not see every event of a cycle's funding.
-	if r.day.IsFundingScarce && !r.isDivided() {
-		r.funding = newFundingTracker(r.settings)
+	if (r.day.IsFundingScarce || r.day.HasChanges) && !r.isDivided() {
+		r.funding = newFundingTracker(r.settings, r.day.IsFundingScarce)
 		auditConfig.OnFunds = r.funding.observeFunds
 	}
 	if r.output != nil {

@@ -44,7 +44,8 @@ type Day struct {
 	DeferAudit bool
 
 	// IsFundingScarce adds the latency from the event that made a cycle fundable to the report.
-	IsFundingScarce bool
+	// HasChanges does the same for a funded day, on which only an amendment or a payment can leave an account short.
+	IsFundingScarce, HasChanges bool
 
 	// Length is the period in which traffic arrives at its full rate.
 	Length time.Duration
@@ -76,6 +77,7 @@ func NewGeneratedDay(generator *workload.Generator) *Day {
 		Events:          generator.GenerateEvents(),
 		Length:          generator.GetParameters().Duration,
 		IsFundingScarce: generator.GetParameters().Liquidity < 1,
+		HasChanges:      generator.GetParameters().ChangesPerSecond > 0,
 	}
 }
 

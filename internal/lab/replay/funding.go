@@ -18,7 +18,9 @@ const maxFundedCycleCount = 1 << 20
 // payer's available funds to the cycle's amount, or amended one of its obligations.
 // An event that it has not read in time is left out, which can only overstate a latency.
 type fundingTracker struct {
-	ledgers []ledgerFunding
+	ledgers []*ledgerFunding
+	// Without followsAllAccounts, only the accounts of observeChange are followed.
+	followsAllAccounts bool
 
 	mutex sync.Mutex
 	// fundedAtMS holds Unix times by submission ID, and previousFundedAtMS its older generation.
@@ -32,9 +34,10 @@ type obligationIdentity struct {
 	debtor, id string
 }
 
-// ledgerFunding belongs to the goroutine that audits the ledger.
 type ledgerFunding struct {
 	clockSkewMS int64
+
+	mutex sync.Mutex
 	// rises holds, by participant, the increases that no later one started below. Levels and times ascend.
 	rises map[string]*[]fundsRise
 }
@@ -42,24 +45,38 @@ type ledgerFunding struct {
 // fundsRise is an increase of an account's available funds from level.
 type fundsRise struct{ level, timeMS int64 }
 
-func newFundingTracker(settings config.Settings) *fundingTracker {
-	tracker := &fundingTracker{fundedAtMS: map[string]int64{}, amendedAtMS: map[obligationIdentity]int64{}}
+func newFundingTracker(settings config.Settings, followsAllAccounts bool) *fundingTracker {
+	tracker := &fundingTracker{
+		followsAllAccounts: followsAllAccounts,
+		fundedAtMS:         map[string]int64{}, amendedAtMS: map[obligationIdentity]int64{},
+	}
 	for _, ledger := range settings.GetLedgers() {
 		tracker.ledgers = append(tracker.ledgers,
-			ledgerFunding{clockSkewMS: ledger.ClockSkew.Milliseconds(), rises: map[string]*[]fundsRise{}})
+			&ledgerFunding{clockSkewMS: ledger.ClockSkew.Milliseconds(), rises: map[string]*[]fundsRise{}})
 	}
 	return tracker
+}
+
+// findRisesLocked returns nil for an account that is not followed, unless startsFollowing.
+func (l *ledgerFunding) findRisesLocked(participant string, startsFollowing bool) *[]fundsRise {
+	rises := l.rises[participant]
+	if rises == nil && startsFollowing {
+		rises = new([]fundsRise)
+		l.rises[strings.Clone(participant)] = rises
+	}
+	return rises
 }
 
 func (t *fundingTracker) observeFunds(change audit.FundsChange) {
 	if int(change.Ledger) > len(t.ledgers) {
 		return
 	}
-	ledger := &t.ledgers[change.Ledger-1]
-	rises := ledger.rises[change.Participant]
+	ledger := t.ledgers[change.Ledger-1]
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	rises := ledger.findRisesLocked(change.Participant, t.followsAllAccounts)
 	if rises == nil {
-		rises = new([]fundsRise)
-		ledger.rises[strings.Clone(change.Participant)] = rises
+		return
 	}
 	countRisesBelow := func(level int64) int {
 		count, _ := slices.BinarySearchFunc(*rises, level, func(rise fundsRise, level int64) int {
@@ -86,10 +103,20 @@ func (t *fundingTracker) recordFunding(submissionID string, timeMS int64) {
 	}
 }
 
-func (t *fundingTracker) observeAmendment(amendment dayfile.Event) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.amendedAtMS[obligationIdentity{amendment.Ledger, amendment.Participant, amendment.ID}] = amendment.AtMS
+// observeChange takes a row other than a posting, before it is sent.
+func (t *fundingTracker) observeChange(change dayfile.Event) {
+	if change.Ledger == 0 || int(change.Ledger) > len(t.ledgers) {
+		return
+	}
+	ledger := t.ledgers[change.Ledger-1]
+	ledger.mutex.Lock()
+	ledger.findRisesLocked(change.Participant, true)
+	ledger.mutex.Unlock()
+	if change.Action == dayfile.ActionAmend {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.amendedAtMS[obligationIdentity{change.Ledger, change.Participant, change.ID}] = change.AtMS
+	}
 }
 
 // takeFundableMS returns the at_ms of the event, on a day that started at the Unix time startMS, and forgets the cycle.

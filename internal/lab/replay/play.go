@@ -96,8 +96,8 @@ func (r *run) sendEvents(ctx, scheduleContext context.Context) error {
 		case dayfile.ActionReturn:
 			r.agents.resumeAgent(ctx, event.Participant)
 		default:
-			if event.Action == dayfile.ActionAmend && r.funding != nil {
-				r.funding.observeAmendment(event)
+			if event.Action != dayfile.ActionPost && r.funding != nil {
+				r.funding.observeChange(event)
 			}
 			if err := r.writer.sendEvent(ctx, event); err != nil {
 				return err
