@@ -48,6 +48,7 @@ func NewPacer() *Pacer {
 	pacer := &Pacer{
 		samples: []metrics.Sample{
 			{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+			{Name: "/gc/heap/goal:bytes"},
 		},
 		sampledAt:  time.Now(),
 		isDisabled: os.Getenv("GOGC") != "",
@@ -57,12 +58,14 @@ func NewPacer() *Pacer {
 	return pacer
 }
 
-// Adjust samples the heap and sets the collector's target. Call it several times a second.
+// Adjust samples the heap and sets the collector's target and the extent of huge pages.
+// Call it several times a second.
 func (p *Pacer) Adjust() {
 	if p.isDisabled {
 		return
 	}
 	metrics.Read(p.samples)
+	limitHugePages(p.samples[3].Value.Uint64())
 	now, allocatedBytes := time.Now(), p.samples[2].Value.Uint64()
 	bytesPerSecond := float64(allocatedBytes-p.allocatedBytes) / max(now.Sub(p.sampledAt), 1).Seconds()
 	p.sampledAt, p.allocatedBytes = now, allocatedBytes

@@ -1,9 +1,11 @@
 package heap
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +18,17 @@ const (
 	// that is larger than the machine's memory.
 	memoryPerAdvisedByte = 4
 	strictOvercommitMode = "2\n"
+	hugePageBytes        = 2 << 20
+	// A larger heap has gaps between its arrays, and so extends far beyond its target size.
+	maxCompactHeapBytes = 64 << 20
 )
+
+// heapRange is the address range of the last RequestHugePages. Its first advisedBytes may have huge pages.
+var heapRange struct {
+	sync.Mutex
+	// address is no pointer, which would keep the allocation alive.
+	address, size, advisedBytes uintptr
+}
 
 // RequestHugePages asks for transparent huge pages, which many distributions
 // give only on request. They save address translations and page faults: about
@@ -43,7 +55,31 @@ func RequestHugePages() {
 	var block strings.Builder
 	block.Grow(size)
 	block.WriteByte(0)
-	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(block.String()), size), unix.MADV_HUGEPAGE)
+	heapRange.Lock()
+	heapRange.address = uintptr(unsafe.Pointer(unsafe.StringData(block.String())))
+	heapRange.size, heapRange.advisedBytes = uintptr(size), 0
+	heapRange.Unlock()
+	limitHugePages(math.MaxUint64)
 	block.Reset()
 	debug.FreeOSMemory()
+}
+
+// limitHugePages confines the advice to the part of the range that a heap of targetBytes occupies: the runtime
+// allocates from the lowest address, and releases from the highest. In an advised range, the kernel collapses
+// released memory into huge pages again, so that an idle process would return to its peak size.
+func limitHugePages(targetBytes uint64) {
+	heapRange.Lock()
+	defer heapRange.Unlock()
+	advisedBytes := heapRange.size
+	if targetBytes <= maxCompactHeapBytes {
+		advisedBytes = min(advisedBytes, uintptr(targetBytes)/hugePageBytes*hugePageBytes)
+	}
+	start, end, advice := heapRange.advisedBytes, advisedBytes, unix.MADV_HUGEPAGE
+	if end < start {
+		start, end, advice = end, start, unix.MADV_NOHUGEPAGE
+	}
+	if start < end {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, heapRange.address+start, end-start, uintptr(advice))
+	}
+	heapRange.advisedBytes = advisedBytes
 }

@@ -4,3 +4,5 @@ package heap
 
 // RequestHugePages does nothing: only Linux has transparent huge pages on request.
 func RequestHugePages() {}
+
+func limitHugePages(uint64) {}
