@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,13 +11,13 @@ import (
 	"github.com/cervane/cervane/internal/base/wait"
 )
 
-// minSubmitterCount spreads the decoding of outcomes over several cores.
-const minSubmitterCount = 4
+// Several submitters spread the encoding of submissions and the decoding of outcomes over several cores.
+const minSubmitterCount, submittersPerGateway = 4, 2
 
 // submitCycles submits the cycles of the day's pool and waits for their results.
 func (r *run) submitCycles(ctx context.Context) error {
 	var submitters []*submitter
-	for index := range max(minSubmitterCount, len(r.loadClients)) {
+	for index := range max(minSubmitterCount, submittersPerGateway*len(r.loadClients)) {
 		started, err := r.startSubmitter(r.loadClients[index%len(r.loadClients)])
 		if err != nil {
 			return fmt.Errorf("create a file for the replies: %w", err)
@@ -24,16 +25,11 @@ func (r *run) submitCycles(ctx context.Context) error {
 		defer started.close()
 		submitters = append(submitters, started)
 	}
-	sequence := -1
-	submit := func(atMS int64, onResult func()) error {
-		sequence++
-		return submitters[sequence%len(submitters)].sendSubmission(ctx, sequence, atMS, onResult)
-	}
 	schedule := r.submitAtRate
 	if r.day.Concurrency > 0 {
 		schedule = r.submitAtConcurrency
 	}
-	if err := schedule(ctx, submit); err != nil {
+	if err := schedule(ctx, submitters); err != nil {
 		return err
 	}
 	timeout := r.getStallTimeout()
@@ -56,27 +52,49 @@ func (r *run) submitCycles(ctx context.Context) error {
 	return audits.Wait()
 }
 
-func (r *run) submitAtRate(ctx context.Context, submit func(atMS int64, onResult func()) error) error {
-	clock := r.newPacer()
+func (r *run) submitAtRate(ctx context.Context, submitters []*submitter) error {
+	clock, sequence := r.newPacer(), 0
 	for atMS := range r.day.Pool.ScheduleSubmissions() {
 		if err := clock.waitUntilDue(ctx, atMS); err != nil {
 			return err
 		}
-		if err := submit(atMS, func() {}); err != nil {
+		if err := submitters[sequence%len(submitters)].sendSubmission(ctx, sequence, atMS, func() {}); err != nil {
 			return err
 		}
+		sequence++
 	}
 	return nil
 }
 
-func (r *run) submitAtConcurrency(ctx context.Context, submit func(atMS int64, onResult func()) error) error {
+// submitAtConcurrency gives each submitter its own closed loop, because one goroutine sends too few cycles for
+// several shards. See journal/shard-scaling.md.
+func (r *run) submitAtConcurrency(ctx context.Context, submitters []*submitter) error {
 	if err := wait.SleepFor(ctx, r.day.SubmitFrom-time.Since(r.startTime)); err != nil {
 		return err
 	}
-	slots := make(chan struct{}, r.day.Concurrency)
+	var sentCount atomic.Int64
+	loops, ctx := errgroup.WithContext(ctx)
+	for index, concurrency := range divideConcurrency(r.day.Concurrency, len(submitters)) {
+		loops.Go(func() error { return submitters[index].runClosedLoop(ctx, concurrency, &sentCount) })
+	}
+	return loops.Wait()
+}
+
+// divideConcurrency returns at most maxCount positive shares, whose sum is total.
+func divideConcurrency(total, maxCount int) []int {
+	shares := make([]int, min(total, maxCount))
+	for index := range shares {
+		shares[index] = (total + index) / len(shares)
+	}
+	return shares
+}
+
+// runClosedLoop keeps concurrency submissions in flight until the day ends or sentCount has exhausted the pool.
+func (s *submitter) runClosedLoop(ctx context.Context, concurrency int, sentCount *atomic.Int64) error {
+	r, slots := s.run, make(chan struct{}, concurrency)
 	releaseSlot := func() { <-slots }
 	end := time.After(r.day.Length - time.Since(r.startTime))
-	for range r.day.Pool.GetCycleCount() {
+	for {
 		select {
 		case slots <- struct{}{}:
 		case <-end:
@@ -84,9 +102,12 @@ func (r *run) submitAtConcurrency(ctx context.Context, submit func(atMS int64, o
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err := submit(time.Since(r.startTime).Milliseconds(), releaseSlot); err != nil {
+		sequence := int(sentCount.Add(1)) - 1
+		if sequence >= r.day.Pool.GetCycleCount() {
+			return nil
+		}
+		if err := s.sendSubmission(ctx, sequence, time.Since(r.startTime).Milliseconds(), releaseSlot); err != nil {
 			return err
 		}
 	}
-	return nil
 }
