@@ -96,27 +96,35 @@ func (p *page[Item]) addAnswer(group uint32, answer sourceAnswer[Item], allowPar
 }
 
 // readPage concatenates sources from start on, up to pageSize items and pb.MaxPageBytes. A selective
-// search must visit every source, so they are read at once. The exception is a
-// long list, whose current source is likely to fill the page alone.
+// search must visit every source, so they are read at once. A long list would
+// discard most of those answers, so it reads one source, then two, then four.
 func readPage[Item pb.Sizer](
 	ctx context.Context, sources []pageSource[Item], start pagePosition, pageSize int, allowPartial bool,
 ) (result page[Item], err *pb.Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answers []chan sourceAnswer[Item]
-	pageBytes := 0
+	pageBytes, readCount, lastItemCount := 0, len(sources), 0
+	isLargePage := pageSize > pb.GetPageSize(0)
+	if isLargePage || len(start.token) > 0 {
+		readCount = 1
+	}
 	for index := start.sourceIndex; index < len(sources); index++ {
-		switch {
-		case len(result.items) >= pageSize:
+		isNextUnlikelyToFit := isLargePage && len(answers) == 0 && len(result.items)+lastItemCount > pageSize
+		if len(result.items) >= pageSize || isNextUnlikelyToFit {
 			result.next = &pagePosition{sourceIndex: index}
 			return result, nil
-		case index == start.sourceIndex && (len(start.token) > 0 || pageSize > pb.GetPageSize(0)):
-			answers = startReads(ctx, sources[index:index+1], start.token, allowPartial)
-		case len(answers) == 0:
-			answers = startReads(ctx, sources[index:], nil, allowPartial)
+		}
+		if len(answers) == 0 {
+			answers = startReads(ctx, sources[index:min(index+readCount, len(sources))], start.token, allowPartial)
+			start.token, readCount = nil, 2*readCount
+			// The timeouts of unreachable sources must overlap.
+			if allowPartial {
+				readCount = len(sources)
+			}
 		}
 		answer := <-answers[0]
-		answers = answers[1:]
+		answers, lastItemCount = answers[1:], len(answer.items)
 		pageBytes += pb.GetItemBytes(answer.items...)
 		if len(result.items) > 0 && (len(result.items)+len(answer.items) > pageSize || pageBytes > pb.MaxPageBytes) {
 			result.next = &pagePosition{sourceIndex: index}
