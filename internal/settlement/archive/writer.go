@@ -11,8 +11,10 @@ const (
 	blockBytes = 128 << 10
 	// recordBytes of blocks are stored together, because each record costs its ledger one commit.
 	recordBytes = 1 << 20
-	// fieldAccounts is the field number in ArchiveBlock.
+	// fieldAccounts is a field number of ArchiveBlock, and the others of AccountStatement.
 	fieldAccounts = 1
+	fieldEntries  = 8
+	fieldUnpaid   = 9
 )
 
 // Writer encodes one ledger's day. Accounts are added in order of participant name.
@@ -20,9 +22,10 @@ type Writer struct {
 	index *pb.ArchiveIndex
 	// storeRecord returns the cursor of the stored record.
 	storeRecord func(record []byte) (uint64, error)
-	// account is the current part, and accountBytes its approximate size.
-	account      *pb.AccountStatement
-	accountBytes int
+	// account is the current part if hasAccount, without its entries and debts, which items holds encoded.
+	account    pb.AccountStatement
+	hasAccount bool
+	items      []byte
 	// block holds the encoded parts that entry describes, and record the blocks in unstored.
 	block, record []byte
 	entry         *pb.ArchiveBlockEntry
@@ -42,45 +45,46 @@ func (w *Writer) StartAccount(participant string, openingBalance, closingBalance
 	if len(w.block) >= blockBytes {
 		w.finishBlock()
 	}
-	w.account = &pb.AccountStatement{
+	w.account = pb.AccountStatement{
 		Participant: participant, OpeningBalance: openingBalance, ClosingBalance: closingBalance,
 	}
+	w.hasAccount = true
 }
 
-// AddEntry adds to the current account, and retains entry.
+// AddEntry adds a copy of entry to the current account.
 func (w *Writer) AddEntry(entry *pb.StatementEntry) {
-	w.reserveBytes(entry.SizeVT())
-	w.account.Entries = append(w.account.Entries, entry)
+	w.splitFullPart()
+	w.items, _ = pb.AppendField(w.items, fieldEntries, entry)
 }
 
-// AddUnpaid follows the current account's entries, and retains debt.
+// AddUnpaid adds a copy of debt, and follows the current account's entries.
 func (w *Writer) AddUnpaid(debt *pb.UnpaidDebt) {
-	w.reserveBytes(debt.SizeVT())
-	w.account.Unpaid = append(w.account.Unpaid, debt)
+	w.splitFullPart()
+	w.items, _ = pb.AppendField(w.items, fieldUnpaid, debt)
 }
 
-// reserveBytes continues the account in a new block if the current part fills one by itself.
-func (w *Writer) reserveBytes(size int) {
-	if full := w.account; w.accountBytes >= blockBytes {
-		full.HasNextPart = true
+// splitFullPart continues the account in a new block if the current part fills one by itself.
+func (w *Writer) splitFullPart() {
+	if len(w.items) >= blockBytes {
+		w.account.HasNextPart = true
 		w.finishPart()
 		w.finishBlock()
-		w.StartAccount(full.Participant, full.OpeningBalance, full.ClosingBalance)
-		w.account.PartIndex = full.PartIndex + 1
+		w.account.PartIndex++
+		w.account.HasNextPart, w.hasAccount = false, true
 	}
-	w.accountBytes += size
 }
 
 func (w *Writer) finishPart() {
-	if w.account == nil {
+	if !w.hasAccount {
 		return
 	}
 	if w.entry == nil {
 		w.entry = &pb.ArchiveBlockEntry{FirstParticipant: w.account.Participant}
 	}
 	w.entry.LastParticipant, w.entry.HasNextPart = w.account.Participant, w.account.HasNextPart
-	w.block, _ = pb.AppendField(w.block, fieldAccounts, w.account)
-	w.account, w.accountBytes = nil, 0
+	w.account.ProtoReflect().SetUnknown(w.items)
+	w.block, _ = pb.AppendField(w.block, fieldAccounts, &w.account)
+	w.hasAccount, w.items = false, w.items[:0]
 }
 
 func (w *Writer) finishBlock() {

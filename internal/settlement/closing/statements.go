@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/settlement/archive"
@@ -141,20 +142,19 @@ func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Acco
 		unpaidByName[debt.Debtor] = append(unpaidByName[debt.Debtor], debt)
 		unpaidByName[debt.Creditor] = append(unpaidByName[debt.Creditor], debt)
 	}
-	numbers := make([]uint32, len(accounts))
-	for number := range numbers {
-		numbers[number] = uint32(number)
+	numbers, names := make([]uint32, len(accounts)), make([]string, len(accounts))
+	for number, account := range accounts {
+		numbers[number], names[number] = uint32(number), account.Participant
 	}
-	slices.SortFunc(numbers, func(left, right uint32) int {
-		return cmp.Compare(accounts[left].Participant, accounts[right].Participant)
-	})
+	slices.SortFunc(numbers, func(left, right uint32) int { return cmp.Compare(names[left], names[right]) })
+	renderer := &entryRenderer{collector: c, names: names, texts: unsafe.String(unsafe.SliceData(c.texts), len(c.texts))}
 	for _, number := range numbers {
 		account := accounts[number]
 		closingBalance := account.Balance + account.Escrowed - c.laterChanges[number]
 		balance := closingBalance - c.changes[number]
 		writer.StartAccount(account.Participant, balance, closingBalance)
 		for _, index := range movementIndexes[number] {
-			entry := c.buildEntry(&c.movements[index], number, accounts)
+			entry := renderer.renderEntry(&c.movements[index], number)
 			balance += entry.BalanceChange
 			entry.Balance = balance
 			writer.AddEntry(entry)
@@ -165,23 +165,36 @@ func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Acco
 	}
 }
 
-func (c *dayCollector) buildEntry(paid *movement, owner uint32, accounts []*pb.Account) *pb.StatementEntry {
-	text, sourceEnd := c.texts[paid.textOffset:], paid.idLength+paid.sourceLength
-	entry := &pb.StatementEntry{
-		TimeMs: paid.timeMS, Kind: pb.EntryKind(paid.payeeKind), Counterparty: accounts[paid.payer].Participant,
-		Amount: paid.amount, BalanceChange: paid.amount, ObligationId: string(text[:paid.idLength]),
-		Operator: string(text[sourceEnd:][:paid.operatorLength]),
+// entryRenderer reuses one message, because a day has millions of entries.
+type entryRenderer struct {
+	collector *dayCollector
+	// names is indexed by account number, and texts aliases dayCollector.texts.
+	names   []string
+	texts   string
+	entry   pb.StatementEntry
+	cycleID [2 * swap.SecretSize]byte
+}
+
+// renderEntry returns the entry of paid for the account owner. It is valid until the next call.
+func (r *entryRenderer) renderEntry(paid *movement, owner uint32) *pb.StatementEntry {
+	entry, sourceStart := &r.entry, paid.textOffset+int(paid.idLength)
+	sourceEnd := sourceStart + int(paid.sourceLength)
+	*entry = pb.StatementEntry{
+		TimeMs: paid.timeMS, Kind: pb.EntryKind(paid.payeeKind), Counterparty: r.names[paid.payer],
+		Amount: paid.amount, BalanceChange: paid.amount, ObligationId: r.texts[paid.textOffset:sourceStart],
+		Operator: r.texts[sourceEnd:][:paid.operatorLength],
 	}
-	references := c.references[obligationKey{paid.payer, entry.ObligationId}]
+	references := r.collector.references[obligationKey{paid.payer, entry.ObligationId}]
 	entry.Reference, entry.CounterpartyId = references.reference, references.counterpartyID
 	if owner == paid.payer {
-		entry.Kind, entry.Counterparty = pb.EntryKind(paid.payerKind), accounts[paid.payee].Participant
+		entry.Kind, entry.Counterparty = pb.EntryKind(paid.payerKind), r.names[paid.payee]
 		entry.BalanceChange = -paid.amount
 	}
-	if source := text[paid.idLength:sourceEnd]; paid.isLeg {
-		entry.CycleId = hex.EncodeToString(source)
+	if paid.isLeg {
+		hex.Encode(r.cycleID[:], r.collector.texts[sourceStart:sourceEnd])
+		entry.CycleId = unsafe.String(&r.cycleID[0], len(r.cycleID))
 	} else {
-		entry.RequestId = string(source)
+		entry.RequestId = r.texts[sourceStart:sourceEnd]
 	}
 	return entry
 }
