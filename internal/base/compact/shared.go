@@ -1,34 +1,32 @@
 package compact
 
 import (
-	"slices"
 	"sync/atomic"
 	"unsafe"
 )
 
-// A smaller chunk makes the first write to it after a capture cheaper, and the
-// capture dearer. See journal/bounded-reads.md.
 const (
 	sharedChunkBits = 7
 	sharedChunkSize = 1 << sharedChunkBits
 )
 
-// SharedArray is a growable array whose state can be captured in time
-// proportional to its number of chunks. A View shares the chunks, and the array
-// copies one before it first modifies it while a View is open. One goroutine at
-// a time uses the array, and any other may read its views. The zero value is empty.
+// SharedArray is a growable array whose state can be captured in constant time. Its elements never move. While a
+// View is open, the array appends the value of an element to an undo log before it first modifies it, so a View costs
+// it one copy for each modified element, whatever its size (journal/snapshot-stalls.md). One goroutine at a time uses
+// the array, and any other may read a View. The zero value is empty.
 //
 // Elements are copied shallowly, so what they point to must not change.
 type SharedArray[T any] struct {
+	// chunks is only appended to, so views share it.
 	chunks []sharedChunk[T]
 	length int32
-	// mayBeShared is true from a Capture until a modification finds that no View is open.
-	mayBeShared bool
-	// generation counts captures, and chunkGenerations is parallel to chunks. No View has a chunk of
-	// this generation. Separate slices halve the memory that each access reads.
-	generation       uint64
-	chunkGenerations []uint64
-	openViewCount    *atomic.Int32
+	// capturedLength is the greatest length of a View that may be open. No View reads the elements from it on.
+	capturedLength int32
+	// generation counts captures, and loggedSets is parallel to chunks.
+	generation    uint64
+	loggedSets    []loggedSet
+	lastPage      *undoPage[T]
+	openViewCount *atomic.Int32
 }
 
 type sharedChunk[T any] struct {
@@ -41,96 +39,70 @@ func (c sharedChunk[T]) getElement(index int32) *T {
 	return (*T)(unsafe.Add(unsafe.Pointer(c.first), uintptr(index&(sharedChunkSize-1))*unsafe.Sizeof(*c.first)))
 }
 
+// loggedSet has a bit for each element of a chunk that was added to the undo log in generation.
+type loggedSet struct {
+	generation uint64
+	words      [sharedChunkSize / 64]uint64
+}
+
 // GetLength returns the number of elements.
 func (a *SharedArray[T]) GetLength() int32 { return a.length }
 
-// Get returns an element for reading. The pointer is valid until the next modification of the array.
+// Get returns an element for reading.
 func (a *SharedArray[T]) Get(index int32) *T {
 	return a.chunks[index>>sharedChunkBits].getElement(index)
 }
 
-// Modify returns an element for reading and writing. The pointer is valid until the next Capture.
+// Modify returns an element for reading and writing. The caller may write to it until the next Capture.
 func (a *SharedArray[T]) Modify(index int32) *T {
-	if a.mayBeShared {
-		a.unshareChunk(index >> sharedChunkBits)
+	if index < a.capturedLength {
+		a.logElement(index)
 	}
 	return a.Get(index)
 }
 
-func (a *SharedArray[T]) unshareChunk(chunkIndex int32) {
-	if a.chunkGenerations[chunkIndex] == a.generation {
-		return
+func (a *SharedArray[T]) logElement(index int32) {
+	logged := &a.loggedSets[index>>sharedChunkBits]
+	if logged.generation != a.generation {
+		*logged = loggedSet{generation: a.generation}
 	}
-	a.mayBeShared = a.openViewCount.Load() > 0
-	if a.mayBeShared {
-		chunk := &a.chunks[chunkIndex]
-		chunk.first = &slices.Clone(unsafe.Slice(chunk.first, sharedChunkSize))[0]
-		a.chunkGenerations[chunkIndex] = a.generation
+	word, bit := &logged.words[uint32(index)%sharedChunkSize/64], uint64(1)<<(uint32(index)%64)
+	switch {
+	case *word&bit != 0:
+	case a.openViewCount.Load() == 0:
+		a.capturedLength = 0
+	default:
+		*word |= bit
+		a.lastPage = a.lastPage.appendValue(index, a.Get(index))
 	}
-}
-
-// appendChunk adds sharedChunkSize zero elements to an array whose chunks are full.
-func (a *SharedArray[T]) appendChunk() {
-	a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0]})
-	a.chunkGenerations = append(a.chunkGenerations, a.generation)
-	a.length += sharedChunkSize
 }
 
 // Append adds element and returns its index.
 func (a *SharedArray[T]) Append(element T) int32 {
 	index := a.length
 	if int(index>>sharedChunkBits) == len(a.chunks) {
-		a.appendChunk()
+		a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0]})
+		a.loggedSets = append(a.loggedSets, loggedSet{})
 	}
 	a.length = index + 1
 	*a.Modify(index) = element
 	return index
 }
 
-// Truncate removes the elements from index length on.
-func (a *SharedArray[T]) Truncate(length int32) {
-	chunkCount := (length + sharedChunkSize - 1) >> sharedChunkBits
-	clear(a.chunks[chunkCount:])
-	a.chunks, a.chunkGenerations, a.length = a.chunks[:chunkCount], a.chunkGenerations[:chunkCount], length
-}
+// Truncate removes the elements from index length on, and keeps their memory for Append.
+func (a *SharedArray[T]) Truncate(length int32) { a.length = length }
 
 // Capture returns the present elements.
 func (a *SharedArray[T]) Capture() *View[T] {
 	if a.openViewCount == nil {
-		a.openViewCount = new(atomic.Int32)
+		a.openViewCount, a.lastPage = new(atomic.Int32), new(undoPage[T])
 	}
-	a.generation, a.mayBeShared = a.generation+1, true
+	a.generation, a.capturedLength = a.generation+1, max(a.capturedLength, a.length)
 	a.openViewCount.Add(1)
-	return &View[T]{chunks: slices.Clone(a.chunks), length: a.length, openViewCount: a.openViewCount}
-}
-
-// View is the immutable state of a SharedArray or SharedSlab at one moment.
-type View[T any] struct {
-	chunks        []sharedChunk[T]
-	length        int32
-	openViewCount *atomic.Int32
-}
-
-// GetLength returns one more than the greatest index.
-func (v *View[T]) GetLength() int32 { return v.length }
-
-// Get returns an element for reading. The pointer is valid until Release.
-func (v *View[T]) Get(index int32) *T {
-	return v.chunks[index>>sharedChunkBits].getElement(index)
-}
-
-// GetRun returns the elements from index on that are contiguous in memory, at least one.
-func (v *View[T]) GetRun(index int32) []T {
-	return unsafe.Slice(v.Get(index), min(sharedChunkSize-index%sharedChunkSize, v.length-index))
-}
-
-// Release ends the view, which lets the array modify its chunks in place again.
-// Omitting it costs only copies. Later calls do nothing.
-func (v *View[T]) Release() {
-	if v.openViewCount != nil {
-		v.openViewCount.Add(-1)
+	return &View[T]{
+		chunks: a.chunks, length: a.length, openViewCount: a.openViewCount,
+		page: a.lastPage, readCount: a.lastPage.count.Load(),
 	}
-	*v = View[T]{}
 }
 
 // SharedSlab is a SharedArray that reuses the indexes of removed elements.
@@ -144,6 +116,11 @@ func (s *SharedSlab[T]) Get(index int32) *T { return s.array.Get(index) }
 
 // Modify is SharedArray.Modify.
 func (s *SharedSlab[T]) Modify(index int32) *T { return s.array.Modify(index) }
+
+// Prefetch queues the element at index.
+func (s *SharedSlab[T]) Prefetch(prefetcher *Prefetcher, index int32) {
+	PrefetchWhole(prefetcher, s.array.Get(index))
+}
 
 // Capture is SharedArray.Capture.
 func (s *SharedSlab[T]) Capture() *View[T] { return s.array.Capture() }

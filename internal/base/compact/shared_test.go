@@ -2,6 +2,7 @@ package compact_test
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -21,8 +22,11 @@ func TestViewsKeepTheCapturedElements(t *testing.T) {
 			readers.Go(func() {
 				defer view.Release()
 				actual := make([]int, view.GetLength())
-				for index := range view.GetLength() {
-					actual[index] = *view.Get(index)
+				for index, element := range view.ListElements() {
+					actual[index] = *element
+					if index%7 == 0 {
+						actual[index] = *view.Get(index)
+					}
 				}
 				if !slices.Equal(actual, expected) {
 					t.Errorf("the view from step=%d differs from the array at that step", step)
@@ -43,17 +47,47 @@ func TestViewsKeepTheCapturedElements(t *testing.T) {
 	readers.Wait()
 }
 
-func TestChunkIsCopiedOnlyWhileViewIsOpen(t *testing.T) {
+func TestOverlappingViewsKeepTheirOwnValues(t *testing.T) {
 	var slab compact.SharedSlab[int]
 	index := slab.Add(1)
-	original := slab.Get(index)
-	slab.Capture().Release()
-	if slab.Modify(index) != original {
-		t.Error("Modify copied a chunk whose view was released")
-	}
-	view := slab.Capture()
+	first := slab.Capture()
 	slab.Remove(index)
-	if reused := slab.Add(2); reused != index || *slab.Get(index) != 2 || *view.Get(index) != 1 {
-		t.Errorf("index=%d slab=%d view=%d, expected %d, 2 and 1", reused, *slab.Get(index), *view.Get(index), index)
+	second, third := slab.Capture(), slab.Capture()
+	third.Release()
+	reused := slab.Add(2)
+	actual := [...]int{*first.Get(index), *second.Get(index), *slab.Get(index)}
+	if expected := [...]int{1, 0, 2}; reused != index || actual != expected {
+		t.Errorf("index=%d values=%v, expected %d and %v", reused, actual, index, expected)
+	}
+}
+
+func measureAllocatedBytes(action func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	action()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestViewCostsOneCopyOfEachModifiedElement(t *testing.T) {
+	const elementCount, stride, elementBytes = 1 << 18, 128, 64
+	var array compact.SharedArray[[elementBytes]byte]
+	for range elementCount {
+		array.Append([elementBytes]byte{})
+	}
+	modifyElements := func() {
+		for step := range int32(4 * elementCount / stride) {
+			array.Modify(step * stride % elementCount)[0]++
+		}
+	}
+	const modifiedBytes = elementCount / stride * elementBytes
+	view := array.Capture()
+	if allocatedBytes := measureAllocatedBytes(modifyElements); allocatedBytes > 2*modifiedBytes {
+		t.Errorf("allocated_bytes=%d with an open view, expected at most %d", allocatedBytes, 2*modifiedBytes)
+	}
+	view.Release()
+	array.Capture().Release()
+	if allocatedBytes := measureAllocatedBytes(modifyElements); allocatedBytes > modifiedBytes/2 {
+		t.Errorf("allocated_bytes=%d without an open view, expected at most %d", allocatedBytes, modifiedBytes/2)
 	}
 }

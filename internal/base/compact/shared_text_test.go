@@ -1,8 +1,10 @@
 package compact_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -38,5 +40,37 @@ func TestTextViewsIgnoreLaterChanges(t *testing.T) {
 		checkTexts(view.Get, captured)
 		checkTexts(texts.Get, expected)
 		view.Release()
+	}
+}
+
+func TestTextBlocksAreReusedAfterTheirViewsEnd(t *testing.T) {
+	const roundCount, replacementCount = 20, 100
+	testCases := map[string]func(view compact.TextView){
+		"released": compact.TextView.Release,
+		"dropped":  func(compact.TextView) { runtime.GC() },
+	}
+	for name, endView := range testCases {
+		t.Run(name, func(t *testing.T) {
+			var texts compact.SharedText
+			text, isUsed := texts.AddString("text"), map[compact.Text]bool{}
+			// A view is open at all times.
+			for round, older := 0, texts.Capture(); round < roundCount; round++ {
+				newer, captured := texts.Capture(), text
+				expected := string(texts.Get(text))
+				endView(older)
+				for step := range replacementCount {
+					texts.Remove(text)
+					text = texts.AddString(fmt.Sprintf("%02d%02d", round, step))
+					isUsed[text] = true
+				}
+				if actual := string(newer.Get(captured)); actual != expected {
+					t.Fatalf("text=%q in round=%d, expected %q", actual, round, expected)
+				}
+				older = newer
+			}
+			if len(isUsed) > 4*replacementCount {
+				t.Errorf("block_count=%d, expected at most %d", len(isUsed), 4*replacementCount)
+			}
+		})
 	}
 }

@@ -96,7 +96,7 @@ func (p *cyclePage) selectRecords(records recordView, isSelected func(*Record) b
 	for record := range records.iterateRecords() {
 		if !record.hasOutcome() && isSelected(record) && p.matchesStatus(p.view.getStatus(record)) &&
 			p.matchesRecordParticipant(record) {
-			selected = append(selected, record)
+			selected = append(selected, new(*record))
 		}
 	}
 	return selected

@@ -70,31 +70,32 @@ type recordView struct{ *compact.View[Record] }
 
 func (t *recordTable) captureView() recordView { return recordView{t.slab.Capture()} }
 
-// iterateRecords yields the records in no particular order.
+// iterateRecords yields the records in no particular order. Each is valid until the next.
 func (v recordView) iterateRecords() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
-		for slot := range v.GetLength() {
-			if record := v.Get(slot); record.sequence != 0 && !yield(record) {
+		for _, record := range v.ListElements() {
+			if record.sequence != 0 && !yield(record) {
 				return
 			}
 		}
 	}
 }
 
-// iterateBySequence yields the oldest record first. It sorts copies of the sequences, which are dense in memory.
+// iterateBySequence is iterateRecords with the oldest record first.
 func (v recordView) iterateBySequence() iter.Seq[*Record] {
 	type sortKey struct {
 		sequence uint64
-		record   *Record
+		slot     int32
 	}
 	return func(yield func(*Record) bool) {
 		keys := make([]sortKey, 0, v.GetLength())
 		for record := range v.iterateRecords() {
-			keys = append(keys, sortKey{record.sequence, record})
+			keys = append(keys, sortKey{record.sequence, record.slot})
 		}
 		slices.SortFunc(keys, func(left, right sortKey) int { return cmp.Compare(left.sequence, right.sequence) })
+		var buffer [1]Record
 		for _, key := range keys {
-			if !yield(key.record) {
+			if !yield(&v.LoadRun(key.slot, buffer[:])[0]) {
 				return
 			}
 		}

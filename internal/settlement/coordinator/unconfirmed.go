@@ -34,7 +34,7 @@ func (m *Machine) prepareUnconfirmedQuery(query *pb.InFlightCyclesQuery) querySt
 		for record := range records.iterateRecords() {
 			if record.sequence > p.position.LastSequence && record.getUnconfirmedLedgers(p.view.unavailable) != 0 &&
 				p.matchesRecordParticipant(record) {
-				selected = append(selected, record)
+				selected = append(selected, new(*record))
 			}
 		}
 		p.addRecords(selected, p.view.describeUnconfirmedCycle)

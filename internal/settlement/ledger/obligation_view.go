@@ -11,6 +11,8 @@ const (
 	partyHintBits = 11
 	partyHintMask = 1<<partyHintBits - 1
 	idHintMask    = ^uint32(1<<(2*partyHintBits) - 1)
+	// orderRunSize entries of the order are copied at once.
+	orderRunSize = 128
 )
 
 // buildHints packs the low bits of the parties' numbers and of the ID's hash.
@@ -52,39 +54,40 @@ func (v *obligationView) releaseViews() {
 	v.order.Release()
 }
 
-// getRun returns consecutive entries of the order from position on, where positions leave out the gap.
-func (v *obligationView) getRun(position int) []orderEntry {
+// loadRun copies consecutive entries of the order from position on to buffer. Positions leave out the gap.
+func (v *obligationView) loadRun(position int, buffer []orderEntry) []orderEntry {
 	if position >= int(v.gap.start) {
-		return v.order.GetRun(int32(position) + v.gap.end - v.gap.start)
+		return v.order.LoadRun(int32(position)+v.gap.end-v.gap.start, buffer)
 	}
-	run := v.order.GetRun(int32(position))
-	return run[:min(len(run), int(v.gap.start)-position)]
+	return v.order.LoadRun(int32(position), buffer[:min(len(buffer), int(v.gap.start)-position)])
 }
 
-// listFrom yields the open obligations from firstSequence on that pass filter, in sequence order.
+// listFrom yields the open obligations from firstSequence on that pass filter, in sequence order. Each is valid until
+// the next.
 func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
+		var buffer [orderRunSize]orderEntry
 		count := int(v.order.GetLength() - (v.gap.end - v.gap.start))
 		position := sort.Search(count, func(position int) bool {
-			return v.getRun(position)[0].sequence >= firstSequence
+			return v.loadRun(position, buffer[:1])[0].sequence >= firstSequence
 		})
-		var prefetcher compact.Prefetcher
-		var entries []orderEntry
-		var batch []*obligation
+		var batch obligationBatch
 		for position < count {
-			for entries = entries[:0]; position < count && len(entries) < prefetchBatchSize; {
-				run := v.getRun(position)
+			batch.sequences, batch.indexes = batch.sequences[:0], batch.indexes[:0]
+			for position < count && len(batch.indexes) < prefetchBatchSize {
+				run := v.loadRun(position, buffer[:])
 				for _, entry := range run {
 					difference := entry.hints ^ filter.hints
 					if min(difference&filter.debtorMask, difference&filter.creditorMask) == 0 {
-						entries = append(entries, entry)
+						batch.sequences = append(batch.sequences, entry.sequence)
+						batch.indexes = append(batch.indexes, entry.index)
 					}
 				}
 				position += len(run)
 			}
-			batch = v.loadBatch(batch[:0], entries, &prefetcher)
-			for _, record := range batch {
-				if !yield(record) {
+			v.loadBatch(&batch)
+			for offset, sequence := range batch.sequences {
+				if record := &batch.records[offset]; record.sequence == sequence && !yield(record) {
 					return
 				}
 			}
@@ -92,22 +95,26 @@ func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.
 	}
 }
 
-// loadBatch appends the obligations of entries that are open, and prefetches their texts.
-func (v *obligationView) loadBatch(
-	batch []*obligation,
-	entries []orderEntry,
-	prefetcher *compact.Prefetcher,
-) []*obligation {
-	for _, entry := range entries {
-		compact.PrefetchWhole(prefetcher, v.records.Get(entry.index))
+// obligationBatch has entries of the order, and a copy of the record at each index. An entry whose record has another
+// sequence is of a closed obligation.
+type obligationBatch struct {
+	sequences  []uint64
+	indexes    []int32
+	records    [prefetchBatchSize + orderRunSize]obligation
+	prefetcher compact.Prefetcher
+}
+
+// loadBatch fills batch.records, and prefetches the texts of the open ones.
+func (v *obligationView) loadBatch(batch *obligationBatch) {
+	for _, index := range batch.indexes {
+		v.records.Prefetch(&batch.prefetcher, index)
 	}
-	prefetcher.Flush()
-	for _, entry := range entries {
-		if record := v.records.Get(entry.index); record.sequence == entry.sequence {
-			batch = append(batch, record)
-			compact.PrefetchEnds(prefetcher, v.texts.Get(record.text)[idOffset:])
+	batch.prefetcher.Flush()
+	v.records.LoadElements(batch.indexes, batch.records[:])
+	for offset, sequence := range batch.sequences {
+		if record := &batch.records[offset]; record.sequence == sequence {
+			compact.PrefetchEnds(&batch.prefetcher, v.texts.Get(record.text)[idOffset:])
 		}
 	}
-	prefetcher.Flush()
-	return batch
+	batch.prefetcher.Flush()
 }

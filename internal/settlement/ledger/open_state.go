@@ -71,8 +71,8 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 	accountCount, pacer := s.accounts.records.GetLength(), scanPacer{history: history}
 	encoded := make([]byte, 0, encodedElementBytes*(int(accountCount)+s.openCount))
 	accountMessage, obligationMessage := &pb.Account{}, &pb.Obligation{}
-	for number := range accountCount {
-		s.accounts.records.Get(number).fillMessage(accountMessage, s.ledger, s.accounts.getName(number))
+	for number, source := range s.accounts.records.ListElements() {
+		source.fillMessage(accountMessage, s.ledger, s.accounts.getName(number))
 		encoded, _ = pb.AppendField(encoded, fieldResultAccounts, accountMessage)
 	}
 	for source := range s.obligations.listFrom(0, hintFilter{}) {
@@ -98,8 +98,8 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 		}
 		var encoder journal.Encoder
 		encoder.BeginBatch(header)
-		for number := range accounts.records.GetLength() {
-			described := accounts.records.Get(number).buildJournalAccount(number)
+		for number, source := range accounts.records.ListElements() {
+			described := source.buildJournalAccount(number)
 			encoder.AddAccountOpened(uint32(number), accounts.getName(number))
 			encoder.AddAccount(&described)
 		}
@@ -112,8 +112,8 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 }
 
 func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
-	for index := range pairs.GetLength() {
-		if source := pairs.Get(index); source.nettableCount > 0 {
+	for _, source := range pairs.ListElements() {
+		if source.nettableCount > 0 {
 			debtor, creditor := uint32(source.accounts[sideDebtor]), uint32(source.accounts[sideCreditor])
 			encoder.AddPair(debtor, creditor, source.getNettableAmount())
 		}

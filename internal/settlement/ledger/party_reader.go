@@ -7,16 +7,21 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// maxInlineObligations bounds a read between two entries to a fraction of a
-// millisecond. A capture would cost the following entries more than that in copies.
+// maxInlineObligations bounds a read between two entries to a fraction of a millisecond.
 const maxInlineObligations = 1000
+
+// obligationReader is a table of obligations, or a view of it.
+type obligationReader interface {
+	Get(index int32) *obligation
+	Prefetch(prefetcher *compact.Prefetcher, index int32)
+}
 
 // partyReader reads the open obligations of one account through its pairs.
 type partyReader struct {
 	ledger      uint32
 	firstPairs  [sideCount]int32
 	pairs       interface{ Get(int32) *pair }
-	obligations interface{ Get(int32) *obligation }
+	obligations obligationReader
 	texts       interface{ Get(compact.Text) []byte }
 	accounts    interface{ getName(int32) string }
 }
@@ -68,13 +73,12 @@ func (r *partyReader) listObligations(side int) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
 		// A queue of the trees' nodes, filled a batch at a time, lets their cache misses overlap.
 		var prefetcher compact.Prefetcher
-		var queue compact.Queue[*obligation]
+		var queue compact.Queue[int32]
 		pushNodes := func(indexes ...int32) {
 			for _, index := range indexes {
 				if index != compact.None {
-					node := r.obligations.Get(index)
-					queue.Push(node)
-					compact.PrefetchWhole(&prefetcher, node)
+					queue.Push(index)
+					r.obligations.Prefetch(&prefetcher, index)
 				}
 			}
 		}
@@ -86,7 +90,7 @@ func (r *partyReader) listObligations(side int) iter.Seq[*obligation] {
 			}
 			prefetcher.Flush()
 			for range min(queue.GetLength(), prefetchBatchSize) {
-				node := queue.Pop()
+				node := r.obligations.Get(queue.Pop())
 				pushNodes(node.children[:]...)
 				if !yield(node) {
 					return

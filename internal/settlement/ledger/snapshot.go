@@ -67,11 +67,11 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		writer := snapshotWriter{Writer: bufio.NewWriterSize(output, snapshotBlockBytes)}
 		writer.writeMessage(fieldSnapshotHeader, header)
 		message := &pb.Account{}
-		for number := range open.accounts.records.GetLength() {
-			open.accounts.records.Get(number).fillMessage(message, 0, open.accounts.getName(number))
+		for number, source := range open.accounts.records.ListElements() {
+			source.fillMessage(message, 0, open.accounts.getName(number))
 			writer.writeMessage(fieldSnapshotAccounts, message)
 		}
-		// Each view is released as early as possible, because the ledger copies the chunks that an open one shares.
+		// Each view is released as early as possible, because the ledger logs its changes for an open one.
 		open.accounts.records.Release()
 		writer.writeObligations(open)
 		open.obligations.releaseViews()
@@ -111,12 +111,12 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 
 func (w *snapshotWriter) writeObligations(open *openState) {
 	var block []byte
-	previous := &obligation{}
+	var previous obligation
 	for source := range open.obligations.listFrom(0, hintFilter{}) {
-		block, previous = appendObligation(block, source, previous, open.getText(source)), source
+		block, previous = appendObligation(block, source, &previous, open.getText(source)), *source
 		if len(block) >= snapshotBlockBytes {
 			w.writeBytes(fieldSnapshotObligations, block)
-			block, previous = block[:0], &obligation{}
+			block, previous = block[:0], obligation{}
 		}
 	}
 	w.writeBytes(fieldSnapshotObligations, block)

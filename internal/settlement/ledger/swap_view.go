@@ -91,7 +91,7 @@ func (r *swapReader) getParties(source *leg) (payer, payee string) {
 // swapView is a swapTable as it was between two entries.
 type swapView struct {
 	swapReader
-	slotCount    int32
+	listSlots    iter.Seq2[int32, *submission]
 	releaseViews func()
 }
 
@@ -104,7 +104,7 @@ func (l *Ledger) captureSwaps(accounts accountView) *swapView {
 	texts := t.texts.Capture()
 	return &swapView{
 		swapReader: swapReader{l.config.ID, submissions, records, legs, texts, accounts},
-		slotCount:  submissions.GetLength(),
+		listSlots:  submissions.ListElements(),
 		releaseViews: func() {
 			submissions.Release()
 			records.Release()
@@ -121,9 +121,9 @@ func (v *swapView) sortSubmissions(isMatch func(*submission) bool) []*submission
 		source *submission
 	}
 	var entries []sortEntry
-	for index := range v.slotCount {
-		if source := v.submissions.Get(index); source.openLegCount > 0 && isMatch(source) {
-			entries = append(entries, sortEntry{id: v.getID(source), source: source})
+	for _, source := range v.listSlots {
+		if source.openLegCount > 0 && isMatch(source) {
+			entries = append(entries, sortEntry{id: v.getID(source), source: new(*source)})
 		}
 	}
 	slices.SortFunc(entries, func(left, right sortEntry) int { return strings.Compare(left.id, right.id) })
