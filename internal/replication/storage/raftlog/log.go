@@ -153,12 +153,22 @@ func (l *Log) AllowCompaction(index uint64) {
 	l.snapshotIndex = max(l.snapshotIndex, index)
 }
 
-// Compact discards the entries up to and including index, which a durable
-// snapshot must cover. Some of them may be available again after a restart.
+// Compact discards the entries up to and including index, which a durable snapshot must cover. Some of them may be
+// available again after a restart. Save does not wait for its renames, syncs and removals. Close must follow it.
 func (l *Log) Compact(index uint64) error {
-	surplusNames, err := l.discardSegments(index)
-	// Removing a file can take tens of milliseconds, for which writes must not wait.
-	return errors.Join(err, disk.ConvertWriteError(l.removeFiles(surplusNames)))
+	obsolete, err := l.detachSegments(index)
+	if err != nil || len(obsolete) == 0 {
+		return err
+	}
+	err = l.renameToSpares(obsolete)
+	l.writeMutex.Lock()
+	if err != nil {
+		defer l.writeMutex.Unlock()
+		return l.recordWriteError(err)
+	}
+	surplusNames := l.addSpares(obsolete)
+	l.writeMutex.Unlock()
+	return disk.ConvertWriteError(l.removeFiles(surplusNames))
 }
 
 func (l *Log) removeFiles(names []string) (err error) {
@@ -168,7 +178,8 @@ func (l *Log) removeFiles(names []string) (err error) {
 	return err
 }
 
-func (l *Log) discardSegments(index uint64) (surplusNames []string, err error) {
+// detachSegments discards the entries through index, and returns the segments that no longer belong to the log.
+func (l *Log) detachSegments(index uint64) (obsolete []*segment, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if l.writeError != nil || index <= l.index.baseIndex {
@@ -184,8 +195,8 @@ func (l *Log) discardSegments(index uint64) (surplusNames []string, err error) {
 	for obsoleteCount < len(l.segments)-1 && l.segments[obsoleteCount].maxIndex <= index {
 		obsoleteCount++
 	}
-	surplusNames, err = l.recycleSegments(obsoleteCount)
-	return surplusNames, l.recordWriteError(err)
+	obsolete, l.segments = l.segments[:obsoleteCount], l.segments[obsoleteCount:]
+	return obsolete, nil
 }
 
 // Reset discards every entry, so that the log continues a durable snapshot at
@@ -204,8 +215,13 @@ func (l *Log) Reset(index, term uint64) error {
 	if err := l.startSegment(0); err != nil {
 		return l.recordWriteError(err)
 	}
-	surplusNames, err := l.recycleSegments(len(l.segments) - 1)
-	return l.recordWriteError(errors.Join(err, l.removeFiles(surplusNames)))
+	obsolete := l.segments[:len(l.segments)-1]
+	l.segments = l.segments[len(obsolete):]
+	if len(obsolete) == 0 {
+		return nil
+	}
+	err := l.renameToSpares(obsolete)
+	return l.recordWriteError(errors.Join(err, l.removeFiles(l.addSpares(obsolete))))
 }
 
 // adoptSnapshot raises the hard state to what a snapshot proves: its entry is
@@ -218,26 +234,28 @@ func (l *Log) adoptSnapshot(index, term uint64) {
 	}
 }
 
-// recycleSegments turns the oldest segments into spares, and returns the spares that the caller has to remove.
-func (l *Log) recycleSegments(segmentCount int) (surplusNames []string, err error) {
-	if segmentCount == 0 {
-		return nil, nil
-	}
-	for _, obsolete := range l.segments[:segmentCount] {
-		spareName := formatSpareName(obsolete.sequence)
+// renameToSpares closes and renames segments that no longer belong to the log. It needs no lock.
+func (l *Log) renameToSpares(segments []*segment) (err error) {
+	for _, obsolete := range segments {
 		err = errors.Join(err, obsolete.file.Close(),
-			l.directory.Rename(formatSegmentName(obsolete.sequence), spareName))
-		if obsolete.allocatedSize >= l.segmentBytes {
+			l.directory.Rename(formatSegmentName(obsolete.sequence), formatSpareName(obsolete.sequence)))
+	}
+	// A spare must not get its old name back once its header is overwritten.
+	return errors.Join(err, l.directory.Sync())
+}
+
+// addSpares follows renameToSpares, and returns the spares that the caller has to remove.
+func (l *Log) addSpares(segments []*segment) (surplusNames []string) {
+	for _, obsolete := range segments {
+		if spareName := formatSpareName(obsolete.sequence); obsolete.allocatedSize >= l.segmentBytes {
 			l.spareNames = append(l.spareNames, spareName)
 		} else {
 			surplusNames = append(surplusNames, spareName)
 		}
 	}
-	keptCount := min(len(l.spareNames), max(minSpareLimit, segmentCount))
+	keptCount := min(len(l.spareNames), max(minSpareLimit, len(segments)))
 	l.spareNames, surplusNames = l.spareNames[:keptCount], append(surplusNames, l.spareNames[keptCount:]...)
-	l.segments = l.segments[segmentCount:]
-	// A spare must not get its old name back once its header is overwritten.
-	return surplusNames, errors.Join(err, l.directory.Sync())
+	return surplusNames
 }
 
 // Close closes the files. It writes nothing, so every restart is a crash recovery.

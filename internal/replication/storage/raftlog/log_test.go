@@ -160,6 +160,39 @@ func TestCompactedSegmentsAreReused(t *testing.T) {
 	}
 }
 
+// renameHookFS calls beforeRename before each rename to a spare.
+type renameHookFS struct {
+	vfs.FS
+	beforeRename func()
+}
+
+func (f renameHookFS) Rename(oldName, newName string) error {
+	if strings.HasSuffix(newName, ".spare") {
+		f.beforeRename()
+	}
+	return f.FS.Rename(oldName, newName)
+}
+
+func TestSaveProceedsDuringCompaction(t *testing.T) {
+	var log *Log
+	directory, lastIndex := createDirectory(t), uint64(40)
+	directory.FS = renameHookFS{FS: directory.FS, beforeRename: func() {
+		if !log.writeMutex.TryLock() {
+			t.Fatal("Compact holds writeMutex during a rename")
+		}
+		log.writeMutex.Unlock()
+		saveEntries(t, log, lastIndex+1, lastIndex+10)
+		lastIndex += 10
+	}}
+	log = openLog(t, directory, 0, 0)
+	saveEntries(t, log, 1, lastIndex)
+	log.AllowCompaction(38)
+	requireNoError(t, log.Compact(38))
+	if actual, _ := openLog(t, directory, 38, 1).LastIndex(); actual != lastIndex || lastIndex == 40 {
+		t.Errorf("LastIndex() = %d after a restart, expected %d and above 40", actual, lastIndex)
+	}
+}
+
 func TestInvalidCallsChangeNothing(t *testing.T) {
 	log := openLog(t, createDirectory(t), 0, 0)
 	saveEntries(t, log, 1, 5)
