@@ -48,14 +48,19 @@ func (c *Core) FinishSnapshotTransfer(now Instant, transfer SnapshotTransfer, is
 
 // GetCompactionIndex returns the index through which the log may be discarded
 // once a snapshot has replaced the one at previousSnapshotIndex. Keeping the
-// entries since that snapshot spares a briefly absent member a transfer. Keeping
-// those that a responsive follower needs lets it finish catching up under load,
-// instead of needing a newer snapshot after each one.
+// entries since that snapshot spares a briefly absent member a transfer, unless
+// every member has applied them. Keeping those that a responsive follower needs lets it
+// finish catching up under load, instead of needing a newer snapshot after each one.
 func (c *Core) GetCompactionIndex(now Instant, previousSnapshotIndex uint64) uint64 {
 	c.now = now
+	// A member applies only entries that are durable on its own disk.
+	appliedByAllIndex := c.store.GetSnapshotMetadata().GetIndex()
+	for _, other := range c.peers {
+		appliedByAllIndex = min(appliedByAllIndex, other.digest.matchedIndex)
+	}
 	// Raft reads the entries after its applied index, which trails the Applier
 	// until FinishTasks, and panics if they are gone.
-	index := min(previousSnapshotIndex, c.raft.BasicStatus().Applied)
+	index := min(max(previousSnapshotIndex, appliedByAllIndex), c.raft.BasicStatus().Applied)
 	if c.state.RaftState != raft.StateLeader {
 		return index
 	}

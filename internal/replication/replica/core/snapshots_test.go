@@ -2,6 +2,7 @@ package core
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 )
@@ -37,6 +38,34 @@ func TestMemberCampaignsAfterSnapshotsAheadOfReportedTasks(t *testing.T) {
 	g.runFor(time.Second)
 	if len(successor.state.requests) != 1 {
 		t.Errorf("the successor applied %d requests, expected 1", len(successor.state.requests))
+	}
+}
+
+func TestCompactionKeepsOnlyEntriesThatAMemberMayNeed(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, followers := g.getRoles()
+	// takeSnapshots returns the least and the greatest compaction index of the two running members.
+	takeSnapshots := func() (least, greatest uint64) {
+		g.runFor(20 * time.Second)
+		var indexes []uint64
+		for _, member := range []*testMember{leader, followers[0]} {
+			previousIndex := member.store.GetSnapshotMetadata().GetIndex()
+			g.requireNoError(member.applier.BeginSnapshot()())
+			indexes = append(indexes, member.core.GetCompactionIndex(g.getInstant(), previousIndex))
+		}
+		return slices.Min(indexes), slices.Max(indexes)
+	}
+	least, _ := takeSnapshots()
+	snapshotIndex := leader.store.GetSnapshotMetadata().GetIndex()
+	if least == 0 || least+2*checkpointInterval < snapshotIndex {
+		t.Errorf("compaction_index=%d with all members present, expected nearly %d", least, snapshotIndex)
+	}
+	followers[1].isPaused = true
+	if _, greatest := takeSnapshots(); greatest > snapshotIndex {
+		t.Errorf("compaction_index=%d, expected at most the previous snapshot_index=%d", greatest, snapshotIndex)
+	}
+	if least, _ := takeSnapshots(); least <= snapshotIndex {
+		t.Errorf("compaction_index=%d after a long absence, expected more than %d", least, snapshotIndex)
 	}
 }
 
