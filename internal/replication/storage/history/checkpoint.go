@@ -24,18 +24,17 @@ type Checkpoint struct {
 func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 	h.insertPendingIDs()
 	checkpoint := &Checkpoint{position: h.entry}
+	var writes []*worker
 	for streamID := range machine.StreamCount {
-		_ = h.writeRecordBlock(&h.writers[streamID], &h.streams[streamID]) // finish reports the failure.
-		source := &h.streams[streamID]
-		checkpoint.streams[streamID] = stream{
-			deletedCursor: source.deletedCursor, segments: slices.Clone(source.segments),
-		}
+		writes = append(writes, h.startRecordWrite(&h.writers[streamID], &h.streams[streamID], recordWrite{
+			horizonMS: streamID.GetHorizonMS(h.entry.horizonMS), isFlush: true, captured: &checkpoint.streams[streamID],
+		}))
 	}
-	disk.RetainAll(checkpoint.ListFiles())
-	started, startedIDs := h.startFlush(checkpoint), h.startIDFlush(checkpoint)
+	writes = append(writes, h.startFlush(checkpoint), h.startIDFlush(checkpoint))
 	return func() (*Checkpoint, error) {
-		started.waitUntilDone()
-		startedIDs.waitUntilDone()
+		for _, write := range writes {
+			write.waitUntilDone()
+		}
 		if err := h.getFailure(); err != nil {
 			disk.ReleaseAll(checkpoint.ListFiles())
 			return nil, err
@@ -48,9 +47,6 @@ func (h *History) BeginCheckpoint() (finish func() (*Checkpoint, error)) {
 // its own references to the files of checkpoint.
 func (h *History) Restore(checkpoint *Checkpoint) {
 	h.isMergeAborted.Store(true)
-	for streamID := range h.streams {
-		h.finishRecordBlock(&h.writers[streamID], &h.streams[streamID])
-	}
 	h.workers.waitUntilIdle()
 	h.isMergeAborted.Store(false)
 	disk.RetainAll(checkpoint.ListFiles())

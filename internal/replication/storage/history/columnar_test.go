@@ -52,7 +52,7 @@ func TestSegmentsBecomeColumnarOnceAllowed(t *testing.T) {
 	history := createHistory(t, vfs.NewMem(), "/files", Options{MemtableBytes: 1 << 20, SegmentBytes: 200_000})
 	for cursor := uint64(1); cursor <= lastCursor; cursor++ {
 		if cursor == allowedCursor {
-			requireNoError(t, history.writeRecordBlock(&history.writers[0], &history.streams[0]))
+			requireNoError(t, history.writeRecords(&history.writers[0], &history.streams[0]))
 			history.AllowColumnarSegments(true)
 		}
 		appendBatch(t, history, cursor, 0)
@@ -93,7 +93,7 @@ func TestExpiredSegmentIsKeptForWaitingBlocks(t *testing.T) {
 	for cursor := uint64(1); cursor < lastCursor; cursor++ {
 		appendBatch(t, history, cursor, 0)
 	}
-	firstCursor := history.writers[machine.StreamEvents].writtenCursor + 1
+	firstCursor := history.streams[machine.StreamEvents].writtenCursor + 1
 	appendBatch(t, history, lastCursor, int64(firstCursor)*busyTraffic.IntervalMS)
 	reloadHistory(t, history)
 	requireBatches(t, history, firstCursor, lastCursor)

@@ -80,6 +80,7 @@ type History struct {
 	tableHorizonMS int64
 	isMerging      bool
 	streams        [machine.StreamCount]stream
+	pins           [machine.StreamCount][]*TailPin
 	ids            idStore
 }
 
@@ -141,14 +142,16 @@ func (h *History) EndEntry() error {
 		return err
 	}
 	h.mutex.Lock()
-	for streamIndex := range h.streams {
-		h.writers[streamIndex].publishRecord(&h.streams[streamIndex], h.options.TailBytes)
+	var hasExpiredSegment [machine.StreamCount]bool
+	for stream := range machine.StreamCount {
+		h.writers[stream].publishRecord(&h.streams[stream], h.options.TailBytes, h.pins[stream])
+		hasExpiredSegment[stream] = h.streams[stream].hasExpiredSegment(stream.GetHorizonMS(h.entry.horizonMS))
 	}
 	h.moveToLocked(h.entry)
 	isMemtableFull := h.getActiveMemtable().sizeBytes >= h.options.MemtableBytes
 	h.mutex.Unlock()
 	for stream := range machine.StreamCount {
-		h.maintainStream(stream)
+		h.maintainStream(stream, hasExpiredSegment[stream])
 	}
 	if isMemtableFull {
 		// This bounds the memtables if the disk is slower than the writes.

@@ -93,16 +93,17 @@ func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			options.MemtableBytes, options.SegmentBytes = 1<<20, 2000
 			history := createHistory(t, vfs.NewMem(), "/files", options)
-			const lastCursor = 600
+			// The records exceed maxPendingBlocks.
+			const lastCursor = 3600
 			for cursor := uint64(2); cursor <= lastCursor; cursor += 2 {
 				appendLargeRecord(t, history, cursor)
-				if cursor%150 == 0 {
+				if cursor%900 == 0 {
 					requireRecordsWithoutGap(t, history, cursor)
 				}
 			}
 			// The tail keeps the records of a pending write, and the next record trims it.
 			source := &history.streams[machine.StreamNotices]
-			requireNoError(t, history.writeRecordBlock(&history.writers[machine.StreamNotices], source))
+			requireNoError(t, history.writeRecords(&history.writers[machine.StreamNotices], source))
 			appendLargeRecord(t, history, lastCursor+2)
 			if len(source.tail) > 100 || len(source.segments) < 2 {
 				t.Fatalf("tail_size=%d and segment_count=%d, expected at most 100 and at least 2",
@@ -121,7 +122,7 @@ func appendLargeRecord(t *testing.T, history *History, cursor uint64) {
 
 // requireRecordsWithoutGap expects a record of appendLargeRecord at each even cursor up to lastCursor.
 func requireRecordsWithoutGap(t *testing.T, history *History, lastCursor uint64) {
-	for afterCursor := uint64(0); afterCursor <= lastCursor; afterCursor += 25 {
+	for afterCursor := uint64(0); afterCursor <= lastCursor; afterCursor += lastCursor/24 | 1 {
 		previous := afterCursor &^ 1
 		checkRecord := func(cursor uint64, data []byte) bool {
 			previous += 2

@@ -5,7 +5,7 @@ import "github.com/cervane/cervane/internal/replication/machine"
 // RewriteRecords implements machine.Rewriter. It writes new segments, so earlier
 // checkpoints keep the old records, and readers get them until it returns.
 func (h *History) RewriteRecords(streamID machine.Stream, convert func(uint64, []byte) ([]byte, error)) error {
-	h.finishRecordBlock(&h.writers[streamID], &h.streams[streamID])
+	h.writers[streamID].lastWrite.waitUntilDone()
 	var writer streamWriter
 	replacement := stream{deletedCursor: h.streams[streamID].deletedCursor}
 	replacement.tailBaseCursor = replacement.deletedCursor
@@ -41,9 +41,9 @@ func (h *History) copyRecords(
 				return err
 			}
 			writer.unpublished = &next
-			writer.publishRecord(target, h.options.TailBytes)
+			writer.publishRecord(target, h.options.TailBytes, nil)
 			if writer.queuedBytes >= h.getRecordBlockBytes() {
-				if err := h.writeRecordBlock(writer, target); err != nil {
+				if err := h.writeRecords(writer, target); err != nil {
 					return err
 				}
 			}

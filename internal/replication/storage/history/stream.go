@@ -2,7 +2,6 @@ package history
 
 import (
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -13,18 +12,13 @@ import (
 const (
 	// A block of records, the unit of compression and of the cursor index, is Options.TailBytes / blocksPerTail.
 	blocksPerTail = 32
-	// maxPendingBlocks can collect during the write of the preceding block, before an entry waits for it.
-	maxPendingBlocks = 64
-	// The tail holds the records of tailDurationMS, from Options.TailBytes to
-	// maxTailBytes, so subscribers that keep up never read a file.
-	maxTailBytes   = 32 << 20
-	tailDurationMS = 500
+	// maxPendingBlocks can collect during the preceding write, before an entry waits for it. They are a second of the
+	// busiest ledger's records.
+	maxPendingBlocks = 512
 	// cachedSegmentBytes at the end of a stream stay in the page cache, and later writes reuse
 	// the pages before them. A page that a virtual machine has never used costs it a host's fault.
 	cachedSegmentBytes = 16 << 20
-	// recordOverheadBytes is charged for each record in the tail on top of its data.
-	recordOverheadBytes = 64
-	recordHeaderBytes   = 18
+	recordHeaderBytes  = 18
 )
 
 // The blocks of a segment are S2-compressed items or, in a columnar segment, those of package columnar.
@@ -55,6 +49,8 @@ type stream struct {
 	// deletedCursor is the last cursor of the segments that expired and were deleted.
 	deletedCursor uint64
 	segments      []segment
+	// writtenCursor is the last cursor that has been added to segments since the last Restore.
+	writtenCursor uint64
 	// tail holds every record after tailBaseCursor, among them all that are in no
 	// segment yet. Its elements are never overwritten.
 	tail           []record
@@ -68,43 +64,33 @@ func (s *stream) findSegment(cursor uint64) segment {
 	return s.segments[sort.Search(len(s.segments), hasLaterRecord)]
 }
 
+// hasExpiredSegment reports whether all records of the oldest segment precede horizonMS.
+func (s *stream) hasExpiredSegment(horizonMS int64) bool {
+	return len(s.segments) > 0 && s.segments[0].newestTimeMS < horizonMS
+}
+
 // streamWriter is the applying goroutine's state for one stream.
 type streamWriter struct {
 	unpublished *record
 	tailBytes   int
-	// The records after writtenCursor are in the waiting blocks of encoder, in pending, and in queued.
-	// encoder is nil until the stream is columnar. A pending write owns it.
-	encoder     *columnar.Encoder
-	pending     *blockWrite
+	// queued has the records that no write has taken yet.
 	queued      []record
 	queuedBytes int
-	// spare has the buffers of the last finished write.
-	spare         blockBuffers
-	writtenCursor uint64
-	// activeFile is the file of the last segment if that takes more blocks.
-	activeFile        *disk.File
-	activeStartTimeMS int64
-}
-
-// hasWaitingBlocks requires that no write is pending.
-func (w *streamWriter) hasWaitingBlocks() bool {
-	return w.encoder != nil && w.encoder.HasWaitingBlocks()
+	// lastWrite follows every earlier write of the stream. The one that is running owns segments.
+	lastWrite *worker
+	segments  segmentWriter
 }
 
 // publishRecord adds the current entry's record, if any, to target.
-func (w *streamWriter) publishRecord(target *stream, minTailBytes int) {
+func (w *streamWriter) publishRecord(target *stream, minTailBytes int, pins []*TailPin) {
 	if w.unpublished == nil {
 		return
 	}
 	published := *w.unpublished
 	w.unpublished, w.queued, w.queuedBytes = nil, append(w.queued, published), w.queuedBytes+getStoredSize(published)
 	target.tail = append(target.tail, published)
-	w.tailBytes += cap(published.Data) + recordOverheadBytes
-	for w.tailBytes > minTailBytes && target.tail[0].Cursor <= w.writtenCursor &&
-		(w.tailBytes > maxTailBytes || target.tail[0].TimeMS < published.TimeMS-tailDurationMS) {
-		w.tailBytes -= cap(target.tail[0].Data) + recordOverheadBytes
-		target.tailBaseCursor, target.tail = target.tail[0].Cursor, target.tail[1:]
-	}
+	w.tailBytes += getTailSize(published)
+	w.trimTail(target, minTailBytes, pins)
 }
 
 // getStoredSize approximates the size of a record's item.
@@ -112,40 +98,16 @@ func getStoredSize(stored record) int { return len(stored.Data) + recordHeaderBy
 
 func (h *History) getRecordBlockBytes() int { return h.options.TailBytes / blocksPerTail }
 
-// maintainStream deletes an expired segment, and starts the write of a full block.
-// Only the applying goroutine changes a stream, so it reads one without the lock.
-func (h *History) maintainStream(streamID machine.Stream) {
-	writer, target := &h.writers[streamID], &h.streams[streamID]
-	blockBytes := h.getRecordBlockBytes()
-	if writer.pending != nil && !writer.pending.isDone() && writer.queuedBytes < maxPendingBlocks*blockBytes {
+// maintainStream starts a write if a block is full or a segment has expired.
+func (h *History) maintainStream(streamID machine.Stream, hasExpiredSegment bool) {
+	writer, blockBytes := &h.writers[streamID], h.getRecordBlockBytes()
+	if !writer.lastWrite.isDone() && writer.queuedBytes < maxPendingBlocks*blockBytes {
 		return
 	}
-	h.finishRecordBlock(writer, target)
-	hasExpired := len(target.segments) > 0 && target.segments[0].newestTimeMS < streamID.GetHorizonMS(h.entry.horizonMS)
-	// The waiting blocks may refer to those of the active segment, which must therefore take them first.
-	endsSegment := hasExpired && target.segments[0].file == writer.activeFile && writer.hasWaitingBlocks()
-	if hasExpired && !endsSegment {
-		h.deleteOldestSegment(writer, target)
+	writer.lastWrite.waitUntilDone()
+	if hasExpiredSegment || writer.queuedBytes >= blockBytes {
+		h.startRecordWrite(writer, &h.streams[streamID], recordWrite{horizonMS: streamID.GetHorizonMS(h.entry.horizonMS)})
 	}
-	if endsSegment || writer.queuedBytes >= blockBytes {
-		h.startRecordBlock(writer, endsSegment)
-	}
-	if h.options.Synchronous {
-		h.finishRecordBlock(writer, target)
-	}
-}
-
-func (h *History) deleteOldestSegment(writer *streamWriter, target *stream) {
-	expired := target.segments[0]
-	if expired.file == writer.activeFile {
-		writer.activeFile = nil
-	}
-	h.mutex.Lock()
-	target.deletedCursor = expired.getLastCursor()
-	target.segments = slices.Delete(target.segments, 0, 1)
-	h.mutex.Unlock()
-	// Removing a large file takes tens of milliseconds.
-	h.workers.startWork(expired.file.Release)
 }
 
 // readRecordsAfter returns the records after cursor in the first block that has any.

@@ -1,15 +1,22 @@
 package history
 
 import (
-	"github.com/cervane/cervane/internal/replication/machine"
+	"slices"
+
 	"github.com/cervane/cervane/internal/replication/storage/columnar"
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
 
-type blockBuffers struct {
-	records []record
-	// payload is scratch space for one block, and frames has those that a write appends.
-	payload, frames []byte
+// recordWrite compresses records and appends the blocks that are ready, beside the next entries.
+type recordWrite struct {
+	records        []record
+	allowsColumnar bool
+	// horizonMS is that of the stream. With 0, no segment expires.
+	horizonMS int64
+	// Unless isFlush, a columnar encoder may keep blocks for a later write.
+	isFlush bool
+	// captured, unless nil, receives the stream's segments after the write, with a reference to each file.
+	captured *stream
 }
 
 // writtenBlock is an entry of a segment's index.
@@ -19,75 +26,97 @@ type writtenBlock struct {
 	lastTimeMS int64
 }
 
-// blockWrite compresses records and appends the blocks that are ready, beside the next entries.
-// The applying goroutine reads its fields only after it is done.
-type blockWrite struct {
-	*worker
-	blockBuffers
-	// encoder is nil for a plain segment. Unless isFlush, it may keep blocks for a later write.
+// segmentWriter is the state that consecutive writes of one stream pass on. Only they change the stream's segments,
+// so they read those without the lock.
+type segmentWriter struct {
+	// encoder is nil until the stream is columnar.
 	encoder *columnar.Encoder
-	isFlush bool
-	// file is nil at first if the next block starts a segment.
-	file         *disk.File
-	isNewSegment bool
-	isWritten    bool
-	blocks       []writtenBlock
+	// activeFile is the file of the last segment if that takes more blocks.
+	activeFile        *disk.File
+	activeStartTimeMS int64
+	// payload is scratch space for one block. frames has the blocks that the current write appends.
+	payload, frames []byte
+	blocks          []writtenBlock
 }
 
-// writeRecordBlock writes the records of target that are in no segment yet, and waits for that.
-func (h *History) writeRecordBlock(writer *streamWriter, target *stream) error {
-	h.finishRecordBlock(writer, target)
-	if len(writer.queued) > 0 || writer.hasWaitingBlocks() {
-		h.startRecordBlock(writer, true)
-		h.finishRecordBlock(writer, target)
-	}
+func (w *segmentWriter) hasWaitingBlocks() bool {
+	return w.encoder != nil && w.encoder.HasWaitingBlocks()
+}
+
+// writeRecords writes the records of target that are in no segment yet, and waits for that.
+func (h *History) writeRecords(writer *streamWriter, target *stream) error {
+	h.startRecordWrite(writer, target, recordWrite{isFlush: true}).waitUntilDone()
 	return h.getFailure()
 }
 
-// startRecordBlock requires that no write of writer is pending.
-func (h *History) startRecordBlock(writer *streamWriter, isFlush bool) {
-	if writer.encoder == nil && h.allowsColumnar && columnar.IsJournalBatch(writer.queued[0].Data) {
-		writer.encoder, writer.activeFile = new(columnar.Encoder), nil
-	}
-	// A segment is deleted whole, so it ends once its first block has expired.
-	if writer.activeFile != nil && (writer.activeFile.GetSize() >= h.options.SegmentBytes ||
-		writer != &h.writers[machine.StreamArchive] && writer.activeStartTimeMS < h.entry.horizonMS) {
-		// No block may refer to another segment, so the waiting ones go to this one.
-		if writer.hasWaitingBlocks() {
-			isFlush = true
-		} else {
-			writer.activeFile = nil
-		}
-	}
-	buffers := blockBuffers{records: writer.queued, payload: writer.spare.payload, frames: writer.spare.frames[:0]}
-	write := &blockWrite{
-		blockBuffers: buffers, encoder: writer.encoder, isFlush: isFlush,
-		file: writer.activeFile, isNewSegment: writer.activeFile == nil,
-	}
-	writer.pending, writer.queued, writer.queuedBytes, writer.spare = write, writer.spare.records[:0], 0, blockBuffers{}
-	write.worker = h.runFlush(nil, func() error {
-		write.encodeRecords(h.getRecordBlockBytes())
-		return h.appendRecordBlocks(write)
+// startRecordWrite runs write with the queued records of writer, after its earlier writes.
+func (h *History) startRecordWrite(writer *streamWriter, target *stream, write recordWrite) *worker {
+	write.records, write.allowsColumnar = writer.queued, h.allowsColumnar
+	writer.queued, writer.queuedBytes = nil, 0
+	writer.lastWrite = h.runFlush(writer.lastWrite, func() error {
+		return h.runRecordWrite(&writer.segments, target, write)
 	})
+	return writer.lastWrite
 }
 
-// encodeRecords ends a block at each blockBytes, so that a backlog does not make large ones.
-func (w *blockWrite) encodeRecords(blockBytes int) {
+func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordWrite) error {
+	if w.encoder == nil && write.allowsColumnar && len(write.records) > 0 &&
+		columnar.IsJournalBatch(write.records[0].Data) {
+		w.encoder, w.activeFile = new(columnar.Encoder), nil
+	}
+	// A segment is deleted whole, so it ends once its first block has expired.
+	if w.activeFile != nil &&
+		(w.activeFile.GetSize() >= h.options.SegmentBytes || w.activeStartTimeMS < write.horizonMS) {
+		// No block may refer to another segment, so the waiting ones go to this one.
+		if w.hasWaitingBlocks() {
+			write.isFlush = true
+		} else {
+			w.activeFile = nil
+		}
+	}
+	w.encodeRecords(write.records, h.getRecordBlockBytes(), write.isFlush)
+	if err := h.appendRecordBlocks(w, target); err != nil {
+		return err
+	}
+	if target.hasExpiredSegment(write.horizonMS) && target.segments[0].file != w.activeFile {
+		h.deleteOldestSegment(target)
+	}
+	if write.captured != nil {
+		*write.captured = stream{deletedCursor: target.deletedCursor, segments: slices.Clone(target.segments)}
+		for _, captured := range target.segments {
+			captured.file.Retain()
+		}
+	}
+	return nil
+}
+
+func (h *History) deleteOldestSegment(target *stream) {
+	expired := target.segments[0]
+	h.mutex.Lock()
+	target.deletedCursor = expired.getLastCursor()
+	target.segments = slices.Delete(target.segments, 0, 1)
+	h.mutex.Unlock()
+	// Removing a large file takes tens of milliseconds.
+	h.workers.startWork(expired.file.Release)
+}
+
+// encodeRecords fills frames and blocks. It ends a block at each blockBytes, so that a backlog makes no large ones.
+func (w *segmentWriter) encodeRecords(records []record, blockBytes int, isFlush bool) {
+	w.frames, w.blocks = w.frames[:0], w.blocks[:0]
 	start, sizeBytes := 0, 0
-	for index, next := range w.records {
+	for index, next := range records {
 		sizeBytes += getStoredSize(next)
-		if sizeBytes >= blockBytes || index == len(w.records)-1 {
-			w.encodeBlock(w.records[start : index+1])
+		if sizeBytes >= blockBytes || index == len(records)-1 {
+			w.encodeBlock(records[start : index+1])
 			start, sizeBytes = index+1, 0
 		}
 	}
-	clear(w.records)
-	if w.encoder != nil && w.isFlush {
+	if w.encoder != nil && isFlush {
 		w.takeColumnarBlocks(true)
 	}
 }
 
-func (w *blockWrite) encodeBlock(records []record) {
+func (w *segmentWriter) encodeBlock(records []record) {
 	if w.encoder != nil {
 		w.encoder.AddBlock(records)
 		w.takeColumnarBlocks(false)
@@ -103,12 +132,12 @@ func (w *blockWrite) encodeBlock(records []record) {
 }
 
 // indexBlock precedes the append of a block to frames.
-func (w *blockWrite) indexBlock(lastCursor uint64, lastTimeMS int64) {
+func (w *segmentWriter) indexBlock(lastCursor uint64, lastTimeMS int64) {
 	block := writtenBlock{offset: int64(len(w.frames)), lastCursor: lastCursor, lastTimeMS: lastTimeMS}
 	w.blocks = append(w.blocks, block)
 }
 
-func (w *blockWrite) takeColumnarBlocks(isForced bool) {
+func (w *segmentWriter) takeColumnarBlocks(isForced bool) {
 	for {
 		block, isTaken := w.encoder.TakeBlock(w.payload[:0], isForced)
 		if !isTaken {
@@ -119,62 +148,46 @@ func (w *blockWrite) takeColumnarBlocks(isForced bool) {
 	}
 }
 
-// appendRecordBlocks also changes the offsets of write.blocks from those in its frames to those in its file.
-func (h *History) appendRecordBlocks(write *blockWrite) (err error) {
-	if len(write.blocks) == 0 {
+// appendRecordBlocks writes the frames of w to its active segment or to a new one, and adds the blocks to target.
+func (h *History) appendRecordBlocks(w *segmentWriter, target *stream) (err error) {
+	if len(w.blocks) == 0 {
 		return nil
 	}
-	if write.isNewSegment {
+	file, isNewSegment := w.activeFile, w.activeFile == nil
+	if isNewSegment {
 		format := segmentFormat
-		if write.encoder != nil {
+		if w.encoder != nil {
 			format = columnarSegmentFormat
 		}
-		write.file, err = h.files.Create(format)
+		file, err = h.files.Create(format)
 		if err != nil {
 			return err
 		}
 	}
-	offset := write.file.GetSize()
-	if err := write.file.Append(write.frames); err != nil {
-		if write.isNewSegment {
-			write.file.Release()
+	offset := file.GetSize()
+	if err := file.Append(w.frames); err != nil {
+		if isNewSegment {
+			file.Release()
 		}
 		return err
 	}
-	for index := range write.blocks {
-		write.blocks[index].offset += offset
-	}
-	write.isWritten = true
-	if write.file.IsWritebackDue(offset) {
-		h.startWriteback(write.file, offset)
-	}
-	return nil
-}
-
-// finishRecordBlock waits for the pending write, if any, and adds its blocks to target.
-func (h *History) finishRecordBlock(writer *streamWriter, target *stream) {
-	write := writer.pending
-	if write == nil {
-		return
-	}
-	write.waitUntilDone()
-	writer.pending, writer.spare = nil, write.blockBuffers
-	if !write.isWritten {
-		return // No block is ready, or the history has failed.
+	if file.IsWritebackDue(offset) {
+		h.startWriteback(file, offset)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if write.isNewSegment {
-		writer.activeFile, writer.activeStartTimeMS = write.file, write.blocks[0].lastTimeMS
-		target.segments = append(target.segments, segment{file: write.file, isColumnar: write.encoder != nil})
+	if isNewSegment {
+		w.activeFile, w.activeStartTimeMS = file, w.blocks[0].lastTimeMS
+		target.segments = append(target.segments, segment{file: file, isColumnar: w.encoder != nil})
 	}
 	active := &target.segments[len(target.segments)-1]
-	active.size = write.file.GetSize()
-	for _, block := range write.blocks {
+	active.size = file.GetSize()
+	for _, block := range w.blocks {
 		active.lastCursors = append(active.lastCursors, block.lastCursor)
-		active.offsets = append(active.offsets, block.offset)
-		writer.writtenCursor, active.newestTimeMS = block.lastCursor, block.lastTimeMS
+		active.offsets = append(active.offsets, offset+block.offset)
+		target.writtenCursor, active.newestTimeMS = block.lastCursor, block.lastTimeMS
 	}
+	return nil
 }
 
 // startWriteback keeps a segment's dirty pages few, after an append at offset. A snapshot

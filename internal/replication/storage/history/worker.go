@@ -13,6 +13,9 @@ type worker struct {
 }
 
 func (w *worker) isDone() bool {
+	if w == nil {
+		return true
+	}
 	select {
 	case <-w.done:
 		return true
