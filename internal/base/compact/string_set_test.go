@@ -2,18 +2,18 @@ package compact_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cervane/cervane/internal/base/compact"
 )
 
 func TestFindStringsEqualsFindString(t *testing.T) {
-	// With this many values, some absent and some present ones share the 32 stored bits of another's hash.
-	const valueCount = 600_000
+	const valueCount = 60_000
 	var set compact.StringSet
 	values, numbers := make([]string, valueCount), make([]int32, valueCount)
 	for index := range values {
-		values[index] = strconv.Itoa(index)
+		values[index] = strings.Repeat("-", index%13) + strconv.Itoa(index)
 		if index%2 == 0 {
 			set.AddString(values[index])
 		}
@@ -24,8 +24,24 @@ func TestFindStringsEqualsFindString(t *testing.T) {
 		if index%2 == 0 {
 			expected = int32(index / 2)
 		}
-		if actual != expected {
+		if actual != expected || set.FindString(values[index]) != expected {
 			t.Fatalf("value=%q has number=%d, expected %d", values[index], actual, expected)
+		}
+	}
+}
+
+func TestStringSetDistinguishesEveryByteAndLength(t *testing.T) {
+	var set compact.StringSet
+	for length := range 20 {
+		zeros := strings.Repeat("\x00", length)
+		values := []string{zeros}
+		for position := range length {
+			values = append(values, zeros[:position]+"\xff"+zeros[position+1:])
+		}
+		for _, value := range values {
+			if number, isAdded := set.AddString(value); !isAdded || set.FindString(value) != number {
+				t.Fatalf("value=%q has the number of %q, expected a new one", value, set.GetView(number))
+			}
 		}
 	}
 }

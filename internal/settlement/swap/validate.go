@@ -13,26 +13,38 @@ import (
 // ValidateID checks a client-chosen identifier. Control characters are
 // excluded so that an ID can be a component of a NUL-separated history key.
 func ValidateID(field, value string) *pb.Error {
+	if value != "" && len(value) <= MaxIDBytes && isPrintableASCII(value) {
+		return nil
+	}
 	switch {
 	case value == "":
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s is empty", field)
 	case len(value) > MaxIDBytes:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s=%.32q... has %d bytes, expected at most %d", field, value, len(value), MaxIDBytes)
-	case !isPrintableASCII(value) && (!utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl)):
+	case !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl):
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s=%q, expected UTF-8 without control characters", field, value)
 	}
 	return nil
 }
 
+// isPrintableASCII tests four bytes at a time. The last four may overlap the preceding ones.
 func isPrintableASCII(value string) bool {
-	for index := range len(value) {
-		if value[index] < ' ' || value[index] > '~' {
-			return false
-		}
+	if len(value) < 4 {
+		return !strings.ContainsFunc(value, func(symbol rune) bool { return symbol < ' ' || symbol > '~' })
 	}
-	return true
+	highBits := markUnprintable(value[len(value)-4:])
+	for ; len(value) > 4; value = value[4:] {
+		highBits |= markUnprintable(value)
+	}
+	return highBits&0x80808080 == 0
+}
+
+// markUnprintable sets the high bit of some byte if one of the first four of text is outside ' ' to '~'.
+func markUnprintable(text string) uint32 {
+	word := uint32(text[3])<<24 | uint32(text[2])<<16 | uint32(text[1])<<8 | uint32(text[0])
+	return word | (word - 0x20202020) | (word + 0x01010101)
 }
 
 // ValidateParticipant checks a participant name, which is any ID but Issuer.
@@ -113,8 +125,10 @@ func ValidateLeg(leg *pb.Leg, amount int64) *pb.Error {
 // AllocationValidator checks that the allocations of one leg pay distinct obligations and sum to LegAmount.
 type AllocationValidator struct {
 	LegAmount, sum int64
-	obligationIDs  [MaxAllocations]string
-	count          int
+	// Most legs have one allocation, which then needs no list.
+	firstID  string
+	otherIDs []string
+	count    int
 }
 
 // AddAllocation checks the next allocation.
@@ -124,7 +138,7 @@ func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *
 			MaxAllocations)
 	}
 	err := ValidateID("obligation_id", obligationID)
-	if err == nil && slices.Contains(v.obligationIDs[:v.count], obligationID) {
+	if err == nil && v.count > 0 && (obligationID == v.firstID || slices.Contains(v.otherIDs, obligationID)) {
 		err = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "obligation_id=%q is repeated", obligationID)
 	}
 	if err == nil {
@@ -133,7 +147,11 @@ func (v *AllocationValidator) AddAllocation(obligationID string, amount int64) *
 	if err != nil {
 		return addContext(err, "allocations[%d]", v.count)
 	}
-	v.obligationIDs[v.count] = obligationID
+	if v.count == 0 {
+		v.firstID = obligationID
+	} else {
+		v.otherIDs = append(v.otherIDs, obligationID)
+	}
 	v.count, v.sum = v.count+1, v.sum+amount
 	if v.sum > v.LegAmount {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_AMOUNT,
