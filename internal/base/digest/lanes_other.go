@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package digest
+
+const hasLanes = false
+
+func hashLanes(*laneBlocks) {}
