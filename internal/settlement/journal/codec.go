@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/cervane/cervane/internal/base/flat"
@@ -37,6 +38,35 @@ func appendVarint(buffer []byte, value uint64) []byte {
 	value = value&0x007f007f007f007f | value&0x3f803f803f803f80<<1
 	binary.LittleEndian.PutUint64(buffer[length:length+8], value|0x8080808080808080&(1<<(8*extraByteCount&63)-1))
 	return buffer[:length+1+int(extraByteCount)]
+}
+
+// window is spare capacity of a buffer. An offset of one byte needs no bounds check, and so
+// filling a window takes a third of the instructions of appending. Its user writes less than its size.
+type window [256]byte
+
+// openWindow returns buffer with enough capacity, and the window after its end.
+func openWindow(buffer []byte) ([]byte, *window) {
+	buffer = slices.Grow(buffer, len(window{}))
+	return buffer, (*window)(buffer[len(buffer) : len(buffer)+len(window{})])
+}
+
+// closeWindow extends buffer by the first size bytes of its window.
+func closeWindow(buffer []byte, size uint8) []byte { return buffer[:len(buffer)+int(size)] }
+
+// putUint is appendUint at offset. It returns the next offset.
+func (w *window) putUint(offset uint8, value uint64) uint8 {
+	for ; value >= 0x80; value >>= 7 {
+		w[offset] = byte(value) | 0x80
+		offset++
+	}
+	w[offset] = byte(value)
+	return offset + 1
+}
+
+func (w *window) putInt(offset uint8, value int64) uint8 { return w.putUint(offset, uint64(value)) }
+
+func (w *window) putSigned(offset uint8, value int64) uint8 {
+	return w.putUint(offset, uint64(value<<1^value>>63))
 }
 
 func appendString(buffer []byte, text string) []byte {

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
@@ -15,8 +14,8 @@ const (
 	maxHeaderBytes = 1 + 7*binary.MaxVarintLen64
 	// maxReusedBufferBytes keeps one large batch from retaining its buffer.
 	maxReusedBufferBytes = 4 << 20
-	// usualRecordBytes of the buffer are prefetched for each record.
-	usualRecordBytes = 128
+	// At least prefetchedBytes after the end of the buffer are prefetched.
+	prefetchedBytes = 1024
 )
 
 // Encoder builds one batch at a time. It copies its arguments, and allocates
@@ -26,12 +25,13 @@ type Encoder struct {
 	Header Header
 	buffer []byte
 	// timeMS, prefix, schedule and actor are as a Reader has them at the end of buffer.
-	timeMS       int64
-	prefix       []byte
-	schedule     schedule
-	actor        []byte
-	pendingActor []byte
-	prefetcher   compact.Prefetcher
+	timeMS        int64
+	prefix        []byte
+	schedule      schedule
+	actor         []byte
+	pendingActor  []byte
+	prefetcher    compact.Prefetcher
+	prefetchedEnd int
 }
 
 // BeginBatch discards the records of the preceding batch.
@@ -40,7 +40,7 @@ func (e *Encoder) BeginBatch(header Header) {
 		e.buffer = nil
 	}
 	e.buffer = append(e.buffer[:0], make([]byte, maxHeaderBytes)...)
-	e.Header, e.timeMS, e.schedule = header, header.TimeMS, schedule{}
+	e.Header, e.timeMS, e.schedule, e.prefetchedEnd = header, header.TimeMS, schedule{}, 0
 	e.prefix, e.actor, e.pendingActor = e.prefix[:0], e.actor[:0], e.pendingActor[:0]
 }
 
@@ -84,9 +84,12 @@ func (e *Encoder) startRecord(kind Kind) (buffer []byte, start int) {
 		e.actor = append(e.actor[:0], e.pendingActor...)
 		e.buffer = append(appendUint(append(e.buffer, byte(kindActor)), len(e.actor)), e.actor...)
 	}
-	ahead := len(e.buffer) + 4*usualRecordBytes
-	compact.PrefetchRange(&e.prefetcher, e.buffer, ahead, ahead+usualRecordBytes)
-	e.prefetcher.FlushForWriting()
+	if len(e.buffer)+prefetchedBytes > e.prefetchedEnd {
+		start := max(e.prefetchedEnd, len(e.buffer))
+		e.prefetchedEnd = len(e.buffer) + 2*prefetchedBytes
+		compact.PrefetchRange(&e.prefetcher, e.buffer, start, e.prefetchedEnd)
+		e.prefetcher.FlushForWriting()
+	}
 	return append(e.buffer, byte(kind), 0), len(e.buffer) + 2
 }
 
@@ -151,14 +154,6 @@ func getAmountCode(amount, reference int64) byte {
 	return flat.SelectFlag(amount != 0, codeReference+flat.SelectFlag(amount != reference, codeExplicit-codeReference))
 }
 
-// appendExplicit adds amount if it has codeExplicit.
-func appendExplicit(buffer []byte, amount int64, code byte) []byte {
-	if code == codeExplicit {
-		return appendUint(buffer, amount)
-	}
-	return buffer
-}
-
 // appendObligation adds the fields that follow IsClosed only if isComplete.
 func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64, isComplete, isPayment bool) []byte {
 	extra := flat.SelectFlag(o.PreviousPaymentCursor != 0 && (isPayment || o.IsClosed), flagPreviousPayment)
@@ -172,24 +167,35 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 	free := o.Amount - o.Pending - o.Settled
 	pendingCode, settledCode := getAmountCode(o.Pending, reference), getAmountCode(o.Settled, reference)
 	freeCode := getAmountCode(free, reference)
-	buffer = append(appendString(buffer, o.ID), pendingCode<<pendingShift|settledCode<<settledShift|freeCode<<freeShift|
-		flat.SelectFlag(o.IsClosed, flagClosed)|flat.SelectFlag(extra != 0, flagObligationExtra))
-	buffer = appendExplicit(appendExplicit(buffer, o.Pending, pendingCode), o.Settled, settledCode)
-	buffer = appendExplicit(buffer, free, freeCode)
+	buffer, w := openWindow(appendString(buffer, o.ID))
+	w[0] = pendingCode<<pendingShift | settledCode<<settledShift | freeCode<<freeShift |
+		flat.SelectFlag(o.IsClosed, flagClosed) | flat.SelectFlag(extra != 0, flagObligationExtra)
+	size := uint8(1)
+	if pendingCode == codeExplicit {
+		size = w.putInt(size, o.Pending)
+	}
+	if settledCode == codeExplicit {
+		size = w.putInt(size, o.Settled)
+	}
+	if freeCode == codeExplicit {
+		size = w.putInt(size, free)
+	}
 	if isComplete {
-		buffer = appendSigned(buffer, int64(o.Sequence-e.Header.BaseSequence))
-		buffer = appendUint(buffer, e.timeMS-o.PostedAtMS)
+		size = w.putSigned(size, int64(o.Sequence-e.Header.BaseSequence))
+		size = w.putInt(size, e.timeMS-o.PostedAtMS)
 	}
 	if extra == 0 {
-		return buffer
+		return closeWindow(buffer, size)
 	}
-	buffer = append(buffer, extra)
+	w[size] = extra
+	size++
 	if extra&flagPreviousPayment != 0 {
-		buffer = appendUint(buffer, o.PreviousPaymentCursor)
+		size = w.putUint(size, o.PreviousPaymentCursor)
 	}
 	if extra&flagAmended != 0 {
-		buffer = appendUint(appendUint(buffer, o.PostedAmount), o.Cancelled)
+		size = w.putInt(w.putInt(size, o.PostedAmount), o.Cancelled)
 	}
+	buffer = closeWindow(buffer, size)
 	if extra&flagAttributes != 0 {
 		buffer = appendString(
 			appendString(appendUint(appendUint(buffer, o.ValueDate), o.DueAtMS), o.Reference),
@@ -199,46 +205,15 @@ func (e *Encoder) appendObligation(buffer []byte, o *Obligation, reference int64
 	return buffer
 }
 
-// appendHash is append without a call of memmove.
-func appendHash(buffer []byte, hash *wire.Hash) []byte {
-	buffer = slices.Grow(buffer, len(hash))[:len(buffer)+len(hash)]
-	*(*wire.Hash)(buffer[len(buffer)-len(hash):]) = *hash
-	return buffer
-}
-
 // AddLeg adds a record of KindLeg.
 func (e *Encoder) AddLeg(leg *Leg) { e.addLeg(leg, SplitSubmissionID(leg.Terms.SubmissionID)) }
 
 func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
-	terms, isClaimed := &leg.Terms, leg.State == pb.LegClaimed
-	e.shareTerms(terms, id.Prefix)
+	isClaimed := leg.State == pb.LegClaimed
+	e.shareTerms(&leg.Terms, id.Prefix)
 	buffer, start := e.startRecord(KindLeg)
-	buffer = appendUint(appendUint(appendUint(buffer, leg.Payer), leg.Payee), id.Number+1)
-	hasExtra := terms.Attempt != 0 || leg.Reason != 0 || leg.AwaitsPayer || leg.AwaitedLedgers != 0
-	buffer = append(buffer,
-		byte(leg.State)|byte(leg.PreviousState)<<previousStateShift|
-			flat.SelectFlag(leg.SetOff, flagSetOff)|flat.SelectFlag(leg.IsCredited, flagCredited),
-		leg.LegIndex|(terms.HopCount-1)<<hopCountShift|
-			flat.SelectFlag(leg.LockedAtMS == e.timeMS, flagLockedNow)|flat.SelectFlag(hasExtra, flagLegExtra),
-		byte(leg.Cause)|byte(min(len(leg.Allocations), maxShortCount))<<countShift)
-	buffer = appendUint(appendUint(buffer, terms.Amount), leg.PayerBalance)
-	buffer = appendUint(appendUint(buffer, leg.PayerReserved), leg.PayeeBalance)
-	if isClaimed {
-		buffer = appendHash(buffer, &leg.Secret)
-	} else {
-		buffer = appendSigned(appendHash(buffer, &terms.Hashlock), leg.NettableChange+terms.Amount)
-	}
-	buffer = appendSigned(append(buffer, terms.GetLedgers()...), terms.FirstTimeoutMS-e.timeMS)
-	if leg.LockedAtMS != e.timeMS {
-		buffer = appendUint(buffer, e.timeMS-leg.LockedAtMS)
-	}
-	if hasExtra {
-		buffer = append(buffer, terms.Attempt, byte(leg.Reason), flat.SelectFlag(leg.AwaitsPayer, 1))
-		buffer = appendUint(buffer, uint64(leg.AwaitedLedgers))
-	}
-	if len(leg.Allocations) >= maxShortCount {
-		buffer = appendUint(buffer, len(leg.Allocations))
-	}
+	buffer, w := openWindow(buffer)
+	buffer = closeWindow(buffer, w.putLeg(leg, id.Number, e.timeMS))
 	for index := range leg.Allocations {
 		allocation := &leg.Allocations[index]
 		if index < len(leg.Allocations)-1 {
@@ -248,6 +223,44 @@ func (e *Encoder) addLeg(leg *Leg, id SubmissionID) {
 			allocation.Obligation.IsClosed, isClaimed)
 	}
 	e.buffer = finishSized(buffer, start)
+}
+
+// putLeg writes what precedes the allocations, which is at most 160 bytes, and returns its size.
+func (w *window) putLeg(leg *Leg, submissionNumber, timeMS int64) (size uint8) {
+	terms := &leg.Terms
+	size = w.putInt(w.putUint(w.putUint(0, uint64(leg.Payer)), uint64(leg.Payee)), submissionNumber+1)
+	hasExtra := terms.Attempt != 0 || leg.Reason != 0 || leg.AwaitsPayer || leg.AwaitedLedgers != 0
+	w[size] = byte(leg.State) | byte(leg.PreviousState)<<previousStateShift |
+		flat.SelectFlag(leg.SetOff, flagSetOff) | flat.SelectFlag(leg.IsCredited, flagCredited)
+	w[size+1] = leg.LegIndex | (terms.HopCount-1)<<hopCountShift |
+		flat.SelectFlag(leg.LockedAtMS == timeMS, flagLockedNow) | flat.SelectFlag(hasExtra, flagLegExtra)
+	w[size+2] = byte(leg.Cause) | byte(min(len(leg.Allocations), maxShortCount))<<countShift
+	size = w.putInt(w.putInt(size+3, terms.Amount), leg.PayerBalance)
+	size = w.putInt(w.putInt(size, leg.PayerReserved), leg.PayeeBalance)
+	hash := (*wire.Hash)(w[size:])
+	size += uint8(len(hash))
+	// A local copy cannot overlap the window, which saves a call of memmove.
+	if leg.State == pb.LegClaimed {
+		secret := leg.Secret
+		*hash = secret
+	} else {
+		hashlock := terms.Hashlock
+		*hash = hashlock
+		size = w.putSigned(size, leg.NettableChange+terms.Amount)
+	}
+	*(*[len(terms.Ledgers)]byte)(w[size:]) = terms.Ledgers
+	size = w.putSigned(size+terms.HopCount, terms.FirstTimeoutMS-timeMS)
+	if leg.LockedAtMS != timeMS {
+		size = w.putInt(size, timeMS-leg.LockedAtMS)
+	}
+	if hasExtra {
+		w[size], w[size+1], w[size+2] = terms.Attempt, byte(leg.Reason), flat.SelectFlag(leg.AwaitsPayer, 1)
+		size = w.putUint(size+3, uint64(leg.AwaitedLedgers))
+	}
+	if len(leg.Allocations) >= maxShortCount {
+		size = w.putUint(size, uint64(len(leg.Allocations)))
+	}
+	return size
 }
 
 // shareTerms adds the prefix and the schedule of terms if they have changed.

@@ -67,7 +67,8 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	if len(target.entries) > 0 {
 		difference -= target.lastCursor
 	}
-	target.entries, target.lastCursor = appendUint(appendUint(target.entries, difference), term>>bucketBits), cursor
+	target.entries = binary.AppendUvarint(binary.AppendUvarint(target.entries, difference), term>>bucketBits)
+	target.lastCursor = cursor
 }
 
 // storeChunks sorts the chunks, because their order depends on the calls of indexActivity.
