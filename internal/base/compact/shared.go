@@ -151,7 +151,7 @@ func (s *SharedSlab[T]) Add(element T) int32 {
 // PrefetchFree queues the slots that count calls of Add will reuse after the next count calls.
 func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
 	for _, index := range getReused(s.freeIndexes, count) {
-		PrefetchBounds(prefetcher, s.array.Get(index))
+		PrefetchWhole(prefetcher, s.array.Get(index))
 	}
 }
 

@@ -16,16 +16,7 @@ func (l *Ledger) archiveObligation(closed *obligation) {
 	l.history.PutID(key, buildClosedRecord(closed.debtDigest, closed.getClosedState(), l.cursor))
 }
 
-// archiveClaimedSubmission records a submission with one attempt, no marker and
-// no lock report, all of whose legs the current entry has claimed. The journal
-// holds those legs, and indexes a finder's submissions itself.
-func (l *Ledger) archiveClaimedSubmission(state *swapState) {
-	if id := l.swaps.getSubmissionID(state); !isFinderID(id) {
-		l.history.PutID(machine.NewIDKey(idSubmission, "", id), machine.IDRecord{Cursor: l.cursor})
-	}
-}
-
-// archiveSubmission records any other submission that has no open leg.
+// archiveSubmission records a submission that has no open leg, unless the journal alone holds it.
 func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	l.storeMessage(l.buildKey(keySubmission, record.SubmissionId), record)
 	recordSubmissionID(l.history, record)

@@ -7,10 +7,20 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// claimSwap executes a Claim command whose Terms.Hashlock has been computed from
-// its secret. No rejection contains the secret (S4).
-func (l *Ledger) claimSwap(command *wire.Command) swapResult {
-	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
+// applyShardClaim is claimSwap for a shard's batch, in which a tombstone answers a repetition.
+func (l *Ledger) applyShardClaim(command *wire.Command) swapResult {
+	state := l.swaps.findSwap(&command.Terms.Hashlock)
+	if state == nil {
+		if claimedLegs := l.tombstones.findClaimedLegs(&command.Terms.Hashlock); claimedLegs != 0 {
+			return repeatClaimedLegs(claimedLegs)
+		}
+		state = l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
+	}
+	return l.claimSwap(state, command)
+}
+
+// claimSwap executes a Claim command. state is the swap of its secret, or nil. No rejection contains the secret (S4).
+func (l *Ledger) claimSwap(state *swapState, command *wire.Command) swapResult {
 	if state == nil {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the secret opens no hashlock on ledger=%d",
 			l.config.ID)
@@ -21,7 +31,7 @@ func (l *Ledger) claimSwap(command *wire.Command) swapResult {
 		if !command.FollowUp {
 			l.recordReveal(state, &command.Secret)
 		}
-	case l.swaps.selectLegs(state, pb.LegClaimed) != 0:
+	case state.legsByState[pb.LegClaimed] != 0:
 		result.isDuplicate = true
 	case isLate || l.timeMS >= state.firstTimeoutMS:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_EXPIRED,
@@ -40,11 +50,9 @@ func (l *Ledger) claimSwap(command *wire.Command) swapResult {
 // that funds it is, so the cash goes straight to the payee at the end of the run.
 func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, cause pb.ReleaseCause) bool {
 	// These sets have a bit for each leg index.
-	var knownLegs, lockedSetOffLegs, claimedLegs uint8
-	for _, target := range l.swaps.readLegs(state) {
-		bit := uint8(1) << target.legIndex
-		knownLegs |= bit
-		switch {
+	var lockedSetOffLegs, claimedLegs uint8
+	for target := range l.swaps.readLegs(state) {
+		switch bit := target.getBit(); {
 		case target.getState() != pb.LegLocked:
 		case target.isSetOff:
 			lockedSetOffLegs |= bit
@@ -59,12 +67,15 @@ func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, 
 	if claimedLegs == 0 {
 		return false
 	}
+	// The cash of a leg that precedes a claimed set-off leg goes on to a later payee.
+	claimedSetOffLegs := claimedLegs & lockedSetOffLegs
+	fundingLegs := claimedSetOffLegs>>1 | claimedSetOffLegs&1<<(state.hopCount-1)
 	for target := range l.swaps.listLegs(state) {
-		if claimedLegs&(1<<target.legIndex) == 0 {
+		if claimedLegs&target.getBit() == 0 {
 			continue
 		}
 		transition := legTransition{previousState: pb.LegLocked, cause: cause, credited: state.amount, secret: secret}
-		if next := (target.legIndex + 1) % state.hopCount; claimedLegs&lockedSetOffLegs&(1<<next) != 0 {
+		if fundingLegs&target.getBit() != 0 {
 			transition.credited = 0
 		}
 		l.changeFunds(target.payer, fundsChange{escrowed: -target.getCash(state)})
@@ -74,6 +85,6 @@ func (l *Ledger) claimLegs(state *swapState, secret *wire.Hash, revealMS int64, 
 		l.setLegState(state, target, pb.LegClaimed)
 		l.emitLeg(state, target, transition)
 	}
-	state.isClaimedAtOnce = claimedLegs == knownLegs
+	state.isClaimedAtOnce = claimedLegs == state.knownLegs
 	return true
 }

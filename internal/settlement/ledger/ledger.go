@@ -12,6 +12,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -83,6 +84,8 @@ type Ledger struct {
 	allocating                        allocationBuffer
 	prefetcher                        compact.Prefetcher
 	prefetching                       prefetchPipeline
+	digests                           digest.Batch
+	idKeys                            []machine.IDKey
 	key, value                        []byte
 }
 

@@ -42,6 +42,9 @@ type leg struct {
 
 func (g *leg) getState() pb.LegState { return pb.LegState(g.state) }
 
+// getBit returns the leg's bit in a set of its swap's legs.
+func (g *leg) getBit() uint8 { return 1 << (g.legIndex % swap.MaxHops) }
+
 func (g *leg) getReason() pb.RefusalReason {
 	return pb.RefusalReason(g.reason &^ (reasonPayerSuspended | reasonPayeeSuspended))
 }
@@ -119,11 +122,13 @@ func (l *Ledger) setLegState(state *swapState, target *leg, legState pb.LegState
 		l.setAwaitedLedgers(target, 0)
 		l.markForArchiving(owner)
 	}
-	target.state = uint8(legState)
+	state.moveLeg(target, legState)
 	target.awaitsPayer = legState == pb.LegReserved && l.getAccount(target.payer).selfLocking
 	owner.isChanged = true
 	l.updateTimer(state)
-	l.emitNotice(state, target)
+	if l.notify {
+		l.addNotice(state, target)
+	}
 }
 
 func (l *Ledger) setAwaitedLedgers(target *leg, ledgers wire.LedgerSet) {
@@ -168,11 +173,9 @@ func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReaso
 	l.setLegState(state, target, pb.LegRefused)
 }
 
-// emitNotice tells the coordinators of a transition that they did not ask for.
-func (l *Ledger) emitNotice(state *swapState, source *leg) {
-	if l.notify {
-		notice := wire.Notice{Hashlock: state.hashlock}
-		l.fillFlatStatus(&notice.Status, source)
-		l.notices = wire.AppendNotice(l.notices, &notice)
-	}
+// addNotice tells the coordinators of a transition that they did not ask for.
+func (l *Ledger) addNotice(state *swapState, source *leg) {
+	notice := wire.Notice{Hashlock: state.hashlock}
+	l.fillFlatStatus(&notice.Status, source)
+	l.notices = wire.AppendNotice(l.notices, &notice)
 }

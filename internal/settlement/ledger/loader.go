@@ -86,13 +86,13 @@ func (d *Loader) LoadOpenSubmission(record *pb.SubmissionRecord) error {
 	if err != nil {
 		return fmt.Errorf("submission_id=%q: %w", record.SubmissionId, err)
 	}
-	loaded.isChanged = true
+	loaded.owner.isChanged = true
 	for state := range l.swaps.listSwaps(loaded) {
 		for target := range l.swaps.listLegs(state) {
 			if !swap.IsOpen(target.getState()) {
 				continue
 			}
-			loaded.openLegCount++
+			loaded.owner.openLegCount++
 			l.totals.legCounts[target.state]++
 			if target.awaitedLedgers != 0 {
 				l.totals.overdueLegCount++

@@ -15,12 +15,9 @@ import (
 const (
 	// groupSize commands execute between two steps, which takes longer than a cache miss.
 	groupSize = 4
-	// pipelineDepth steps cover the longest usual chain: slot, swap, three legs, allocations, obligation and text.
-	pipelineDepth = 9
+	// pipelineDepth steps cover the longest usual chain: slot, swap, two more legs, allocations, obligation and text.
+	pipelineDepth = 8
 )
-
-// usualAllocationLengths select the block sizes of one to three allocations with IDs of up to about 30 bytes.
-var usualAllocationLengths = [...]int{32, 48, 64, 80, 96}
 
 // prefetchPipeline holds, in each list, the items whose memory the previous step has begun to load.
 type prefetchPipeline struct {
@@ -30,8 +27,9 @@ type prefetchPipeline struct {
 	// pairSlots has hashes, pairs has pairs, and treeNodes has obligations.
 	pairSlots, pairs, treeNodes []treeDescent
 	// allocatedLegs has granted legs, whose allocations are loading.
-	swaps, submissions, legs, allocatedLegs, obligations []int32
-	postKeys                                             []machine.IDKey
+	legs, allocatedLegs []*leg
+	swaps, obligations  []int32
+	postKeys            []machine.IDKey
 }
 
 // treeDescent leads to the oldest or the newest nettable obligation of a pair.
@@ -78,7 +76,7 @@ func (l *Ledger) advancePipeline() {
 		l.advanceTreeNodes()
 		l.advancePairs()
 	}
-	if len(s.allocatedLegs)+len(s.legs)+len(s.swaps)+len(s.submissions)+len(s.hashlocks) > 0 {
+	if len(s.allocatedLegs)+len(s.legs)+len(s.swaps)+len(s.hashlocks) > 0 {
 		l.advanceLegs()
 		l.advanceSwaps()
 	}
@@ -174,26 +172,19 @@ func (l *Ledger) startSwap(hashlock *wire.Hash) {
 }
 
 func (l *Ledger) prefetchSwap(index int32) {
-	compact.PrefetchBounds(&l.prefetcher, l.swaps.records.Get(index))
+	compact.PrefetchWhole(&l.prefetcher, l.swaps.records.Get(index))
 	l.prefetching.swaps = append(l.prefetching.swaps, index)
 }
 
 func (l *Ledger) advanceSwaps() {
 	s, t := &l.prefetching, &l.swaps
-	for _, index := range s.submissions {
-		owner := t.submissions.Get(index)
-		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(owner.id))
-		t.submissionIndex.Prefetch(&l.prefetcher, uint64(owner.idHash))
-	}
-	s.submissions = s.submissions[:0]
 	for _, index := range s.swaps {
 		state := t.records.Get(index)
-		compact.Prefetch(&l.prefetcher, t.submissions.Get(state.submission))
-		s.submissions = append(s.submissions, state.submission)
+		t.submissionIndex.Prefetch(&l.prefetcher, uint64(state.owner.idHash))
 		l.tombstones.prefetchSlot(&l.prefetcher, state.firstTimeoutMS, &state.hashlock)
-		if state.hopCount > 0 && state.firstLeg != compact.None {
-			compact.PrefetchBounds(&l.prefetcher, t.legs.Get(state.firstLeg))
-			s.legs = append(s.legs, state.firstLeg)
+		l.prefetchLeg(&state.firstArrived)
+		if state.firstLeg != inlineLeg && state.hasAttempt() {
+			l.prefetchLink(state.firstLeg)
 		}
 	}
 	s.swaps = s.swaps[:0]
@@ -208,9 +199,9 @@ func (l *Ledger) advanceSwaps() {
 }
 
 func (l *Ledger) advanceLegs() {
-	s, t := &l.prefetching, &l.swaps
-	for _, index := range s.allocatedLegs {
-		if source := t.legs.Get(index); source.isGranted() {
+	s := &l.prefetching
+	for _, source := range s.allocatedLegs {
+		if source.isGranted() {
 			for obligationIndex := range l.listParts(source) {
 				l.prefetchObligation(obligationIndex)
 			}
@@ -218,38 +209,51 @@ func (l *Ledger) advanceLegs() {
 		}
 	}
 	s.allocatedLegs = s.allocatedLegs[:0]
-	next := s.legs[:0]
-	for _, index := range s.legs {
-		source := t.legs.Get(index)
-		if !source.isGranted() {
-			continue
-		}
-		compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payer))
-		compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payee))
-		compact.Prefetch(&l.prefetcher, l.pairs.records.Get(source.pair))
-		compact.PrefetchEnds(&l.prefetcher, t.texts.Get(source.allocations))
-		s.allocatedLegs = append(s.allocatedLegs, index)
-		if source.next != compact.None {
-			compact.PrefetchBounds(&l.prefetcher, t.legs.Get(source.next))
-			next = append(next, source.next)
-		}
+	// Each leg adds at most one to the list, at a position that has been read.
+	legs := s.legs
+	s.legs = legs[:0]
+	for _, source := range legs {
+		l.prefetchLeg(source)
 	}
-	s.legs = next
+}
+
+// prefetchLeg loads what source refers to.
+func (l *Ledger) prefetchLeg(source *leg) {
+	if !source.isGranted() {
+		return
+	}
+	compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payer))
+	compact.Prefetch(&l.prefetcher, l.accounts.records.Get(source.payee))
+	compact.Prefetch(&l.prefetcher, l.pairs.records.Get(source.pair))
+	compact.PrefetchEnds(&l.prefetcher, l.swaps.texts.Get(source.allocations))
+	l.prefetching.allocatedLegs = append(l.prefetching.allocatedLegs, source)
+	l.prefetchLink(source.next)
+}
+
+// prefetchLink loads a leg that is not part of its swap's record.
+func (l *Ledger) prefetchLink(link int32) {
+	if link >= 0 {
+		next := l.swaps.legs.Get(link)
+		compact.PrefetchBounds(&l.prefetcher, next)
+		l.prefetching.legs = append(l.prefetching.legs, next)
+	}
 }
 
 func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
 	// A worker may have prepared them on another core.
 	compact.PrefetchRange(&l.prefetcher, commands, end+groupSize, end+2*groupSize)
 	commands = commands[first:end]
-	t, idLength := &l.swaps, 0
+	t, swapCount, legCount := &l.swaps, 0, 0
 	for index := range commands {
 		command := &commands[index]
 		if command.Kind != wire.CommandReserve {
 			l.startSwap(&command.Terms.Hashlock)
 			continue
 		}
-		idLength = len(command.Terms.SubmissionID)
-		if !command.repeatsTerms {
+		if command.repeatsTerms {
+			legCount++
+		} else {
+			swapCount++
 			l.prefetcher.PrefetchString(command.Terms.SubmissionID)
 			t.hashlockIndex.Prefetch(&l.prefetcher, hashHashlock(&command.Terms.Hashlock))
 			t.submissionIndex.Prefetch(&l.prefetcher, command.idHash)
@@ -260,14 +264,12 @@ func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
 			l.startAllocations(command)
 		}
 	}
-	if idLength > 0 {
-		t.submissions.PrefetchFree(&l.prefetcher, groupSize)
+	if swapCount > 0 {
 		t.records.PrefetchFree(&l.prefetcher, groupSize)
-		t.texts.PrefetchFree(&l.prefetcher, idLength, groupSize)
+		t.texts.PrefetchFree(&l.prefetcher, l.allocating.textLength, groupSize)
+	}
+	if legCount > 0 {
 		t.legs.PrefetchFree(&l.prefetcher, groupSize)
-		for _, length := range usualAllocationLengths {
-			t.texts.PrefetchFree(&l.prefetcher, length, groupSize)
-		}
 	}
 }
 

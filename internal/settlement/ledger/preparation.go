@@ -1,9 +1,10 @@
 package ledger
 
 import (
-	"crypto/sha256"
+	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -83,6 +84,7 @@ type preparer struct {
 	ledgerID   uint32
 	accounts   *accountNames
 	prefetcher compact.Prefetcher
+	digests    digest.Batch
 	// names lists the parties of the current chunk, and numbers their accounts.
 	names   []string
 	numbers [sideCount * chunkSize]int32
@@ -114,6 +116,8 @@ func extendList[T any](list *[]T) *T {
 
 func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedChunk) {
 	var validTerms *wire.Terms
+	// The commands must not move while their hashlocks are pending.
+	chunk.commands = slices.Grow(chunk.commands, chunkSize)
 	for len(chunk.commands) < chunkSize {
 		command := extendList(&chunk.commands)
 		if !reader.ReadCommand(&command.Command) {
@@ -129,10 +133,11 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 				validTerms = &command.Terms
 			}
 		case wire.CommandClaim:
-			command.Terms.Hashlock = sha256.Sum256(command.Secret[:])
+			p.digests.AddMessage(command.Terms.Hashlock[:], command.Secret[:])
 		default:
 		}
 	}
+	p.digests.Flush()
 	numbers := p.resolveNames()
 	for index := range chunk.commands {
 		if command := &chunk.commands[index]; command.Kind == wire.CommandReserve {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -167,7 +168,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 	var findEnded func(*journal.View) (string, error)
 	if len(query.Hashlock) == swap.SecretSize {
 		if state := l.swaps.findSwap((*wire.Hash)(query.Hashlock)); state != nil {
-			ids = append(ids, l.swaps.getSubmissionID(state))
+			ids = append(ids, strings.Clone(l.swaps.getSubmissionID(state)))
 		} else {
 			findEnded = l.startHashlockLookup(wire.Hash(query.Hashlock))
 		}
@@ -213,8 +214,8 @@ func (l *Ledger) listOpenSwaps(query *pb.OpenSwapsQuery, result *pb.LedgerQueryR
 	}
 	accounts := l.accounts.captureView()
 	swaps := l.captureSwaps(accounts)
-	isMatch := func(source *submission) bool {
-		for candidate := range swaps.listLegs(source) {
+	isMatch := func(source *swapState) bool {
+		for _, candidate := range swaps.listLegs(source) {
 			if swap.IsOpen(candidate.getState()) && (!query.OverdueOnly || candidate.awaitedLedgers != 0) &&
 				(party == compact.None || party == candidate.payer || party == candidate.payee) {
 				return swaps.getID(source) >= string(query.PageToken)

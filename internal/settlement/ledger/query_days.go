@@ -36,9 +36,9 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 func (l *Ledger) findOpenLegs(date uint32, result *pb.DayResult) historyStep {
 	accounts := l.accounts.captureView()
 	swaps := l.captureSwaps(accounts)
-	hasOpenLeg := func(source *submission) bool {
-		for candidate := range swaps.listLegs(source) {
-			if swap.IsOpen(candidate.getState()) && swaps.records.Get(candidate.swap).businessDate <= date {
+	hasOpenLeg := func(source *swapState) bool {
+		for state, candidate := range swaps.listLegs(source) {
+			if swap.IsOpen(candidate.getState()) && state.businessDate <= date {
 				return true
 			}
 		}

@@ -39,7 +39,7 @@ func (l *Ledger) recordReveal(state *swapState, secret *wire.Hash) {
 // without this one. The report's time puts it before the watermark that the guard awaits.
 func (l *Ledger) reportLocks(state *swapState) {
 	if !state.refundGuard || l.swaps.getSubmission(state).refusal != noRefusal ||
-		l.swaps.selectLegs(state, pb.LegLocked) != state.selectLedgerLegs(l.config.ID) {
+		state.legsByState[pb.LegLocked] != state.selectLedgerLegs(l.config.ID) {
 		return
 	}
 	l.addLockReport(state, l.config.ID)

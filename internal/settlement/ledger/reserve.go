@@ -14,13 +14,17 @@ import (
 // previousLeg is that of the preceding command, or nil. A cycle's legs on one ledger usually arrive together.
 func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapResult {
 	command, err := &prepared.Command, prepared.err
+	claimedLegs, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
+	if claimedLegs &= 1 << command.LegIndex; claimedLegs != 0 {
+		return repeatClaimedLegs(claimedLegs)
+	}
 	var state *swapState
 	switch {
 	case err != nil:
 	case prepared.repeatsTerms && previousLeg != nil:
 		state = l.swaps.records.Modify(previousLeg.swap)
 	default:
-		state, err = l.openSwap(&command.Terms, prepared.idHash)
+		state, err = l.openSwap(&command.Terms, prepared.idHash, mayHaveEnded)
 	}
 	if err != nil {
 		return swapResult{err: err}
@@ -216,11 +220,12 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"cancellation of cycle_id=%x has no reason", command.Terms.Hashlock)
 	}
-	state, err := l.openSwap(&command.Terms, compact.HashString(command.Terms.SubmissionID))
+	_, mayHaveEnded := l.tombstones.findSwap(&command.Terms)
+	state, err := l.openSwap(&command.Terms, compact.HashString(command.Terms.SubmissionID), mayHaveEnded)
 	if err != nil {
 		return swapResult{err: err}
 	}
-	if l.swaps.selectLegs(state, pb.LegClaimed) != 0 {
+	if state.legsByState[pb.LegClaimed] != 0 {
 		err := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE, "cycle_id=%x has a claimed leg", state.hashlock)
 		return swapResult{err: err, swap: state}
 	}

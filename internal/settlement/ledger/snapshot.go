@@ -75,7 +75,7 @@ func (l *Ledger) Snapshot() func(io.Writer) error {
 		open.accounts.records.Release()
 		writer.writeObligations(open)
 		open.obligations.releaseViews()
-		for _, source := range swaps.sortSubmissions(func(*submission) bool { return true }) {
+		for _, source := range swaps.sortSubmissions(func(*swapState) bool { return true }) {
 			writer.writeMessage(fieldSnapshotSubmissions, swaps.buildRecord(source))
 		}
 		swaps.releaseViews()

@@ -14,20 +14,21 @@ var unstoredFields = []string{
 	// Scratch space of one entry.
 	"Ledger.history", "Ledger.version", "Ledger.notify", "Ledger.notices", "Ledger.changedQueues",
 	"Ledger.touchedSubmissions", "Ledger.chunks", "Ledger.reveals", "Ledger.records", "Ledger.allocating",
-	"Ledger.prefetching", "Ledger.prefetcher",
+	"Ledger.prefetching", "Ledger.prefetcher", "Ledger.digests", "Ledger.idKeys",
 	"Ledger.key", "Ledger.value", "obligationTable.closed", "submission.isChanged", "submission.isTouched",
 	"swapState.isClaimedAtOnce", "Writer.encoder", "Writer.history", "Writer.cursor", "Writer.hasPublicEvent",
 	"Writer.hasSearchIndexes", "Writer.operatorCursor",
 	"Writer.activeAccounts", "Writer.isActive", "Writer.lookup", "Writer.defersChunks", "Writer.fullChunks",
 	"Writer.indexedCount",
 	// Positions in memory. The text that they refer to is stored.
-	"submission.index", "submission.firstSwap", "submission.idHash", "swapState.index", "swapState.submission",
+	"submission.index", "submission.idHash", "swapState.index", "swapState.submission",
 	"swapState.next", "swapState.firstLeg", "leg.swap", "leg.next", "leg.pair", "leg.allocationCount",
 	"obligation.children", "account.firstPairs", "accountTable.names",
 	// Indexes and sums that Restore rebuilds.
 	"obligation.debtDigest", "Ledger.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues", "account.hasQueue",
 	"account.openDebtCount",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
+	"swapState.legsByState", "swapState.knownLegs",
 	"swapState.deadlineMS", "swapState.isHeld", "tombstoneBucket.hasEndedKey", "NameTable.checksums",
 	"totals.balance", "totals.escrow", "totals.reserved", "totals.overdueLegCount",
 	// Only the counts of claimed and refunded legs are read.

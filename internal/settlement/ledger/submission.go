@@ -3,9 +3,11 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -23,8 +25,9 @@ const (
 	searchJournal
 )
 
-// findSubmission returns a submission from memory or history, or nil. idHash is compact.HashString(id).
-func (l *Ledger) findSubmission(id string, idHash uint64, depth searchDepth) *submission {
+// findSubmission returns the record that holds a submission from memory or history, or nil.
+// idHash is compact.HashString(id).
+func (l *Ledger) findSubmission(id string, idHash uint64, depth searchDepth) *swapState {
 	if found := l.swaps.findSubmission(id, idHash); found != nil || depth == searchMemory {
 		return found
 	}
@@ -37,16 +40,16 @@ func (l *Ledger) findSubmission(id string, idHash uint64, depth searchDepth) *su
 		// The record passed its checksum, so this package wrote it. Continuing would let replicas diverge.
 		panic(fmt.Sprintf("load submission_id=%q: %v", id, err))
 	}
-	l.markForArchiving(loaded)
+	l.markForArchiving(&loaded.owner)
 	return loaded
 }
 
 // openSubmission is findSubmission, but creates a submission that is unknown.
-func (l *Ledger) openSubmission(id string, idHash uint64, depth searchDepth) *submission {
+func (l *Ledger) openSubmission(id string, idHash uint64, depth searchDepth) *swapState {
 	opened := l.findSubmission(id, idHash, depth)
 	if opened == nil {
 		opened = l.swaps.addSubmission(id, idHash)
-		l.markForArchiving(opened)
+		l.markForArchiving(&opened.owner)
 	}
 	return opened
 }
@@ -60,24 +63,24 @@ func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
 	return l.swaps.findSwap(hashlock)
 }
 
-// openSwap returns the swap of terms, and creates it if it is unknown.
-func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64) (*swapState, *pb.Error) {
+// openSwap returns the swap of terms, and creates it if it is unknown. mayHaveEnded is from tombstoneSet.findSwap.
+func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (*swapState, *pb.Error) {
 	depth := searchMemory
 	switch {
-	case l.timeMS >= terms.LeaseUntilMS || l.tombstones.mayContain(terms):
+	case l.timeMS >= terms.LeaseUntilMS || mayHaveEnded:
 		depth = searchJournal
 	case !isFinderID(terms.SubmissionID):
 		// Tombstones cover a client's claimed swaps, but not its refusal markers or cancelled attempts.
 		depth = searchKeys
 	}
-	owner := l.openSubmission(terms.SubmissionID, idHash, depth)
+	first := l.openSubmission(terms.SubmissionID, idHash, depth)
 	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil {
-		owner.isChanged = true
+		first.owner.isChanged = true
 		l.retention.maxLeadMS = max(l.retention.maxLeadMS, terms.FirstTimeoutMS-l.timeMS)
-		return l.swaps.addSwap(owner, terms), nil
+		return l.swaps.addSwap(first, terms), nil
 	}
-	if existing.submission != owner.index || !existing.equalsTerms(terms) {
+	if existing.submission != first.index || !existing.equalsTerms(terms) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "cycle_id=%x is known with other terms",
 			terms.Hashlock)
 	}
@@ -94,33 +97,48 @@ func (l *Ledger) markForArchiving(target *submission) {
 
 // archiveSubmissions moves each touched submission with no open leg to history.
 func (l *Ledger) archiveSubmissions() {
-	for _, index := range l.touchedSubmissions {
-		target := l.swaps.submissions.Modify(index)
-		target.isTouched = false
-		if target.openLegCount > 0 {
+	// Most of these end with a claim, and a client's then needs the key of its used ID.
+	l.idKeys = slices.Grow(l.idKeys[:0], len(l.touchedSubmissions))[:len(l.touchedSubmissions)]
+	for position, index := range l.touchedSubmissions {
+		if first := l.swaps.records.Get(index); first.isClaimedAtOnce {
+			if id := l.swaps.getSubmissionID(first); !isFinderID(id) {
+				machine.QueueIDKey(&l.digests, &l.idKeys[position], idSubmission, "", id)
+			}
+		}
+	}
+	l.digests.Flush()
+	for position, index := range l.touchedSubmissions {
+		first := l.swaps.records.Modify(index)
+		first.owner.isTouched = false
+		if first.owner.openLegCount > 0 {
 			continue
 		}
-		if target.isChanged {
-			l.endSubmission(target)
+		if first.owner.isChanged {
+			l.endSubmission(first, &l.idKeys[position])
 		}
-		l.swaps.removeSubmission(target)
+		l.swaps.removeSubmission(first)
 	}
 	l.touchedSubmissions = l.touchedSubmissions[:0]
 }
 
-// endSubmission writes a submission without an open leg to history, and leaves a tombstone.
-func (l *Ledger) endSubmission(ended *submission) {
-	if ended.firstSwap != compact.None {
-		state := l.swaps.records.Get(ended.firstSwap)
-		if state.isClaimedAtOnce && state.next == compact.None && state.lockedLegs == 0 && ended.refusal == noRefusal {
-			l.tombstones.addClaimed(&state.swapTerms, l.swaps.selectLegs(state, pb.LegClaimed))
-			l.archiveClaimedSubmission(state)
-			return
+// endSubmission writes the submission that first holds to history, and leaves a tombstone. It has no open leg.
+// idKey is that of a client's submission if first.isClaimedAtOnce.
+func (l *Ledger) endSubmission(first *swapState, idKey *machine.IDKey) {
+	id := l.swaps.getSubmissionID(first)
+	if first.isClaimedAtOnce && first.next == compact.None && first.lockedLegs == 0 &&
+		first.owner.refusal == noRefusal {
+		// The journal holds the legs, and indexes a finder's submissions itself.
+		l.tombstones.addClaimed(&first.swapTerms, first.legsByState[pb.LegClaimed])
+		if !isFinderID(id) {
+			l.history.PutID(*idKey, machine.IDRecord{Cursor: l.cursor})
 		}
-		l.tombstones.addEnded(l.swaps.getID(ended), state.firstTimeoutMS, state.leaseUntilMS)
+		return
+	}
+	if first.hasAttempt() {
+		l.tombstones.addEnded(id, first.firstTimeoutMS, first.leaseUntilMS)
 	}
 	reader := l.newSwapReader()
-	l.archiveSubmission(reader.buildRecord(ended))
+	l.archiveSubmission(reader.buildRecord(first))
 }
 
 // abandonSubmission guarantees that a submission that this ledger has never seen cannot
@@ -134,17 +152,17 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"submission_id=%q is a finder's, expected the reason of its refusal", id)
 	}
-	target := l.openSubmission(id, compact.HashString(id), searchJournal)
-	isUnseen := target.firstSwap == compact.None
+	first := l.openSubmission(id, compact.HashString(id), searchJournal)
+	target, isUnseen := &first.owner, !first.hasAttempt()
 	if isUnseen && l.hasJoinedSubmission(id) {
 		// Its history has expired. The cycle may have settled, and only its shard still knows.
 		return &pb.LedgerResult{Refusal: target.refusal}
 	}
 	isCopy := command.Reason != noRefusal
-	for state := range l.swaps.listSwaps(target) {
+	for state := range l.swaps.listSwaps(first) {
 		// Another cycle that reuses the ID has another first timeout.
 		isCopy = isCopy && state.firstTimeoutMS == command.FirstTimeoutMs &&
-			l.swaps.selectLegs(state, pb.LegClaimed) == 0
+			state.legsByState[pb.LegClaimed] == 0
 	}
 	if isUnseen || isCopy {
 		target.setRefusal(cmp.Or(command.Reason, swap.ReasonAbandoned))

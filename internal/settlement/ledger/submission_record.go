@@ -9,13 +9,14 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// addSubmissionRecord puts record in memory. It leaves the queues, timers and counts of open legs to the caller.
-func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*submission, error) {
+// addSubmissionRecord puts record in memory, and returns its first attempt.
+// It leaves the queues, timers and counts of open legs to the caller.
+func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swapState, error) {
 	if err := swap.ValidateID("submission_id", record.SubmissionId); err != nil {
 		return nil, err
 	}
 	added := l.swaps.addSubmission(record.SubmissionId, compact.HashString(record.SubmissionId))
-	added.refusal = record.Refusal
+	added.owner.refusal = record.Refusal
 	for _, swapRecord := range record.Swaps {
 		terms, err := wire.ParseTerms(swapRecord.Terms)
 		if err != nil {
@@ -44,7 +45,8 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 		return fmt.Errorf("status={%v} does not suit a cycle of %d legs", status, state.hopCount)
 	}
 	added := l.swaps.addLeg(state, uint8(status.LegIndex))
-	added.state, added.reason, added.awaitsPayer = uint8(status.State), uint8(status.Reason), status.AwaitsPayer
+	state.moveLeg(added, status.State)
+	added.reason, added.awaitsPayer = uint8(status.Reason), status.AwaitsPayer
 	added.markSuspendedParties(status.PayerSuspended, status.PayeeSuspended)
 	added.lockedAtMS, added.releasedAtMS = status.LockedAtMs, status.ReleasedAtMs
 	added.awaitedLedgers = wire.NewLedgerSet(status.AwaitedLedgers...)

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -25,10 +24,17 @@ type swapResult struct {
 type swapVerdict struct {
 	refusal     pb.RefusalReason
 	isDuplicate bool
+	// endedLegs has a bit for the index of each leg that a tombstone reports as CLAIMED.
+	endedLegs uint8
 }
 
 func rejectSwapCommand(code pb.ErrorCode, format string, arguments ...any) swapResult {
 	return swapResult{err: pb.NewError(code, format, arguments...)}
+}
+
+// repeatClaimedLegs answers a shard's repeated Reserve or Claim of a swap that has ended.
+func repeatClaimedLegs(claimedLegs uint8) swapResult {
+	return swapResult{swapVerdict: swapVerdict{isDuplicate: true, endedLegs: claimedLegs}}
 }
 
 // listReportedLegs appends the legs of result to legs.
@@ -37,7 +43,7 @@ func (l *Ledger) listReportedLegs(result swapResult, legs []*leg) []*leg {
 		return append(legs, result.leg)
 	}
 	if result.swap != nil {
-		for _, reported := range l.swaps.readLegs(result.swap) {
+		for reported := range l.swaps.readLegs(result.swap) {
 			legs = append(legs, reported)
 		}
 	}
@@ -52,7 +58,7 @@ func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *leg) sw
 	case wire.CommandLock:
 		return l.applyLock(&command.Command, false)
 	case wire.CommandClaim:
-		return l.claimSwap(&command.Command)
+		return l.applyShardClaim(&command.Command)
 	default:
 		return l.cancelSwap(&command.Command)
 	}
@@ -71,17 +77,11 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, ne
 		commands := l.chunks.readChunk(&reader).commands
 		var previousLeg *leg
 		l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands, first, end) }, func(index int) {
-			command := &commands[index]
-			if claimedLegs := l.findClaimedLegs(&command.Command); claimedLegs == 0 {
-				result := l.applySwapCommand(command, previousLeg)
-				previousLeg = result.leg
-				if needsResponse {
-					response = l.appendResult(response, result)
-				}
-			} else if previousLeg = nil; needsResponse {
-				response = appendClaimedLegs(response, claimedLegs)
+			result := l.applySwapCommand(&commands[index], previousLeg)
+			previousLeg = result.leg
+			if needsResponse {
+				response = l.appendResult(response, result)
 			}
-			compact.PrefetchTail(&l.prefetcher, response)
 			if (index+1)%commandsPerCleanup == 0 {
 				previousLeg = nil
 				l.finishBatch()
@@ -90,18 +90,6 @@ func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, ne
 	}
 	l.finishBatch()
 	return response
-}
-
-// findClaimedLegs answers a repeated Reserve or Claim of a swap that has ended
-// from its tombstone. It returns a bit for the index of each leg to report, or 0.
-func (l *Ledger) findClaimedLegs(command *wire.Command) uint8 {
-	switch {
-	case command.Kind == wire.CommandReserve:
-		return l.tombstones.findClaimedLegs(&command.Terms) & (1 << command.LegIndex)
-	case command.Kind == wire.CommandClaim && l.swaps.findSwap(&command.Terms.Hashlock) == nil:
-		return l.tombstones.findClaimedLegs(&command.Terms)
-	}
-	return 0
 }
 
 func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
@@ -114,6 +102,9 @@ func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
 }
 
 func (l *Ledger) appendResult(response []byte, result swapResult) []byte {
+	if result.endedLegs != 0 {
+		return appendClaimedLegs(response, result.endedLegs)
+	}
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
 	response = wire.AppendResult(response, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
@@ -150,8 +141,7 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 		return rejectSwapCommand(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"secret has %d bytes, expected %d", len(message.Secret), swap.SecretSize)
 	}
-	return l.claimSwap(&wire.Command{
-		Terms:  wire.Terms{Hashlock: sha256.Sum256(message.Secret), SubmissionID: message.SubmissionId},
-		Secret: wire.Hash(message.Secret), NotAfterMS: message.NotAfterMs, FollowUp: message.FollowUp,
-	})
+	hashlock := sha256.Sum256(message.Secret)
+	return l.claimSwap(l.findSwap(&hashlock, message.SubmissionId),
+		&wire.Command{Secret: wire.Hash(message.Secret), NotAfterMS: message.NotAfterMs, FollowUp: message.FollowUp})
 }

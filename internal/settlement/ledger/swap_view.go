@@ -12,30 +12,57 @@ import (
 
 // swapReader reads a swapTable, or one as it was between two entries.
 type swapReader struct {
-	ledger      uint32
-	submissions interface{ Get(int32) *submission }
-	records     interface{ Get(int32) *swapState }
-	legs        interface{ Get(int32) *leg }
-	texts       interface{ Get(compact.Text) []byte }
-	accounts    interface{ getName(int32) string }
+	ledger   uint32
+	records  interface{ Get(int32) *swapState }
+	legs     interface{ Get(int32) *leg }
+	texts    interface{ Get(compact.Text) []byte }
+	accounts interface{ getName(int32) string }
 }
 
 // newSwapReader returns a reader of the present state.
 func (l *Ledger) newSwapReader() swapReader {
 	t := &l.swaps
-	return swapReader{l.config.ID, &t.submissions, &t.records, &t.legs, &t.texts, &l.accounts}
+	return swapReader{l.config.ID, &t.records, &t.legs, &t.texts, &l.accounts}
 }
 
-func (r *swapReader) getID(source *submission) string {
-	return compact.AliasString(r.texts.Get(source.id))
+// getID returns the ID of the submission that first holds. It aliases first.
+func (r *swapReader) getID(first *swapState) string {
+	if first.owner.inlineIDLength > 0 {
+		return first.owner.getInlineID()
+	}
+	return compact.AliasString(r.texts.Get(first.owner.longID))
 }
 
-// listLegs yields every leg of every attempt of source.
-func (r *swapReader) listLegs(source *submission) iter.Seq[*leg] {
+// listSwaps yields the attempts of the submission that first holds.
+func (r *swapReader) listSwaps(first *swapState) iter.Seq[*swapState] {
+	return func(yield func(*swapState) bool) {
+		for state := first; state.hasAttempt() && yield(state) && state.next != compact.None; {
+			state = r.records.Get(state.next)
+		}
+	}
+}
+
+func (r *swapReader) listSwapLegs(state *swapState) iter.Seq[*leg] {
 	return func(yield func(*leg) bool) {
-		for swapIndex := source.firstSwap; swapIndex != compact.None; swapIndex = r.records.Get(swapIndex).next {
-			for index := r.records.Get(swapIndex).firstLeg; index != compact.None; index = r.legs.Get(index).next {
-				if !yield(r.legs.Get(index)) {
+		for link := state.firstLeg; link != compact.None; {
+			member := &state.firstArrived
+			if link != inlineLeg {
+				member = r.legs.Get(link)
+			}
+			if !yield(member) {
+				return
+			}
+			link = member.next
+		}
+	}
+}
+
+// listLegs yields every leg of the submission that first holds, with its attempt.
+func (r *swapReader) listLegs(first *swapState) iter.Seq2[*swapState, *leg] {
+	return func(yield func(*swapState, *leg) bool) {
+		for state := range r.listSwaps(first) {
+			for member := range r.listSwapLegs(state) {
+				if !yield(state, member) {
 					return
 				}
 			}
@@ -43,19 +70,18 @@ func (r *swapReader) listLegs(source *submission) iter.Seq[*leg] {
 	}
 }
 
-// buildRecord returns a record that stays valid.
-func (r *swapReader) buildRecord(source *submission) *pb.SubmissionRecord {
-	record := &pb.SubmissionRecord{SubmissionId: strings.Clone(r.getID(source)), Refusal: source.refusal}
-	for swapIndex := source.firstSwap; swapIndex != compact.None; swapIndex = r.records.Get(swapIndex).next {
-		state := r.records.Get(swapIndex)
+// buildRecord returns the submission that first holds, as a record that stays valid.
+func (r *swapReader) buildRecord(first *swapState) *pb.SubmissionRecord {
+	record := &pb.SubmissionRecord{SubmissionId: strings.Clone(r.getID(first)), Refusal: first.owner.refusal}
+	for state := range r.listSwaps(first) {
 		var terms wire.Terms
 		state.fillTerms(&terms, record.SubmissionId)
 		swapRecord := &pb.SwapRecord{
 			Terms: terms.BuildMessage(), Cancelled: state.isCancelled,
 			LockedLegs: uint32(state.lockedLegs), HasAllLockReports: state.hasAllLockReports,
 		}
-		for index := state.firstLeg; index != compact.None; index = r.legs.Get(index).next {
-			swapRecord.Legs = append(swapRecord.Legs, r.buildLegRecord(r.legs.Get(index)))
+		for member := range r.listSwapLegs(state) {
+			swapRecord.Legs = append(swapRecord.Legs, r.buildLegRecord(member))
 		}
 		record.Swaps = append(record.Swaps, swapRecord)
 	}
@@ -91,22 +117,20 @@ func (r *swapReader) getParties(source *leg) (payer, payee string) {
 // swapView is a swapTable as it was between two entries.
 type swapView struct {
 	swapReader
-	listSlots    iter.Seq2[int32, *submission]
+	listSlots    iter.Seq2[int32, *swapState]
 	releaseViews func()
 }
 
 // captureSwaps copies no record. The caller calls releaseViews, and releases accounts itself.
 func (l *Ledger) captureSwaps(accounts accountView) *swapView {
 	t := &l.swaps
-	submissions := t.submissions.Capture()
 	records := t.records.Capture()
 	legs := t.legs.Capture()
 	texts := t.texts.Capture()
 	return &swapView{
-		swapReader: swapReader{l.config.ID, submissions, records, legs, texts, accounts},
-		listSlots:  submissions.ListElements(),
+		swapReader: swapReader{l.config.ID, records, legs, texts, accounts},
+		listSlots:  records.ListElements(),
 		releaseViews: func() {
-			submissions.Release()
 			records.Release()
 			legs.Release()
 			texts.Release()
@@ -114,22 +138,13 @@ func (l *Ledger) captureSwaps(accounts accountView) *swapView {
 	}
 }
 
-// sortSubmissions returns the submissions for which isMatch is true, in ID order.
-func (v *swapView) sortSubmissions(isMatch func(*submission) bool) []*submission {
-	type sortEntry struct {
-		id     string
-		source *submission
-	}
-	var entries []sortEntry
-	for _, source := range v.listSlots {
-		if source.openLegCount > 0 && isMatch(source) {
-			entries = append(entries, sortEntry{id: v.getID(source), source: new(*source)})
+// sortSubmissions returns the first attempts of the submissions for which isMatch is true, in ID order.
+func (v *swapView) sortSubmissions(isMatch func(first *swapState) bool) (sorted []*swapState) {
+	for _, first := range v.listSlots {
+		if first.owner.openLegCount > 0 && isMatch(first) {
+			sorted = append(sorted, new(*first))
 		}
 	}
-	slices.SortFunc(entries, func(left, right sortEntry) int { return strings.Compare(left.id, right.id) })
-	sorted := make([]*submission, len(entries))
-	for position, entry := range entries {
-		sorted[position] = entry.source
-	}
+	slices.SortFunc(sorted, func(left, right *swapState) int { return strings.Compare(v.getID(left), v.getID(right)) })
 	return sorted
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -68,7 +69,9 @@ func (l *Ledger) flagIfOverdue(state *swapState, target *leg) {
 		return
 	}
 	l.setAwaitedLedgers(target, cmp.Or(l.getAwaitedLedgers(state), wire.NewLedgerSet(l.config.ID)))
-	l.emitNotice(state, target)
+	if l.notify {
+		l.addNotice(state, target)
+	}
 	l.emitLeg(state, target, legTransition{previousState: pb.LegLocked})
 }
 
@@ -89,15 +92,20 @@ func (l *Ledger) refundHeldSwaps() {
 // updateTimer schedules the next deadline of state, and tracks whether the guard holds it.
 func (l *Ledger) updateTimer(state *swapState) {
 	deadlineMS, isHeld := int64(noDeadline), false
-	for _, target := range l.swaps.readLegs(state) {
-		switch legState := target.getState(); {
-		case legState == pb.LegQueued:
+	if state.legsByState[pb.LegReserved] != 0 {
+		deadlineMS = state.leaseUntilMS
+	}
+	// These legs each have their own deadline.
+	timedLegs := state.legsByState[pb.LegQueued]
+	if l.timeMS >= state.firstTimeoutMS {
+		timedLegs |= state.legsByState[pb.LegLocked]
+	} else if state.legsByState[pb.LegLocked] != 0 {
+		deadlineMS = min(deadlineMS, state.firstTimeoutMS)
+	}
+	for ; timedLegs != 0; timedLegs &= timedLegs - 1 {
+		switch target := l.swaps.findLeg(state, uint8(bits.TrailingZeros8(timedLegs))); {
+		case target.getState() == pb.LegQueued:
 			deadlineMS = min(deadlineMS, target.waitUntilMS)
-		case legState == pb.LegReserved:
-			deadlineMS = min(deadlineMS, state.leaseUntilMS)
-		case legState != pb.LegLocked:
-		case l.timeMS < state.firstTimeoutMS:
-			deadlineMS = min(deadlineMS, state.firstTimeoutMS)
 		case l.timeMS < state.getTimeoutMS(target.legIndex):
 			deadlineMS = min(deadlineMS, state.getTimeoutMS(target.legIndex))
 		default:

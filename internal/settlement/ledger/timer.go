@@ -37,14 +37,14 @@ func (t *swapTimers) takeDueSwaps(swaps *swapTable, timeMS int64) (due []*swapSt
 	if t.earliestFarMS <= timeMS {
 		t.near, t.nearUntilMS, t.earliestFarMS = t.near[:0], timeMS+timerHorizonMS, noDeadline
 		for index := range swaps.records.GetSlotCount() {
-			if state := swaps.records.Get(index); state.hopCount > 0 {
+			if state := swaps.records.Get(index); state.hasAttempt() {
 				t.addDeadline(state)
 			}
 		}
 	}
 	for len(t.near) > 0 && t.near[0].atMS <= timeMS {
 		fired := t.near.popTimer()
-		if state := swaps.records.Modify(fired.index); state.hopCount > 0 && state.deadlineMS == fired.atMS {
+		if state := swaps.records.Modify(fired.index); state.hasAttempt() && state.deadlineMS == fired.atMS {
 			due = append(due, state)
 		}
 	}

@@ -47,8 +47,9 @@ type tombstoneBucket struct {
 }
 
 func (s *tombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
-	for _, bucket := range slices.Backward(s.buckets) {
-		if bucket.number == firstTimeoutMS>>tombstoneBucketBits {
+	number := firstTimeoutMS >> tombstoneBucketBits
+	for position := len(s.buckets) - 1; position >= 0 && s.buckets[position].number >= number; position-- {
+		if bucket := s.buckets[position]; bucket.number == number {
 			return bucket
 		}
 	}
@@ -77,7 +78,8 @@ func (s *tombstoneSet) openBucket(firstTimeoutMS, leaseUntilMS int64) *tombstone
 
 func (b *tombstoneBucket) addTombstone(key *tombstoneKey, claimedLegs uint8) {
 	b.index.Insert(key.getHash(), int32(len(b.tombstones)/tombstoneBytes))
-	b.tombstones = append(append(b.tombstones, key[:]...), claimedLegs)
+	b.tombstones = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b.tombstones, key.getHash()),
+		binary.LittleEndian.Uint64(key[7:])>>8|uint64(claimedLegs)<<56)
 	b.hasEndedKey = b.hasEndedKey || claimedLegs == 0
 }
 
@@ -105,29 +107,25 @@ func (s *tombstoneSet) addEnded(submissionID string, firstTimeoutMS, leaseUntilM
 	}
 }
 
-// mayContain is false only if the found cycle of terms has not ended here, or its lease has.
-func (s *tombstoneSet) mayContain(terms *wire.Terms) bool {
+// findSwap returns a bit for the index of each leg of the swap of terms that was claimed, or 0 without a tombstone.
+// mayHaveEnded is false only if the found cycle of terms has not ended here, or its lease has.
+func (s *tombstoneSet) findSwap(terms *wire.Terms) (claimedLegs uint8, mayHaveEnded bool) {
 	bucket := s.findBucket(terms.FirstTimeoutMS)
 	if bucket == nil {
-		return false
+		return 0, false
 	}
-	_, isFound := bucket.findTombstone((*tombstoneKey)(terms.Hashlock[:]))
-	if !isFound && bucket.hasEndedKey {
+	claimedLegs, mayHaveEnded = bucket.findTombstone((*tombstoneKey)(terms.Hashlock[:]))
+	if !mayHaveEnded && bucket.hasEndedKey {
 		key := buildEndedKey(terms.SubmissionID)
-		_, isFound = bucket.findTombstone(&key)
+		_, mayHaveEnded = bucket.findTombstone(&key)
 	}
-	return isFound
+	return claimedLegs, mayHaveEnded
 }
 
-// findClaimedLegs returns a bit for the index of each leg of the swap of terms that
-// was claimed, or 0 without a tombstone. terms.FirstTimeoutMS is 0 if it is unknown.
-func (s *tombstoneSet) findClaimedLegs(terms *wire.Terms) uint8 {
-	key := (*tombstoneKey)(terms.Hashlock[:])
+// findClaimedLegs is findSwap for a swap whose first timeout is unknown.
+func (s *tombstoneSet) findClaimedLegs(hashlock *wire.Hash) uint8 {
 	for _, bucket := range slices.Backward(s.buckets) {
-		if terms.FirstTimeoutMS != 0 && bucket.number != terms.FirstTimeoutMS>>tombstoneBucketBits {
-			continue
-		}
-		if claimedLegs, isFound := bucket.findTombstone(key); isFound || terms.FirstTimeoutMS != 0 {
+		if claimedLegs, isFound := bucket.findTombstone((*tombstoneKey)(hashlock[:])); isFound {
 			return claimedLegs
 		}
 	}
