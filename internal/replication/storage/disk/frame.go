@@ -125,6 +125,17 @@ func AppendBlock(buffer, data []byte) []byte {
 	return buffer[:start+len(frame)]
 }
 
+// AppendUncompressedBlock is AppendBlock without the time of compression. data must not be empty.
+func AppendUncompressedBlock(buffer, data []byte) []byte {
+	// In S2, this tag starts a literal, and its length less one follows in 4 bytes.
+	const longLiteralTag = 63 << 2
+	start := len(buffer)
+	buffer = binary.AppendUvarint(append(buffer, make([]byte, FrameOverhead)...), uint64(len(data)))
+	buffer = append(binary.LittleEndian.AppendUint32(append(buffer, longLiteralTag), uint32(len(data)-1)), data...)
+	sealFrame(buffer[start:])
+	return buffer
+}
+
 // DecodeBlock decompresses the payload of a block into the storage of buffer.
 func DecodeBlock(buffer, payload []byte) ([]byte, error) {
 	if size, err := s2.DecodedLen(payload); err != nil || size > MaxPayloadBytes {

@@ -51,6 +51,10 @@ func (h *History) Restore(checkpoint *Checkpoint) {
 	h.isMergeAborted.Store(false)
 	disk.RetainAll(checkpoint.ListFiles())
 	h.entry, h.writers = checkpoint.position, [machine.StreamCount]streamWriter{}
+	h.kinds = kindSet{}
+	for _, source := range checkpoint.tables {
+		h.kinds.addSet(&source.kinds)
+	}
 
 	h.mutex.Lock()
 	replaced := &Checkpoint{tables: h.tables, streams: h.streams, idRuns: h.ids.runs}

@@ -60,6 +60,8 @@ type History struct {
 	entry     position
 	writers   [machine.StreamCount]streamWriter
 	lastFlush *worker
+	// kinds covers the tables and the memtables.
+	kinds kindSet
 	// allowsColumnar is set by AllowColumnarSegments.
 	allowsColumnar bool
 
@@ -112,6 +114,9 @@ func (h *History) AllowColumnarSegments(isAllowed bool) {
 
 // Get implements machine.History.
 func (h *History) Get(key []byte) []byte {
+	if !h.kinds.mayContain(key) {
+		return nil
+	}
 	found, err := h.findItem(key)
 	if err != nil || found.timeMS < h.entry.horizonMS {
 		return nil
@@ -124,6 +129,7 @@ func (h *History) Put(key, value []byte) {
 	if h.getFailure() != nil {
 		return
 	}
+	h.kinds.addKey(key)
 	h.mutex.Lock()
 	h.getActiveMemtable().putItem(item{key: key, value: value, timeMS: h.entry.timeMS})
 	h.mutex.Unlock()

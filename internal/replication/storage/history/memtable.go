@@ -42,8 +42,7 @@ type memtable struct {
 	seed maphash.Seed
 	// lastSlots maps a key's hash to 1 + the index of its last slot.
 	lastSlots map[uint64]uint32
-	// hasFirstByte spares the cache misses of a search for a kind of key that is rarely written.
-	hasFirstByte [256]bool
+	kinds     kindSet
 	// freeBytes is the unused size at the end of the last chunk.
 	freeBytes int
 	sizeBytes int
@@ -71,9 +70,7 @@ func (m *memtable) putItem(stored item) {
 	m.freeBytes -= size
 	m.sizeBytes += size + slotOverheadBytes
 
-	if len(stored.key) > 0 {
-		m.hasFirstByte[stored.key[0]] = true
-	}
+	m.kinds.addKey(stored.key)
 	hash := maphash.Bytes(m.seed, stored.key)
 	m.slots = append(m.slots, slot{
 		chunkIndex: uint32(len(m.chunks) - 1), offset: uint32(offset),
@@ -84,7 +81,7 @@ func (m *memtable) putItem(stored item) {
 }
 
 func (m *memtable) findItem(key []byte) (found item, isFound bool) {
-	if len(key) > 0 && !m.hasFirstByte[key[0]] {
+	if !m.kinds.mayContain(key) {
 		return item{}, false
 	}
 	for link := m.lastSlots[maphash.Bytes(m.seed, key)]; link != 0; link = m.slots[link-1].previous {

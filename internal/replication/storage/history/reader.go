@@ -66,7 +66,7 @@ func (h *History) searchMemory(key []byte, candidates []*table) (item, []*table)
 	}
 	keyProbe := newProbe(key)
 	for _, source := range slices.Backward(h.tables) {
-		if filter(source.index.Filter).mayContain(keyProbe) {
+		if source.kinds.mayContain(key) && filter(source.index.Filter).mayContain(keyProbe) {
 			source.file.Retain()
 			candidates = append(candidates, source)
 		}

@@ -17,6 +17,7 @@ type table struct {
 	file   *disk.File
 	stored *pb.StoredTable
 	index  *pb.StoredTableIndex
+	kinds  kindSet
 }
 
 func loadTable(file *disk.File, stored *pb.StoredTable) (*table, error) {
@@ -35,7 +36,8 @@ func loadTable(file *disk.File, stored *pb.StoredTable) (*table, error) {
 		return nil, disk.NewCorruptionError("%s has key_count=%d, offset_count=%d and filter_size=%d in its index",
 			file.GetPath(), len(index.LastKeys), len(index.Offsets), len(index.Filter))
 	}
-	return &table{file: file, stored: stored, index: index}, nil
+	loaded := &table{file: file, stored: stored, index: index}
+	return loaded, loaded.readKinds()
 }
 
 // retainTables returns a copy of tables that holds a reference to each file.

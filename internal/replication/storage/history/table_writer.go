@@ -51,6 +51,7 @@ func writeTable(files *disk.FileSet, job tableJob) (*table, error) {
 		file.Release()
 		return nil, err
 	}
+	written.kinds = writer.kinds
 	return &written, nil
 }
 
@@ -85,6 +86,7 @@ func (w *tableWriter) addItem(next item) error {
 	keyEnd := len(w.items) - len(next.value)
 	w.lastKey = w.items[keyEnd-len(next.key) : keyEnd]
 	filter(w.index.Filter).addKey(newProbe(next.key))
+	w.kinds.addKey(next.key)
 	w.stored.KeyCount++
 	w.stored.NewestTimeMs = max(w.stored.NewestTimeMs, next.timeMS)
 	if len(w.items) >= tableBlockBytes {
