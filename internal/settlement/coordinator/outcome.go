@@ -32,7 +32,11 @@ func (m *Machine) reportOutcome(record *Record, status pb.CycleStatus, reason pb
 	record.describeCycle(&m.outcome, status, reason, m.timeMS)
 	m.outcomeCounts[status][uint8(reason)]++
 	offset := wire.GetNextOutcomeOffset(m.events)
-	m.events = wire.AppendOutcome(m.events, &m.outcome)
+	if len(record.revealedAllocations) == 0 {
+		m.events = append(wire.AppendOutcomeHeader(m.events, &m.outcome), record.submission...)
+	} else {
+		m.events = wire.AppendOutcome(m.events, &m.outcome)
+	}
 	if status != pb.CycleStatus_CYCLE_STATUS_SETTLED {
 		m.notices = wire.AppendOutcome(m.notices, &m.outcome)
 	}

@@ -50,6 +50,7 @@ func (t *recordTable) prefetchNew(idHashes []uint32, lastSequence uint64) {
 		t.bySubmissionID.Prefetch(&t.prefetcher, uint64(idHash))
 		t.bySequence.Prefetch(&t.prefetcher, hashSequence(lastSequence+1+uint64(index)))
 	}
+	t.slab.PrefetchFree(&t.prefetcher, len(idHashes))
 	t.prefetcher.Flush()
 }
 

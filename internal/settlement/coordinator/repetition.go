@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -63,9 +64,11 @@ func computeDigest(submission *wire.Submission) uint64 {
 	return xxhash.Sum64(fields)
 }
 
-// usedIDWriter stores used IDs in groups, whose cache misses overlap.
+// usedIDWriter stores used IDs in groups, whose keys are hashed together.
 type usedIDWriter struct {
-	keys    []machine.IDKey
+	// keys has an element for each of records, which is set once digests is flushed.
+	keys    [prefetchCount]machine.IDKey
+	digests digest.Batch
 	records []machine.IDRecord
 }
 
@@ -77,22 +80,23 @@ func (w *usedIDWriter) addOutcome(history machine.History, outcome *wire.Outcome
 	}
 	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
-	w.keys, w.records = append(w.keys, getIDKey(outcome.ID)), append(w.records, record)
-	if len(w.keys) == prefetchCount {
+	machine.QueueIDKey(&w.digests, &w.keys[len(w.records)], idSubmission, "", outcome.ID)
+	w.records = append(w.records, record)
+	if len(w.records) == prefetchCount {
 		w.flushIDs(history)
 	}
 }
 
 // flushIDs precedes every read of a used ID, and the end of an entry.
 func (w *usedIDWriter) flushIDs(history machine.History) {
-	if len(w.keys) == 0 {
+	if len(w.records) == 0 {
 		return
 	}
-	history.PrefetchIDs(w.keys)
-	for index, key := range w.keys {
-		history.PutID(key, w.records[index])
+	w.digests.Flush()
+	for index, record := range w.records {
+		history.PutID(w.keys[index], record)
 	}
-	w.keys, w.records = w.keys[:0], w.records[:0]
+	w.records = w.records[:0]
 }
 
 // checkRepetition reports a conflict unless submission repeats the first use of its ID.

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -20,7 +18,9 @@ const (
 
 // inspectBatch rejects a malformed batch before any of it is applied, and sets idHashes and a gateway's idKeys.
 func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
-	m.idKeys, m.idHashes = m.idKeys[:0], m.idHashes[:0]
+	defer m.digests.Flush()
+	// The keys must not move until that flush.
+	m.idKeys, m.idHashes = slices.Grow(m.idKeys[:0], MaxSubmissions), m.idHashes[:0]
 	reader, submissionCount := wire.NewSubmissionReader(batch), 0
 	for ; reader.ReadSubmission(&m.submission); submissionCount++ {
 		if submissionCount == MaxSubmissions {
@@ -29,7 +29,8 @@ func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
 		}
 		m.idHashes = append(m.idHashes, hashSubmissionID(m.submission.ID))
 		if caller != machine.RoleFinder {
-			m.idKeys = append(m.idKeys, getIDKey(m.submission.ID))
+			m.idKeys = m.idKeys[:submissionCount+1]
+			machine.QueueIDKey(&m.digests, &m.idKeys[submissionCount], idSubmission, "", m.submission.ID)
 		}
 	}
 	if err := reader.GetError(); err != nil {
@@ -178,18 +179,6 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 	}
 	used := record.setSubmission(submission, m.arena)
 	m.arena = used[len(used):]
-	m.drawSecret(record)
+	m.drawFirstSecret(record)
 	return timing
-}
-
-// drawSecret sets the secret and the hashlock of record's current attempt.
-// The entry's entropy is confidential and each (sequence, attempt) is used
-// once, so a revealed secret says nothing about another.
-func (m *Machine) drawSecret(record *Record) {
-	var seed [len(m.entry.Entropy) + 12]byte
-	position := seed[copy(seed[:], m.entry.Entropy[:]):]
-	binary.BigEndian.PutUint64(position, record.sequence)
-	binary.BigEndian.PutUint32(position[8:], uint32(record.terms.Attempt))
-	record.secret = sha256.Sum256(seed[:])
-	record.terms.Hashlock = sha256.Sum256(record.secret[:])
 }

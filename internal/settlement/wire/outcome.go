@@ -29,12 +29,17 @@ type Outcome struct {
 
 // AppendOutcome adds outcome to record, which is empty or a result of this function.
 func AppendOutcome(record []byte, outcome *Outcome) []byte {
+	return outcome.AppendFields(AppendOutcomeHeader(record, outcome))
+}
+
+// AppendOutcomeHeader is AppendOutcome for a caller that then appends the encoded submission itself.
+func AppendOutcomeHeader(record []byte, outcome *Outcome) []byte {
 	record = append(startBatch(record, formatOutcomes),
 		byte(outcome.Status), byte(outcome.Reason), byte(outcome.BlockingLeg), outcome.SetOffLegs)
 	record = appendBytes(append(record, outcome.Hashlock[:]...), outcome.SupersededHashlocks)
 	record = appendInt(appendInt(record, outcome.SubmittedAtMS), outcome.FinishedAtMS-outcome.SubmittedAtMS)
 	record = appendInt(appendInt(record, outcome.FirstTimeoutMS-outcome.SubmittedAtMS), outcome.StaggerMS)
-	return outcome.AppendFields(appendInt(record, int64(outcome.BusinessDate)))
+	return appendInt(record, int64(outcome.BusinessDate))
 }
 
 // OutcomeReader decodes a record of a shard's streams.
