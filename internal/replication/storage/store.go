@@ -60,7 +60,7 @@ type Options struct {
 	// Group and Member are recorded in a new directory and must match in an existing one.
 	Group  string
 	Member uint64
-	// FastHistory compresses new records with S2 alone, and writes no columnar segments.
+	// FastHistory writes new records and keys without compression.
 	FastHistory bool
 	// Synchronous makes the store start no goroutines, so that a crash
 	// test repeats exactly. It is off in production because each flush and
@@ -151,12 +151,12 @@ func (s *Store) recoverState(root disk.Directory, options Options) (err error) {
 	}
 	segmentBytes := int64(cmp.Or(options.SegmentBytes, defaultSegmentBytes))
 	s.History = history.New(s.files, history.Options{
-		MemtableBytes: cmp.Or(options.MemtableBytes, defaultMemtableBytes),
-		SegmentBytes:  recordSegmentFactor * segmentBytes,
-		TailBytes:     bufferBytes,
-		IsPlain:       options.FastHistory,
-		Synchronous:   options.Synchronous,
-		Schedule:      options.Schedule,
+		MemtableBytes:  cmp.Or(options.MemtableBytes, defaultMemtableBytes),
+		SegmentBytes:   recordSegmentFactor * segmentBytes,
+		TailBytes:      bufferBytes,
+		IsUncompressed: options.FastHistory,
+		Synchronous:    options.Synchronous,
+		Schedule:       options.Schedule,
 	})
 	if hasSnapshot {
 		if err := s.recoverSnapshot(manifest); err != nil {

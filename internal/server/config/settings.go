@@ -56,8 +56,8 @@ type Settings struct {
 	SnapshotBytes    int           `key:"snapshot_bytes" default:"33554432" min:"4096" local:"true"`
 	HistoryRetention time.Duration `key:"history_retention" default:"168h" min:"1s"`
 	IDRetention      time.Duration `key:"id_retention" default:"9600h" min:"1s"`
-	// FastHistory saves about 7% of a busy cluster's CPU. It is off because history then takes 1.8 times the disk.
-	// Turn it on where CPU is scarce and disk is not. See journal/columnar-history.md.
+	// FastHistory saves about an eighth of a busy cluster's CPU. It is off because batches then take three times the
+	// disk. Turn it on where CPU is scarce and disk is not. See journal/columnar-history.md and journal/leg-cost.md.
 	FastHistory bool `key:"fast_history" default:"false" local:"true"`
 
 	// Gateway. 0 disables a limit.

@@ -48,6 +48,7 @@ func (h *History) flushMemtable(frozen versions, horizonMS int64, checkpoint *Ch
 	if len(frozen.slots) > 0 {
 		job := tableJob{
 			source: newMemtableIterator(frozen, nil, nil), maxKeyCount: len(frozen.slots), horizonMS: horizonMS,
+			appendBlock: h.getBlockEncoder(),
 		}
 		flushed, err := writeTable(h.files, job)
 		if err != nil {
@@ -110,7 +111,7 @@ func (h *History) mergeUntilDone() {
 func (h *History) mergeTables(inputs []*table, horizonMS int64) error {
 	job := tableJob{
 		source: newMergingIterator(nil, inputs), level: inputs[0].stored.Level + 1,
-		horizonMS: horizonMS, afterWrite: h.paceMerge,
+		horizonMS: horizonMS, afterWrite: h.paceMerge, appendBlock: h.getBlockEncoder(),
 	}
 	for _, input := range inputs {
 		job.maxKeyCount += int(input.stored.KeyCount)

@@ -29,8 +29,8 @@ type Options struct {
 	SegmentBytes int64
 	// TailBytes of each stream, at least, stay in memory. It also scales the blocks of records.
 	TailBytes int
-	// IsPlain overrides AllowColumnarSegments. Existing columnar segments are still read.
-	IsPlain bool
+	// IsUncompressed applies to new blocks, and overrides AllowColumnarSegments.
+	IsUncompressed bool
 	// Synchronous flushes and merges on the applying goroutine.
 	Synchronous bool
 	// Schedule is that of storage.Options.
@@ -109,7 +109,7 @@ func (h *History) BeginEntry(index uint64, timeMS, horizonMS int64) {
 // AllowColumnarSegments tells whether every member of the group can read columnar segments, which a snapshot may
 // carry to it. It changes no answer.
 func (h *History) AllowColumnarSegments(isAllowed bool) {
-	h.allowsColumnar = isAllowed && !h.options.IsPlain
+	h.allowsColumnar = isAllowed && !h.options.IsUncompressed
 }
 
 // Get implements machine.History.

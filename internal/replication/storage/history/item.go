@@ -39,6 +39,16 @@ func parseItem(data []byte) (parsed item, rest []byte, err error) {
 	return parsed, data[end:], nil
 }
 
+// blockEncoder appends a frame that holds a block of items to buffer.
+type blockEncoder func(buffer, items []byte) []byte
+
+func (h *History) getBlockEncoder() blockEncoder {
+	if h.options.IsUncompressed {
+		return disk.AppendUncompressedBlock
+	}
+	return disk.AppendBlock
+}
+
 // blockReader holds the buffers for reading blocks of items.
 type blockReader struct {
 	frame, items []byte

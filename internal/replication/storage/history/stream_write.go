@@ -31,6 +31,8 @@ type writtenBlock struct {
 type segmentWriter struct {
 	// encoder is nil until the stream is columnar.
 	encoder *columnar.Encoder
+	// appendBlock encodes the blocks of any other stream.
+	appendBlock blockEncoder
 	// activeFile is the file of the last segment if that takes more blocks.
 	activeFile        *disk.File
 	activeStartTimeMS int64
@@ -74,6 +76,7 @@ func (h *History) runRecordWrite(w *segmentWriter, target *stream, write recordW
 			w.activeFile = nil
 		}
 	}
+	w.appendBlock = h.getBlockEncoder()
 	w.encodeRecords(write.records, h.getRecordBlockBytes(), write.isFlush)
 	if err := h.appendRecordBlocks(w, target); err != nil {
 		return err
@@ -128,7 +131,7 @@ func (w *segmentWriter) encodeBlock(records []record) {
 	}
 	last := records[len(records)-1]
 	w.indexBlock(last.Cursor, last.TimeMS)
-	w.frames = disk.AppendBlock(w.frames, w.payload)
+	w.frames = w.appendBlock(w.frames, w.payload)
 }
 
 // indexBlock precedes the append of a block to frames.

@@ -21,6 +21,7 @@ type tableJob struct {
 	source      iterator
 	maxKeyCount int
 	level       uint32
+	appendBlock blockEncoder
 	// horizonMS drops the items that were written earlier.
 	horizonMS int64
 	// afterWrite, if not nil, runs after each write and can abort the job.
@@ -109,6 +110,6 @@ func (w *tableWriter) finishBlock() {
 	}
 	w.index.LastKeys = append(w.index.LastKeys, bytes.Clone(w.lastKey))
 	w.index.Offsets = append(w.index.Offsets, w.getOffset())
-	w.pending = disk.AppendBlock(w.pending, w.items)
+	w.pending = w.job.appendBlock(w.pending, w.items)
 	w.items = w.items[:0]
 }
