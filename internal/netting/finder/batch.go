@@ -122,7 +122,8 @@ func (f *Finder) startJobIfDue() {
 			job.problems = append(job.problems, f.copyProblem(f.getCycleLedgers(rest.GetFirst())))
 		}
 		batch.wasIncomplete, batch.unchecked = f.usableLedgers.GetCount() < len(f.ledgers), nil
-	case batch.backlogCount > 0 || batch.needsCover && f.schedule.getLimitedCount() < reservedTaskCount:
+	case batch.backlogCount > 0 ||
+		batch.needsCover && f.schedule.getLimitedCount() < reservedTaskCount && f.takeover.lagMS == 0:
 		job.isCover, job.participantCount, job.pairs = true, f.graph.GetParticipantCount(), f.graph.CopyPairs()
 		batch.wasIncomplete = batch.wasIncomplete || f.loadedLedgers.GetCount() < len(f.ledgers)
 		batch.unchecked = nil

@@ -93,6 +93,7 @@ type Finder struct {
 	cycles       cycleTable
 
 	pending   []pendingChanges
+	takeover  takeoverState
 	window    windowState
 	linkTasks [linkTaskCount]linkTask
 	schedule  schedule

@@ -6,13 +6,15 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// A standby takes over within LeaseDuration + 2*LeaseInterval of the holder's last renewal.
+// A standby takes over within LeaseDuration + LeaseInterval of the holder's last renewal.
 const (
-	LeaseDuration = 700 * time.Millisecond
+	LeaseDuration = 500 * time.Millisecond
 	LeaseInterval = 100 * time.Millisecond
 
 	// silentAnswerCount answers without a renewal take as long as the lease while the shard is prompt.
 	silentAnswerCount = int(LeaseDuration / LeaseInterval)
+	// After an outage of the shard, the holder gets outageAnswerCount answers to reach its new leader.
+	outageAnswerCount = 7
 	// outageGapMS between two answers means that the shard may have been unable to hear the holder.
 	outageGapMS = int64(3 * LeaseInterval / time.Millisecond)
 )
@@ -42,6 +44,9 @@ func (l *Lease) BuildRequest() *pb.FinderLeaseRequest {
 	return request
 }
 
+// IsRequested reports whether the next request acquires or renews the lease.
+func (l *Lease) IsRequested() bool { return l.isRequested }
+
 // ObserveAnswer takes the lease that the shard had at timeMS, and reports whether this finder holds it.
 func (l *Lease) ObserveAnswer(lease *pb.FinderLease, timeMS int64) (isHeld bool) {
 	// A renewal postpones the expiry, and a release advances it.
@@ -56,7 +61,8 @@ func (l *Lease) ObserveAnswer(lease *pb.FinderLease, timeMS int64) (isHeld bool)
 	}
 	l.expiresAtMS, l.answeredAtMS = lease.GetExpiresAtMs(), timeMS
 	isExpired, isOwn := l.expiresAtMS <= timeMS, lease.GetHolder() == l.Holder
-	isVacant := lease.GetHolder() == "" || isReleased || l.silentCount >= silentAnswerCount
+	isSilent := l.silentCount >= outageAnswerCount || l.silentCount >= silentAnswerCount && !l.hasRestartedCount
+	isVacant := lease.GetHolder() == "" || isReleased || isSilent
 	l.isRequested = isOwn || isExpired && isVacant
 	return isOwn && !isExpired
 }

@@ -21,7 +21,7 @@ func TestStandbyTakesOnlyTheLeaseOfASilentHolder(t *testing.T) {
 	}{
 		{name: "holder returns late from a failover", holderDelayMS: 2_600, standbyDelayMS: 2_000, intervalMS: 100},
 		{name: "shard stays slow", holderDelayMS: 4_000, standbyDelayMS: 1_000, intervalMS: 1_500},
-		{name: "holder is lost", holderDelayMS: never, intervalMS: 100, maxTakeoverMS: 900},
+		{name: "holder is lost", holderDelayMS: never, intervalMS: 100, maxTakeoverMS: 600},
 		{
 			name: "holder and leader are lost", holderDelayMS: never, standbyDelayMS: 500,
 			intervalMS: 100, maxTakeoverMS: 1_400,

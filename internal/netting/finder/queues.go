@@ -13,8 +13,8 @@ const (
 	// maxQuietCount is the most searches that the participants of a quiet search have queued.
 	maxQuietCount = 2
 	// standbyRetentionMS is how long a standby keeps a search for its takeover. It
-	// covers the lease and the window. The active finder has done the older ones.
-	standbyRetentionMS = 1_500
+	// includes the lag, and covers the lease and a sweep. The active finder has done the older ones.
+	standbyRetentionMS = 1_000
 )
 
 // search looks for the cycles through a pair, on any of its ledgers. If the
@@ -183,7 +183,7 @@ func (f *Finder) maintainStandbyQueue() {
 		switch oldest := standby.Get(0); {
 		case f.isActive:
 			f.queueSearch(oldest.search, oldest.amount)
-		case oldest.queuedAtMS+standbyRetentionMS < f.nowMS:
+		case oldest.queuedAtMS+standbyRetentionMS-f.takeover.lagMS < f.nowMS:
 			f.batch.needsCover = true
 		default:
 			return

@@ -123,9 +123,10 @@ func (f *Finder) closeWindow() {
 			oldestMS = min(oldestMS, window.postings.Get(queue.Peek()).originMS)
 		}
 	}
-	waitingCount, cutoffMS := window.postings.GetCount(), f.nowMS-min(windowMS, chainSpanMS)
+	f.updateLag()
+	waitingCount, cutoffMS := f.estimateWaitingCount(), f.nowMS-f.takeover.lagMS-min(windowMS, chainSpanMS)
 	isBurst := waitingCount >= burstDensity*f.graph.GetParticipantCount() && f.isBatchSized(waitingCount)
-	isDue := oldestMS <= f.nowMS-windowMS
+	isDue := oldestMS <= f.nowMS-f.takeover.lagMS-windowMS
 	if isDue && isBurst {
 		isDue = f.nowMS >= min(window.lastArrivalMS+burstGapMS, oldestMS+windowMS+min(2*windowMS, maxBurstWaitMS))
 		cutoffMS = f.nowMS

@@ -79,17 +79,29 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 		}
 		holdsLease := false
 		if view := r.view.Load(); view.isStarted.Load() && view.hearsLedger.Load() {
-			response, err := requestLease(ctx, shard, lease.BuildRequest())
+			var err error
+			holdsLease, err = pollLease(ctx, shard, &lease)
+			if err == nil && !holdsLease && lease.IsRequested() {
+				// A takeover does not wait for the next tick.
+				holdsLease, err = pollLease(ctx, shard, &lease)
+			}
 			if err != nil {
 				continue
 			}
-			holdsLease = lease.ObserveAnswer(response.FinderLease, response.TimeMs)
 		}
 		if r.holdsLease.Swap(holdsLease) != holdsLease {
 			r.environment.Logger.Info("finder changed its state", "active", holdsLease)
 			r.view.Load().wakePlanner()
 		}
 	}
+}
+
+func pollLease(ctx context.Context, shard *replica.Client, lease *finder.Lease) (isHeld bool, err error) {
+	response, err := requestLease(ctx, shard, lease.BuildRequest())
+	if err != nil {
+		return false, err
+	}
+	return lease.ObserveAnswer(response.FinderLease, response.TimeMs), nil
 }
 
 // releaseLease spares a standby the wait for the lease to expire.

@@ -1,0 +1,40 @@
+package finder
+
+import "time"
+
+// A standby's netting window is longer by its lag, so that it still holds the postings that a lost finder has not
+// netted. After a takeover the lag shrinks gradually. Those postings then start oldest first and a little faster than
+// they arrived; all at once, the claims of the first would queue behind the locks of the last.
+// See journal/finder-takeover.md.
+const (
+	maxLagMS = int64(LeaseDuration / time.Millisecond)
+	// The lag shrinks by 1 ms in every lagRecoveryMS.
+	lagRecoveryMS = 2
+	// Fewer than minPacedCount postings start at once.
+	minPacedCount = 5_000
+)
+
+type takeoverState struct {
+	lagMS int64
+	// The lag is up to date until updatedAtMS.
+	updatedAtMS int64
+}
+
+// updateLag lets the lag grow in a standby, and shrink in an active finder.
+func (f *Finder) updateLag() {
+	state := &f.takeover
+	switch elapsedMS := f.nowMS - state.updatedAtMS; {
+	case f.window.postings.GetCount() < minPacedCount:
+		state.lagMS, state.updatedAtMS = 0, f.nowMS
+	case f.isActive:
+		state.lagMS, state.updatedAtMS = max(state.lagMS-elapsedMS/lagRecoveryMS, 0), f.nowMS-elapsedMS%lagRecoveryMS
+	default:
+		state.lagMS, state.updatedAtMS = min(state.lagMS+elapsedMS, maxLagMS), f.nowMS
+	}
+}
+
+// estimateWaitingCount returns the number of postings that would wait for the netting window without the lag.
+func (f *Finder) estimateWaitingCount() int {
+	count, windowMS := f.window.postings.GetCount(), max(f.config.NettingWindow.Milliseconds(), 1)
+	return int(int64(count) * windowMS / (windowMS + f.takeover.lagMS))
+}
