@@ -4,6 +4,9 @@ import "unsafe"
 
 const cacheLineBytes = 64
 
+// CacheLinePad separates fields that different goroutines write. Processors fetch cache lines in pairs.
+type CacheLinePad [2 * cacheLineBytes]byte
+
 // Prefetcher loads memory into the processor's cache ahead of its use. In a
 // table of a gigabyte, a load that depends on the previous one takes some 25
 // times as long as one of many independent loads; see journal/finder-throughput.md.
@@ -13,6 +16,11 @@ type Prefetcher struct {
 	addresses []uintptr
 	// issuedCount addresses have been flushed by FlushPart.
 	issuedCount int
+}
+
+// NewPrefetcher returns a prefetcher with room for addressCount queued addresses.
+func NewPrefetcher(addressCount int) *Prefetcher {
+	return &Prefetcher{addresses: make([]uintptr, 0, addressCount)}
 }
 
 // Prefetch queues the first byte of element.

@@ -5,8 +5,9 @@ import (
 	"unsafe"
 )
 
+// Chunks are large enough for their directory to stay in the cache beside 20 million elements.
 const (
-	sharedChunkBits = 7
+	sharedChunkBits = 10
 	sharedChunkSize = 1 << sharedChunkBits
 )
 
@@ -152,6 +153,13 @@ func (s *SharedSlab[T]) Add(element T) int32 {
 func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
 	for _, index := range getReused(s.freeIndexes, count) {
 		PrefetchWhole(prefetcher, s.array.Get(index))
+	}
+}
+
+// PrefetchReused queues the slot that Add will reuse after skippedCount calls.
+func (s *SharedSlab[T]) PrefetchReused(prefetcher *Prefetcher, skippedCount int) {
+	if position := len(s.freeIndexes) - 1 - skippedCount; position >= 0 {
+		PrefetchBounds(prefetcher, s.array.Get(s.freeIndexes[position]))
 	}
 }
 

@@ -10,11 +10,11 @@ import (
 const (
 	// A text occupies consecutive cells within one chunk.
 	cellBytes     = 16
-	cellsPerChunk = 1024
+	cellsPerChunk = 8192
 	// A text of more than maxExactCellCount cells is rounded up to a power of two, so that few sizes of block exist.
 	maxExactCellCount = 8
 	// MaxTextBytes is the length of the longest text.
-	MaxTextBytes = cellsPerChunk * cellBytes
+	MaxTextBytes = 1024 * cellBytes
 	// Each reclaimInterval removals free up to maxReclaimedCount texts that no view can read any more.
 	reclaimInterval   = 16
 	maxReclaimedCount = 1024
@@ -91,25 +91,25 @@ func (s *SharedText) Allocate(length int) (Text, []byte) {
 
 func (s *SharedText) allocateBlock(cellCount uint32) (cell uint32) {
 	if s.freeCells == nil {
-		s.freeCells = make([][]uint32, cellsPerChunk+1)
+		s.freeCells = make([][]uint32, MaxTextBytes/cellBytes+1)
 	}
 	if free := s.freeCells[cellCount]; len(free) > 0 {
 		s.freeCells[cellCount] = free[:len(free)-1]
 		return free[len(free)-1]
 	}
 	if end := uint32(len(s.chunks)) * cellsPerChunk; s.nextCell+cellCount > end {
-		s.chunks = append(s.chunks, &make([]byte, MaxTextBytes)[0])
+		s.chunks = append(s.chunks, &make([]byte, cellsPerChunk*cellBytes)[0])
 		s.nextCell = end
 	}
 	s.nextCell += cellCount
 	return s.nextCell - cellCount
 }
 
-// PrefetchFree is SharedSlab.PrefetchFree for texts of length bytes.
-func (s *SharedText) PrefetchFree(prefetcher *Prefetcher, length, count int) {
-	if length > 0 && length <= MaxTextBytes && s.freeCells != nil {
-		for _, cell := range getReused(s.freeCells[newText(0, length).getCellCount()], count) {
-			PrefetchEnds(prefetcher, s.Get(newText(cell, length)))
+// PrefetchReused is SharedSlab.PrefetchReused for texts of length bytes, from 1 to MaxTextBytes.
+func (s *SharedText) PrefetchReused(prefetcher *Prefetcher, length, skippedCount int) {
+	if s.freeCells != nil {
+		if free := s.freeCells[newText(0, length).getCellCount()]; len(free) > skippedCount {
+			PrefetchEnds(prefetcher, s.Get(newText(free[len(free)-1-skippedCount], length)))
 		}
 	}
 }

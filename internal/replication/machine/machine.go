@@ -90,7 +90,11 @@ type History interface {
 	GetID(key IDKey) (record IDRecord, isFound bool)
 	// PrefetchIDs makes GetID faster for keys, of which a few dozen fit the cache. It changes no answer.
 	PrefetchIDs(keys []IDKey)
-	// PutID stores or replaces the record of a used ID.
+	// ScreenIDs sets mayBeUsed[i], and clears it only if no earlier entry has left a record for keys[i]. Unlike the
+	// other methods, it may run on another goroutine during Apply, one call at a time. Replicas may answer differently.
+	ScreenIDs(keys []IDKey, mayBeUsed []bool)
+	// PutID stores or replaces the record of a used ID. From version 3 on, replicas may order the calls of one entry
+	// for different keys differently.
 	PutID(key IDKey, record IDRecord)
 }
 

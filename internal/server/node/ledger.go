@@ -36,8 +36,11 @@ func startLedger(environment *Environment) error {
 	ledgerConfig := ledger.Config{
 		ID: environment.ID.Group, LedgerCount: config.MaxLedgerCount, ClusterID: environment.Cluster.ID,
 		IsAdded: int(environment.ID.Group) > environment.Cluster.Settings.GetInitialLedgerCount(),
-		UsesWorkers: func(payloadBytes int) bool {
-			return load.beginEntry(time.Now(), payloadBytes) && hasSpareThread()
+		GetWorkerCount: func(payloadBytes int) int {
+			if !load.beginEntry(time.Now(), payloadBytes) {
+				return 0
+			}
+			return countSpareThreads()
 		},
 	}
 	role := &ledgerRole{

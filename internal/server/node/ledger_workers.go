@@ -6,13 +6,15 @@ import (
 )
 
 // Workers shorten a ledger's apply loop but add to its total CPU time, so
-// they run only while that loop could become the limit. See journal/ledger-pipeline.md.
+// they run only while that loop could become the limit. See journal/ledger-partitions.md.
 const (
 	applyLoadInterval = 250 * time.Millisecond
 	// The gap between these shares of an interval exceeds what the workers save, so they do not alternate.
-	workerStartShare, workerStopShare = 0.6, 0.3
+	workerStartShare, workerStopShare = 0.7, 0.2
 	// minWorkerPayloadBytes take about two milliseconds to apply, and a worker may take one to start.
 	minWorkerPayloadBytes = 128 << 10
+	// maxWorkerCount workers keep up with the apply loop.
+	maxWorkerCount = 3
 )
 
 // applyLoad decides whether a ledger's entries use workers. The replica's state lock guards it.
@@ -22,7 +24,7 @@ type applyLoad struct {
 	isHigh                    bool
 }
 
-// beginEntry is ledger.Config.UsesWorkers.
+// beginEntry reports whether an entry with payloadBytes of requests should use workers.
 func (a *applyLoad) beginEntry(now time.Time, payloadBytes int) (usesWorkers bool) {
 	if elapsed := now.Sub(a.intervalStart); elapsed >= applyLoadInterval {
 		share := float64(a.busyTime) / float64(elapsed)
@@ -35,5 +37,5 @@ func (a *applyLoad) beginEntry(now time.Time, payloadBytes int) (usesWorkers boo
 
 func (a *applyLoad) endEntry(now time.Time) { a.busyTime += now.Sub(a.entryStart) }
 
-// hasSpareThread is false if a worker could only interrupt the apply loop.
-func hasSpareThread() bool { return runtime.GOMAXPROCS(0) > 1 }
+// countSpareThreads leaves out the apply loop's own thread. An idle worker polls, so it should not have to share one.
+func countSpareThreads() int { return min(runtime.GOMAXPROCS(0)/2, maxWorkerCount) }

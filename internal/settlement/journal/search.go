@@ -34,7 +34,7 @@ func (w *Writer) SetActor(actor Actor) {
 	w.encoder.SetActor(actor)
 	if w.hasSearchIndexes && w.operatorCursor != w.cursor && actor.IsOperator() {
 		w.operatorCursor = w.cursor
-		w.indexActivity()
+		w.IndexActivity()
 		w.addTerm(&w.activity, termOperator)
 	}
 }

@@ -71,7 +71,7 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	target.lastCursor = cursor
 }
 
-// storeChunks sorts the chunks, because their order depends on the calls of indexActivity.
+// storeChunks sorts the chunks, because their order depends on the calls of IndexActivity.
 func (w *Writer) storeChunks() {
 	slices.SortFunc(w.fullChunks, func(left, right fullChunk) int { return bytes.Compare(left.key, right.key) })
 	for _, chunk := range w.fullChunks {

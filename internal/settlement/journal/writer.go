@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"strings"
 
@@ -35,6 +34,7 @@ type Writer struct {
 	indexedCount   int
 	isActive       []uint64
 	lookup         *Lookup
+	forecast       batchForecast
 }
 
 // state is what a snapshot holds of a Writer.
@@ -72,7 +72,7 @@ func (w *Writer) GetLastTimeMS() int64 { return w.lastTimeMS }
 
 // BeginEntry starts the batch of the log entry at cursor.
 func (w *Writer) BeginEntry(history machine.History, cursor uint64, timeMS int64) {
-	w.history, w.cursor, w.hasPublicEvent = history, cursor, false
+	w.history, w.cursor, w.hasPublicEvent, w.forecast.payloadBytes = history, cursor, false, 0
 	w.encoder.BeginBatch(Header{TimeMS: timeMS, PreviousCursor: w.eventCursor, BaseSequence: w.lastSequence})
 }
 
@@ -153,9 +153,9 @@ func (w *Writer) markActive(account uint32) {
 	*word |= 1 << (account % 64)
 }
 
-// indexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
+// IndexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
 // depend on when it is called, provided that a call precedes each other term of that index.
-func (w *Writer) indexActivity() {
+func (w *Writer) IndexActivity() {
 	for _, account := range w.activeAccounts[w.indexedCount:] {
 		w.addTerm(&w.activity, uint64(account))
 	}
@@ -190,7 +190,7 @@ func (w *Writer) FinishEntry(escrowTotal int64, openObligationCount int) {
 // FinishBatch returns the entry's batch, or nil if it has no record. Unlike
 // FinishEntry, it leaves the stream and its time index to the caller.
 func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte {
-	w.indexActivity()
+	w.IndexActivity()
 	for _, account := range w.activeAccounts {
 		w.isActive[account/64] = 0
 	}
@@ -210,7 +210,7 @@ func (w *Writer) FinishBatch(escrowTotal int64, openObligationCount int) []byte 
 	if w.hasPublicEvent {
 		w.eventCursor = w.cursor
 	}
-	return bytes.Clone(w.encoder.GetBatch())
+	return w.takeBatch()
 }
 
 func getSecond(timeMS int64) uint64 { return uint64(max(timeMS, 0) / 1000) }

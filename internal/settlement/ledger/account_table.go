@@ -13,10 +13,7 @@ type account struct {
 	escrowCap                   int64
 	// missedAtMS, missCount and isUnresponsive are the fields of pb.LockRecord.
 	missedAtMS int64
-	// firstPairs starts the list of the account's pairs on each side.
-	firstPairs    [sideCount]int32
-	openDebtCount uint32
-	missCount     uint8
+	missCount  uint8
 
 	selfLocking, suspended        bool
 	hasLockRecord, isUnresponsive bool
@@ -24,6 +21,7 @@ type account struct {
 	hasQueue bool
 	// allLedgerControls has the restrictions that were set for all ledgers.
 	allLedgerControls controlSet
+	_                 [16]byte
 }
 
 // accountNames numbers the names of all accounts.
@@ -89,7 +87,7 @@ func (t *accountTable) addAccount(name string) int32 {
 	t.names.mutex.Lock()
 	defer t.names.mutex.Unlock()
 	t.names.set.AddString(name)
-	return t.records.Append(account{firstPairs: [sideCount]int32{compact.None, compact.None}})
+	return t.records.Append(account{})
 }
 
 // getAccount returns an account for reading and writing, until the current entry ends.

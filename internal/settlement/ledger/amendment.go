@@ -3,22 +3,17 @@ package ledger
 import (
 	"cmp"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // findChangeable returns an open obligation that has not been cancelled, or nil.
-func (l *Ledger) findChangeable(debtor, id string) (index int32, found *obligation) {
-	index = l.findOpenObligation(debtor, id)
-	if index == compact.None {
-		return index, nil
+func (l *Ledger) findChangeable(debtor, id string) (obligationRef, *obligation) {
+	found, isFound := l.findOpenObligation(l.accounts.findNumber(debtor), id)
+	if !isFound || found.getRecord().hasFlag(flagCancelRequested) {
+		return found, nil
 	}
-	found = l.getObligation(index)
-	if found.hasFlag(flagCancelRequested) {
-		return index, nil
-	}
-	return index, found
+	return found, found.modifyRecord()
 }
 
 // amendObligation records a reduction as a write-off. Only an operator may
@@ -27,7 +22,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	if err := swap.ValidateAmendment(command.Amount, command.ValueDate); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	index, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
@@ -35,7 +30,7 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 	switch {
 	case l.getAccount(target.debtor).suspended && (command.Operator == "" || amount > target.amount):
 		return l.rejectSuspended(command.Debtor)
-	case (amount < target.amount || l.isPostponement(target, command.ValueDate)) &&
+	case (amount < target.amount || l.isPostponement(found, command.ValueDate)) &&
 		l.isDisputed(target, command.Operator):
 		return rejectDisputed(command.Debtor, command.Id)
 	case amount < target.pending+target.settled:
@@ -43,22 +38,22 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 			"amount=%d is below pending=%d plus settled=%d of id=%q",
 			amount, target.pending, target.settled, command.Id)
 	}
-	nettableChange := l.changeObligation(index, func() {
+	nettableChange := l.changeObligation(found, func() {
 		target.amount, target.cancelled = amount, max(target.cancelled+target.amount-amount, 0)
 		if command.ValueDate != 0 {
-			l.changeValueDate(index, command.ValueDate)
+			l.changeValueDate(found, command.ValueDate)
 		}
 	})
-	l.emitObligation(index, obligationChange{
+	l.emitObligation(found, obligationChange{
 		action: pb.ObligationAction_OBLIGATION_ACTION_AMENDED, nettableChange: nettableChange,
 		operator: command.Operator,
 	})
-	return l.reportObligation(index)
+	return l.reportObligation(found)
 }
 
 // cancelObligation writes off what is neither pending nor settled. Only an operator may do so for a suspended debtor.
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
-	index, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
 		// The state alone proves no cancellation: a reduced debt whose rest was paid is CANCELLED too.
 		if earlier, state := l.findObligation(command.Debtor, command.Id); earlier.GetCancelRequested() {
@@ -72,12 +67,12 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 	if l.isDisputed(target, command.Operator) {
 		return rejectDisputed(command.Debtor, command.Id)
 	}
-	nettableChange := l.changeObligation(index, func() { target.flags |= flagCancelRequested })
-	l.emitObligation(index, obligationChange{
+	nettableChange := l.changeObligation(found, func() { target.flags |= flagCancelRequested })
+	l.emitObligation(found, obligationChange{
 		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange,
 		operator: command.Operator,
 	})
-	return l.reportObligation(index)
+	return l.reportObligation(found)
 }
 
 // isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.
@@ -116,18 +111,20 @@ func (l *Ledger) rejectChange(debtor, id string) *pb.LedgerResult {
 		"id=%q of debtor=%q is already %s", id, debtor, description)
 }
 
-// changeObligation runs change, which modifies the obligation at index, and
-// returns the change of its pair's nettable amount.
-func (l *Ledger) changeObligation(index int32, change func()) (nettableChange int64) {
-	target := l.getObligation(index)
-	pairIndex := l.pairs.findIndex(target.debtor, target.creditor)
-	nettableBefore, pairBefore := target.getNettableAmount(), l.getPair(pairIndex).getNettableAmount()
+// changeObligation runs change, which modifies changed, and returns the change of its pair's nettable amount.
+func (l *Ledger) changeObligation(changed obligationRef, change func()) (nettableChange int64) {
+	debts, target := changed.debts, changed.modifyRecord()
+	l.invalidateProbes(hashPair([sideCount]int32{target.debtor, target.creditor}))
+	pairIndex := debts.pairs.findIndex(target.debtor, target.creditor)
+	nettableBefore, pairBefore := target.getNettableAmount(), debts.getPair(pairIndex).getNettableAmount()
 	change()
-	l.updateObligation(index, pairIndex, nettableBefore)
-	return l.getPair(pairIndex).getNettableAmount() - pairBefore
+	l.scheduleRecheck(target.debtor)
+	debts.updateObligation(changed.index, pairIndex, nettableBefore)
+	l.archiveClosedIDs(&debts.output.closedIDs)
+	return debts.getPair(pairIndex).getNettableAmount() - pairBefore
 }
 
-func (l *Ledger) reportObligation(index int32) *pb.LedgerResult {
-	changed := l.describeObligation(index)
+func (l *Ledger) reportObligation(reported obligationRef) *pb.LedgerResult {
+	changed := l.describeObligation(reported)
 	return &pb.LedgerResult{Obligation: changed, ObligationState: changed.State}
 }

@@ -9,13 +9,6 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// archiveObligation records the ID of an obligation that has just closed. The
-// next journal record of the obligation holds its final state.
-func (l *Ledger) archiveObligation(closed *obligation) {
-	key := machine.IDKey(l.obligations.texts.Get(closed.text))
-	l.history.PutID(key, buildClosedRecord(closed.debtDigest, closed.getClosedState(), l.cursor))
-}
-
 // archiveSubmission records a submission that has no open leg, unless the journal alone holds it.
 func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	l.storeMessage(l.buildKey(keySubmission, record.SubmissionId), record)
@@ -40,7 +33,7 @@ func (l *Ledger) startHashlockLookup(hashlock wire.Hash) func(*journal.View) (st
 
 // findClosedObligation is readClosedObligation during Apply.
 func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
-	closed, _, err := readClosedObligation(l.records.Drain().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
+	closed, _, err := readClosedObligation(l.drainJournal().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
 	requireReadable(err)
 	return closed
 }
@@ -50,7 +43,7 @@ func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionReco
 	if depth == searchKeys {
 		return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
 	}
-	record, err := readSubmission(l.records.Drain().GetLookup(), l.buildKey(keySubmission, id), id)
+	record, err := readSubmission(l.drainJournal().GetLookup(), l.buildKey(keySubmission, id), id)
 	requireReadable(err)
 	return record
 }

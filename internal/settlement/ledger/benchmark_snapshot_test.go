@@ -30,7 +30,7 @@ func BenchmarkSnapshotUnderLoad(b *testing.B) {
 	store, err := storage.Open(storage.Options{Directory: b.TempDir()})
 	require.NoError(b, err)
 	store.History.AllowColumnarSegments(true)
-	state := ledger.New(ledger.Config{ID: 1, LedgerCount: 14, UsesWorkers: func(int) bool { return true }})
+	state := ledger.New(ledger.Config{ID: 1, LedgerCount: 14, GetWorkerCount: func(int) int { return 3 }})
 	var lastIndex uint64
 	applyEntry := func(entry *machine.Entry) {
 		store.History.BeginEntry(entry.Index, entry.TimeMS, 0)

@@ -3,91 +3,158 @@ package ledger
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/tasks"
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// maxQueuedChunks bounds the memory of the chunks that a worker prepares ahead, to about 20 MiB.
-const maxQueuedChunks = 256
+// Workers prepare and probe this many chunks ahead of the current one. A chunk executes in about 0.1 ms.
+const (
+	preparedChunkCount = 16
+	probedChunkCount   = 8
+)
 
-var chunkPool = sync.Pool{New: func() any { return &preparedChunk{} }}
+var chunkPool = sync.Pool{New: func() any { return &scheduledChunk{} }}
 
-// chunkSource supplies the prepared chunks of the current entry. A worker goroutine may prepare them ahead.
-// The applying goroutine never waits for that worker: it prepares a chunk itself if the worker has not.
-type chunkSource struct {
-	preparer, workerPreparer preparer
-	own                      preparedChunk
-	// prepared is nil without a worker. It has chunks in ascending order of position, with gaps.
-	prepared chan *preparedChunk
-	// received is the last chunk from prepared, or nil.
-	received *preparedChunk
-	// firstNeededRequest is the index of the first request that the worker should not skip.
-	firstNeededRequest atomic.Int64
+// scheduledChunk is a chunk that a task prepares.
+type scheduledChunk struct {
+	preparedChunk
+	// isPastEnd is true if the entry had no chunk left.
+	isPastEnd   bool
+	preparation *tasks.Task
+	probeTasks  [partitionCount]*tasks.Task
 }
 
-func newChunkSource(ledgerID uint32, accounts *accountNames) *chunkSource {
-	return &chunkSource{
-		preparer:       preparer{ledgerID: ledgerID, accounts: accounts},
-		workerPreparer: preparer{ledgerID: ledgerID, accounts: accounts},
+// chunkSource supplies the prepared chunks of the current entry.
+type chunkSource struct {
+	// own is the current chunk without workers.
+	own     preparedChunk
+	pool    *tasks.Pool
+	history machine.History
+	// ahead has the next chunks, of which the first probedCount have their probeTasks.
+	ahead           compact.Queue[*scheduledChunk]
+	probedCount     int
+	lastPreparation *tasks.Task
+	// current may be nil. retained has the earlier chunks to which deferred operations may refer.
+	current  *scheduledChunk
+	retained []*scheduledChunk
+
+	// With workers, the remaining fields belong to their tasks.
+	_        compact.CacheLinePad
+	preparer preparer
+	reader   chunkReader
+	requests []machine.Request
+}
+
+func (s *chunkSource) startPreparing(pool *tasks.Pool, requests []machine.Request, history machine.History) {
+	s.pool, s.history, s.requests = pool, history, requests
+	s.reader = chunkReader{position: chunkPosition{requestIndex: -1}, isFinished: true}
+	s.schedulePreparations()
+}
+
+// stopPreparing requires that every task is done.
+func (s *chunkSource) stopPreparing() {
+	s.replaceCurrent(nil)
+	for s.ahead.GetLength() > 0 {
+		s.retained = append(s.retained, s.ahead.Pop())
+	}
+	for _, chunk := range s.retained {
+		recycleChunk(chunk)
+	}
+	clear(s.retained)
+	s.retained, s.probedCount = s.retained[:0], 0
+	s.pool, s.history, s.requests, s.lastPreparation = nil, nil, nil, nil
+}
+
+func recycleChunk(chunk *scheduledChunk) {
+	chunk.preparation, chunk.probeTasks = nil, [partitionCount]*tasks.Task{}
+	chunkPool.Put(chunk)
+}
+
+func (s *chunkSource) replaceCurrent(chunk *scheduledChunk) {
+	switch {
+	case s.current == nil:
+	case len(s.current.writes) > 0 && s.current.probes.isDeferrable:
+		s.retained = append(s.retained, s.current)
+	default:
+		recycleChunk(s.current)
+	}
+	s.current = chunk
+}
+
+func (s *chunkSource) schedulePreparations() {
+	for s.ahead.GetLength() < preparedChunkCount {
+		chunk := chunkPool.Get().(*scheduledChunk)
+		s.lastPreparation = s.pool.Add(func() { s.prepareNext(chunk) }, s.lastPreparation)
+		chunk.preparation = s.lastPreparation
+		s.ahead.Push(chunk)
 	}
 }
 
-// startWorker precedes the first chunk of an entry. The caller calls stopWorker before the entry ends.
-func (s *chunkSource) startWorker(requests []machine.Request) {
-	prepared := make(chan *preparedChunk, maxQueuedChunks)
-	s.prepared = prepared
-	s.firstNeededRequest.Store(0)
-	go func() {
-		defer close(prepared)
-		for index, request := range requests {
-			reader := newChunkReader(index, request.Payload)
-			for !reader.isFinished && int64(index) >= s.firstNeededRequest.Load() {
-				chunk := chunkPool.Get().(*preparedChunk)
-				s.workerPreparer.prepareChunk(&reader, chunk)
-				prepared <- chunk
+func (s *chunkSource) prepareNext(chunk *scheduledChunk) {
+	for index := s.reader.position.requestIndex + 1; s.reader.isFinished && index < len(s.requests); index++ {
+		s.reader = newChunkReader(index, s.requests[index].Payload)
+	}
+	chunk.isPastEnd = s.reader.isFinished
+	if !chunk.isPastEnd {
+		s.preparer.prepareChunk(&s.reader, &chunk.preparedChunk)
+		s.preparer.buildProbes(&chunk.preparedChunk, s.history)
+	}
+}
+
+// readChunk returns the chunk at reader, which it advances, and selects whether its commands defer their changes of
+// debts. If so, its probes are answered. The result is valid until the next call.
+func (l *Ledger) readChunk(reader *chunkReader) *preparedChunk {
+	s := l.chunks
+	if l.pool == nil {
+		s.preparer.prepareChunk(reader, &s.own)
+		return &s.own
+	}
+	// Earlier chunks belong to requests that were rejected as a whole.
+	for s.current == nil || s.current.position.compareTo(reader.position) < 0 {
+		l.pool.Await(s.ahead.Peek().preparation)
+		l.scheduleProbes()
+		s.replaceCurrent(s.ahead.Pop())
+		s.probedCount--
+		s.schedulePreparations()
+		for _, task := range s.current.probeTasks {
+			l.pool.Await(task)
+		}
+	}
+	*reader = s.current.next
+	l.setDefersDebts(s.current.probes.isDeferrable)
+	compact.PrefetchWhole(&l.prefetcher, &s.current.probes.byIndex)
+	for _, probes := range s.current.probes.lists {
+		compact.PrefetchRange(&l.prefetcher, probes, 0, len(probes))
+	}
+	l.prefetcher.Flush()
+	return &s.current.preparedChunk
+}
+
+// scheduleProbes requires that the next chunk is prepared.
+func (l *Ledger) scheduleProbes() {
+	for s := l.chunks; s.probedCount < probedChunkCount; s.probedCount++ {
+		chunk := *s.ahead.Get(s.probedCount)
+		if !chunk.preparation.IsDone() || chunk.isPastEnd {
+			return
+		}
+		for number, probes := range chunk.probes.lists {
+			if debts := &l.debts.partitions[number]; len(probes) > 0 && chunk.probes.isDeferrable {
+				chunk.probeTasks[number] = l.addPartitionTask(number, func() { debts.answerProbes(probes) })
+				// The partition is no longer idle.
+				l.defersDebts = true
 			}
 		}
-	}()
+	}
 }
 
-// stopWorker returns once the worker no longer reads the entry's payloads.
-func (s *chunkSource) stopWorker(requestCount int) {
-	s.firstNeededRequest.Store(int64(requestCount))
-	for chunk := range s.prepared {
-		chunkPool.Put(chunk)
+// getProbe returns the answered probe of the command at index of the current chunk, or nil.
+func (l *Ledger) getProbe(chunk *preparedChunk, index int) *debtProbe {
+	if !l.defersDebts {
+		return nil
 	}
-	s.replaceReceived(nil)
-	s.prepared = nil
-}
-
-// readChunk returns the chunk at reader, which it advances. The result is valid until the next call.
-func (s *chunkSource) readChunk(reader *chunkReader) *preparedChunk {
-	if s.prepared != nil && s.receiveChunk(reader.position) {
-		*reader = s.received.next
-		return s.received
-	}
-	s.preparer.prepareChunk(reader, &s.own)
-	return &s.own
-}
-
-// receiveChunk discards the chunks before position, and reports whether received is then the one at position.
-func (s *chunkSource) receiveChunk(position chunkPosition) bool {
-	s.firstNeededRequest.Store(int64(position.requestIndex))
-	for s.received == nil || s.received.position.compareTo(position) < 0 {
-		if len(s.prepared) == 0 {
-			return false
-		}
-		s.replaceReceived(<-s.prepared)
-	}
-	return s.received.position == position
-}
-
-func (s *chunkSource) replaceReceived(chunk *preparedChunk) {
-	if s.received != nil {
-		chunkPool.Put(s.received)
-	}
-	s.received = chunk
+	return chunk.probes.byIndex[index]
 }
 
 func (p chunkPosition) compareTo(other chunkPosition) int {

@@ -26,10 +26,14 @@ func (r *partyReader) sortCounterparties() []counterparty {
 		side          int
 	}
 	var pairs []namedPair
-	for side := range sideCount {
-		for index := r.firstPairs[side]; index != compact.None; index = r.pairs.Get(index).links[side].next {
-			number := r.pairs.Get(index).accounts[1-side]
-			pairs = append(pairs, namedPair{name: r.accounts.getName(number), number: number, index: index, side: side})
+	for _, partition := range r.partitions {
+		for side, index := range partition.firstPairs {
+			for index != compact.None {
+				source := partition.pairs.Get(index)
+				number := source.accounts[1-side]
+				pairs = append(pairs, namedPair{r.accounts.getName(number), number, index, side})
+				index = source.links[side].next
+			}
 		}
 	}
 	slices.SortFunc(pairs, func(left, right namedPair) int { return strings.Compare(left.name, right.name) })

@@ -80,7 +80,7 @@ func (l *Ledger) advanceDay(command *pb.LedgerDay) *pb.LedgerResult {
 	}
 	day.Phase = max(day.Phase, min(command.Phase, pb.DayFenced), pb.DayBegun)
 	if previousPhase < pb.DayCutOff && day.Phase >= pb.DayCutOff {
-		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.obligations.lastSequence
+		day.CutOffCursor, day.CutOffAtMs, day.PostedCount = l.cursor, l.timeMS, l.debts.lastSequence
 		// A restore repeats the cut-off between the same writes.
 		l.emitRequest(pb.NewAdvanceCommand(&pb.LedgerDay{
 			Date: day.Date, Phase: pb.DayCutOff, PayDue: day.PayDue, LedgerCount: day.LedgerCount, IsReapplied: true,

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -23,7 +22,7 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 			return l.rejectMissing(command.Debtor, command.Id)
 		}
 	}
-	index, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
@@ -32,10 +31,10 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 		if command.Held {
 			change.action = pb.ObligationAction_OBLIGATION_ACTION_HELD
 		}
-		change.nettableChange = l.changeObligation(index, func() { target.flags ^= flag })
-		l.emitObligation(index, change)
+		change.nettableChange = l.changeObligation(found, func() { target.flags ^= flag })
+		l.emitObligation(found, change)
 	}
-	return l.reportObligation(index)
+	return l.reportObligation(found)
 }
 
 // scheduleDueTime adds the timer of an obligation with flagNotDue.
@@ -61,26 +60,43 @@ func (t *obligationTable) isCurrent(candidate timer) bool {
 		t.buildDueTimer(candidate.index) == candidate
 }
 
-// takeDueIndex returns the next obligation that is due at timeMS and has flagNotDue, or compact.None.
-func (t *obligationTable) takeDueIndex(timeMS int64) int32 {
-	for len(t.dueTimers) > 0 && t.dueTimers[0].atMS <= timeMS {
-		if fired := t.dueTimers.popTimer(); t.isCurrent(fired) {
-			return fired.index
+// findDueTimer returns the earliest current timer up to timeMS, or nil. It removes the outdated ones before that.
+func (t *obligationTable) findDueTimer(timeMS int64) *timer {
+	for ; len(t.dueTimers) > 0 && t.dueTimers[0].atMS <= timeMS; t.dueTimers.popTimer() {
+		if t.isCurrent(t.dueTimers[0]) {
+			return &t.dueTimers[0]
 		}
 	}
-	return compact.None
+	return nil
+}
+
+// takeDueObligation returns the next obligation that is due and has flagNotDue.
+func (l *Ledger) takeDueObligation() (due obligationRef, isFound bool) {
+	var earliest *timer
+	for number := range int32(partitionCount) {
+		debts := l.getDebts(number)
+		candidate := debts.obligations.findDueTimer(l.timeMS)
+		if candidate != nil && (earliest == nil || candidate.isBefore(earliest)) {
+			earliest, due.debts = candidate, debts
+		}
+	}
+	if earliest != nil {
+		due.index = due.debts.obligations.dueTimers.popTimer().index
+	}
+	return due, earliest != nil
 }
 
 // markObligationsDue tells the finders of each obligation whose due time has come. That is no public event.
 func (l *Ledger) markObligationsDue() {
 	for range maxDuePerEntry {
-		index := l.obligations.takeDueIndex(l.timeMS)
-		if index == compact.None {
+		due, isFound := l.takeDueObligation()
+		if !isFound {
 			return
 		}
-		nettableChange := l.changeObligation(index, func() { l.getObligation(index).flags &^= flagNotDue })
+		nettableChange := l.changeObligation(due, func() { due.modifyRecord().flags &^= flagNotDue })
 		if nettableChange != 0 {
-			l.emitObligation(index, obligationChange{nettableChange: nettableChange})
+			l.emitObligation(due, obligationChange{nettableChange: nettableChange})
 		}
+		l.submitFullBlock()
 	}
 }

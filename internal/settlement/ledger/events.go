@@ -8,34 +8,28 @@ import (
 
 func (l *Ledger) emitAccountOpened(number int32) {
 	name := l.accounts.getName(number)
-	l.records.AddCall(func(writer *journal.Writer) { writer.AddAccountOpened(name) })
+	l.records.addCall(func(writer *journal.Writer) { writer.AddAccountOpened(name) })
 }
 
 // emitAccount takes journal.Account.IsResumed.
 func (l *Ledger) emitAccount(number int32, isResumed bool) {
 	described := l.accounts.records.Get(number).buildJournalAccount(number)
 	described.IsResumed = isResumed
-	l.records.AddCall(func(writer *journal.Writer) { writer.AddAccount(&described) })
+	l.records.addCall(func(writer *journal.Writer) { writer.AddAccount(&described) })
 }
 
 func (l *Ledger) emitPaused() {
 	isPaused := l.paused
-	l.records.AddCall(func(writer *journal.Writer) { writer.AddPaused(isPaused) })
+	l.records.addCall(func(writer *journal.Writer) { writer.AddPaused(isPaused) })
 }
 
 // emitRequest takes a command that does not change afterwards.
 func (l *Ledger) emitRequest(command *pb.LedgerCommand) {
-	l.records.AddCall(func(writer *journal.Writer) { writer.AddRequest(command) })
+	l.records.addCall(func(writer *journal.Writer) { writer.AddRequest(command) })
 }
 
 func (l *Ledger) setActor(actor wire.Actor) {
-	l.records.AddCall(func(writer *journal.Writer) { writer.SetActor(actor) })
-}
-
-// fillJournalObligation overwrites target, which is part of the current record.
-func (l *Ledger) fillJournalObligation(target *journal.Obligation, source *obligation) {
-	source.fillRecord(target, l.obligations.texts.Get(source.text))
-	l.records.KeepStrings(target)
+	l.records.addCall(func(writer *journal.Writer) { writer.SetActor(actor) })
 }
 
 // fillRecord overwrites target, whose strings then alias text.
@@ -64,12 +58,10 @@ type obligationChange struct {
 }
 
 // emitObligation also links a direct payment into the chain of the obligation's payments.
-func (l *Ledger) emitObligation(index int32, change obligationChange) {
-	record, source := l.records.StartChange(), l.getObligation(index)
-	record.Debtor, record.Creditor, record.Action = uint32(source.debtor), uint32(source.creditor), change.action
-	record.NettableChange, record.Operator, record.Paid = change.nettableChange, change.operator, change.paid
-	l.fillJournalObligation(&record.Obligation, source)
-	l.records.FinishChange()
+func (l *Ledger) emitObligation(changed obligationRef, change obligationChange) {
+	source := changed.modifyRecord()
+	changed.debts.addChange(source, change)
+	l.records.addChange(source.debtor)
 	if change.paid > 0 {
 		source.lastPaymentCursor = l.cursor
 	}
@@ -82,7 +74,7 @@ func (l *Ledger) emitTransfer(source transfer) {
 		RequestID: source.requestID, ObligationID: source.obligationID,
 		PayerBalance: l.accounts.records.Get(payer).balance, PayeeBalance: l.accounts.records.Get(payee).balance,
 	}
-	l.records.AddCall(func(writer *journal.Writer) { writer.AddTransfer(record) })
+	l.records.addCall(func(writer *journal.Writer) { writer.AddTransfer(record) })
 }
 
 // legTransition holds what a record reports besides the leg's new state.
@@ -91,35 +83,23 @@ type legTransition struct {
 	previousState pb.LegState
 	cause         pb.ReleaseCause
 	credited      int64
-	// nettableChange is the change of the nettable amount of the leg's pair.
-	nettableChange int64
 	// secret is nil unless the leg is CLAIMED.
 	secret *wire.Hash
 }
 
-// emitLeg also links a claim into the chain of each of its obligations' payments.
+// emitLeg follows moveAllocations or reserveDebts for source.
 func (l *Ledger) emitLeg(state *swapState, source *leg, transition legTransition) {
-	record, payer := l.records.StartLeg(int(source.allocationCount)), l.accounts.records.Get(source.payer)
+	record, payer := l.records.startLeg(&l.prefetcher), l.accounts.records.Get(source.payer)
 	record.Payer, record.Payee = uint32(source.payer), uint32(source.payee)
-	state.fillTerms(&record.Terms, l.records.KeepString(l.swaps.getSubmissionID(state)))
+	state.fillTerms(&record.Terms, l.records.keepString(l.swaps.getSubmissionID(state)))
 	record.State, record.PreviousState, record.Cause = source.getState(), transition.previousState, transition.cause
 	record.Reason, record.LegIndex, record.SetOff = pb.RefusalReason(source.reason), source.legIndex, source.isSetOff
 	record.AwaitsPayer, record.AwaitedLedgers = source.awaitsPayer, source.awaitedLedgers
 	record.LockedAtMS = source.lockedAtMS
 	record.PayerBalance, record.PayerReserved = payer.balance, payer.reserved
 	record.PayeeBalance, record.IsCredited = l.accounts.records.Get(source.payee).balance, transition.credited > 0
-	record.NettableChange = transition.nettableChange
 	if transition.secret != nil {
 		record.Secret = *transition.secret
 	}
-	position := 0
-	for index, amount := range l.listParts(source) {
-		allocation := &record.Allocations[position]
-		allocation.Amount, position = amount, position+1
-		l.fillJournalObligation(&allocation.Obligation, l.obligations.records.Get(index))
-		if transition.secret != nil {
-			l.getObligation(index).lastPaymentCursor = l.cursor
-		}
-	}
-	l.records.FinishLeg()
+	l.records.finishLeg(source.payer)
 }

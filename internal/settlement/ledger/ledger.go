@@ -29,9 +29,9 @@ type Config struct {
 	ClusterID string
 	// IsAdded is true for a ledger that joined a running cluster.
 	IsAdded bool
-	// UsesWorkers is called at the start of each entry, with the size of its requests. If it returns true, two more
-	// goroutines prepare the entry's commands and encode its journal batch. That changes no result. It may be nil.
-	UsesWorkers func(payloadBytes int) bool
+	// GetWorkerCount is called at the start of each entry, with the size of its requests. It returns the number of
+	// further goroutines that share the entry's work, which changes no result. It may be nil.
+	GetWorkerCount func(payloadBytes int) int
 }
 
 // Ledger is a machine.StateMachine. It is not safe for concurrent use.
@@ -48,12 +48,11 @@ type Ledger struct {
 	paymentsSuspended bool
 	totals            totals
 
-	accounts    accountTable
-	obligations obligationTable
-	pairs       pairTable
-	swaps       swapTable
-	tombstones  tombstoneSet
-	timers      swapTimers
+	accounts   accountTable
+	debts      *debtTable
+	swaps      swapTable
+	tombstones tombstoneSet
+	timers     swapTimers
 	// heldSwaps has the index of each swap with a timed-out escrow that the refund guard has not released.
 	heldSwaps map[int32]struct{}
 	// queues has an entry for the number of each account with a waiting leg.
@@ -80,13 +79,13 @@ type Ledger struct {
 	changedQueues, touchedSubmissions []int32
 	chunks                            *chunkSource
 	reveals                           []wire.Reveal
-	records                           *journal.Queue
-	allocating                        allocationBuffer
+	records                           *recordQueue
 	prefetcher                        compact.Prefetcher
 	prefetching                       prefetchPipeline
 	digests                           digest.Batch
 	idKeys                            []machine.IDKey
 	key, value                        []byte
+	workerState
 }
 
 // commandsPerCleanup swap commands or reveals precede each call of finishBatch. Its
@@ -97,9 +96,8 @@ const commandsPerCleanup = 32
 type totals struct {
 	balance, escrow, reserved int64
 	// legCounts is indexed by state. Open states count current legs, the others all since genesis.
-	legCounts                 [pb.LegState_LEG_STATE_REFUSED + 1]uint64
-	overdueLegCount           uint64
-	dischargedObligationCount uint64
+	legCounts       [pb.LegState_LEG_STATE_REFUSED + 1]uint64
+	overdueLegCount uint64
 }
 
 // New returns a ledger at genesis, when the issuer holds the whole supply.
@@ -114,8 +112,9 @@ func newEmpty(config Config) *Ledger {
 	return &Ledger{
 		config:       config,
 		accounts:     accountTable{names: names},
-		chunks:       newChunkSource(config.ID, names),
-		records:      &journal.Queue{},
+		chunks:       &chunkSource{preparer: preparer{ledgerID: config.ID, accounts: names}},
+		records:      &recordQueue{},
+		debts:        &debtTable{},
 		journal:      journal.NewWriter(config.ID),
 		laterChanges: map[dayAccount]int64{},
 		heldSwaps:    map[int32]struct{}{},
@@ -124,17 +123,13 @@ func newEmpty(config Config) *Ledger {
 }
 
 // Apply fires the timeouts up to the entry's time, then executes its requests.
-func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
+func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses [][]byte) {
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
-	usesWorkers := l.config.UsesWorkers != nil && l.config.UsesWorkers(countPayloadBytes(entry))
-	l.records.Begin(l.journal, usesWorkers)
-	l.journal = nil
-	if usesWorkers {
-		l.chunks.startWorker(entry.Requests)
-		defer l.chunks.stopWorker(len(entry.Requests))
-	}
+	l.records.writer, l.journal = l.journal, nil
+	l.debts.entrySequence, l.debts.entryOpenCount = l.debts.lastSequence, l.debts.getOpenCount()
+	l.startWorkers(entry)
 	if entry.FollowsRestore {
 		l.suspendPayments()
 	}
@@ -143,29 +138,32 @@ func (l *Ledger) Apply(entry *machine.Entry, history machine.History) [][]byte {
 	l.expirePauseLease()
 	l.finishStep()
 
-	var responses [][]byte
+	var drafts []draftResponse
+	if entry.NeedsResponses {
+		drafts = make([]draftResponse, len(entry.Requests))
+	}
 	for index, request := range entry.Requests {
-		if response := l.applyRequest(index, request, entry.NeedsResponses); entry.NeedsResponses {
-			responses = append(responses, response)
+		var response *draftResponse
+		if entry.NeedsResponses {
+			response = &drafts[index]
 		}
+		l.applyRequest(index, request, response)
 		l.finishStep()
+	}
+	if l.pool != nil {
+		l.stopWorkers()
 	}
 	l.removeClosedObligations()
 	if len(l.notices) > 0 {
 		history.Append(machine.StreamNotices, l.notices)
 		l.notices = nil
 	}
-	l.journal = l.records.Drain()
-	l.journal.FinishEntry(l.totals.escrow, l.obligations.openCount)
-	l.history = nil
-	return responses
-}
-
-func countPayloadBytes(entry *machine.Entry) (byteCount int) {
-	for _, request := range entry.Requests {
-		byteCount += len(request.Payload)
+	l.journal, l.history = l.records.writer, nil
+	l.journal.FinishEntry(l.totals.escrow, l.debts.getOpenCount())
+	for index := range drafts {
+		responses = append(responses, drafts[index].getBytes())
 	}
-	return byteCount
+	return responses
 }
 
 // finishStep does the work that is cheaper once for many commands than after each.
@@ -173,6 +171,7 @@ func (l *Ledger) finishStep() {
 	l.notify = true
 	l.recheckQueues()
 	l.archiveSubmissions()
+	l.submitFullBlock()
 }
 
 // finishBatch frees what a batch of commands has ended while that is still
@@ -180,27 +179,30 @@ func (l *Ledger) finishStep() {
 func (l *Ledger) finishBatch() {
 	if len(l.changedQueues) == 0 {
 		l.archiveSubmissions()
-		l.removeClosedObligations()
+		if !l.defersDebts {
+			l.removeClosedObligations()
+		}
 	}
+	l.submitFullBlock()
 }
 
-// applyRequest returns the encoded response if needsResponse.
-func (l *Ledger) applyRequest(index int, request machine.Request, needsResponse bool) []byte {
+// applyRequest sets draft unless that is nil.
+func (l *Ledger) applyRequest(index int, request machine.Request, draft *draftResponse) {
 	l.notify = request.Caller != machine.RoleCoordinator
 	var response *pb.LedgerResponse
 	switch {
 	case wire.IsCommandBatch(request.Payload):
-		return l.applyCommandBatch(index, request, needsResponse)
+		l.applyCommandBatch(index, request, draft)
+		return
 	case wire.IsWriteBatch(request.Payload):
 		response = l.applyWriteBatch(index, request)
 	default:
 		response = &pb.LedgerResponse{Results: l.applyCommandMessages(request)}
 	}
-	if !needsResponse {
-		return nil
+	if draft != nil {
+		response.TimeMs, response.Cursor = l.timeMS, l.cursor
+		draft.draft = pb.Encode(response)
 	}
-	response.TimeMs, response.Cursor = l.timeMS, l.cursor
-	return pb.Encode(response)
 }
 
 func (l *Ledger) applyCommandMessages(request machine.Request) (results []*pb.LedgerResult) {

@@ -31,7 +31,7 @@ type leg struct {
 	swap, next     int32
 	// payer and payee are compact.None if either has no account. Then names has both, joined by nameSeparator.
 	payer, payee int32
-	// pair is valid while the leg is RESERVED or LOCKED.
+	// pair is an index in the payer's partition. It is valid while the leg is RESERVED or LOCKED.
 	pair  int32
 	names compact.Text
 	// allocations is described in allocation.go. It is empty until a pair leg is granted.
@@ -83,10 +83,15 @@ func (g *leg) buildStatus() *pb.LegStatus {
 	}
 }
 
+// fillFlatState is fillFlatStatus without allocations.
+func (g *leg) fillFlatState(status *wire.LegStatus) {
+	status.State, status.Reason, status.LegIndex = g.getState(), g.getReason(), g.legIndex
+	status.AwaitsPayer, status.AwaitedLedgers, status.Allocations = g.awaitsPayer, g.awaitedLedgers, nil
+}
+
 // fillFlatStatus overwrites status, which is valid until the next change of the leg.
 func (l *Ledger) fillFlatStatus(status *wire.LegStatus, source *leg) {
-	status.State, status.Reason, status.LegIndex = source.getState(), source.getReason(), source.legIndex
-	status.AwaitsPayer, status.AwaitedLedgers, status.Allocations = source.awaitsPayer, source.awaitedLedgers, nil
+	source.fillFlatState(status)
 	if source.isPairLeg && source.isGranted() {
 		status.Allocations = l.getAllocations(source)
 	}
@@ -158,8 +163,8 @@ func (l *Ledger) releaseLeg(state *swapState, target *leg, reason pb.RefusalReas
 	default:
 		return
 	}
-	nettableChange := l.moveAllocations(target, moveRelease)
-	l.emitLeg(state, target, legTransition{previousState: previousState, cause: cause, nettableChange: nettableChange})
+	l.moveAllocations(target, moveRelease)
+	l.emitLeg(state, target, legTransition{previousState: previousState, cause: cause})
 }
 
 func (l *Ledger) refuseLeg(state *swapState, target *leg, reason pb.RefusalReason) {

@@ -44,8 +44,8 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	for _, change := range header.LaterChanges {
 		l.laterChanges[dayAccount{change.Date, change.Account}] = change.Amount
 	}
-	l.obligations.lastSequence = status.PostedObligationCount
-	l.totals.dischargedObligationCount = status.DischargedObligationCount
+	l.debts.lastSequence = status.PostedObligationCount
+	l.debts.partitions[0].dischargedCount = status.DischargedObligationCount
 	l.totals.legCounts[pb.LegClaimed] = status.ClaimedLegCount
 	l.totals.legCounts[pb.LegRefunded] = status.RefundedLegCount
 	for _, source := range header.Peers {

@@ -48,7 +48,8 @@ func (d *Loader) addObligations(obligations []loadedObligation) error {
 		for index := first; index < end; index++ {
 			loaded := &obligations[index]
 			loaded.idHash = compact.HashString(loaded.id)
-			l.startNewDebt([sideCount]int32{loaded.debtor, loaded.creditor}, loaded.idHash)
+			parties := [sideCount]int32{loaded.debtor, loaded.creditor}
+			l.prefetching.debts.startNewDebt(l.debts.getPartition(loaded.debtor), parties, loaded.id, loaded.idHash)
 		}
 	}
 	for index := range obligations {
@@ -62,7 +63,8 @@ func (d *Loader) addObligations(obligations []loadedObligation) error {
 		key := machine.NewIDKey(idObligation, loaded.debtorName, loaded.id)
 		posted := wire.DecodePostedAttributes(loaded.attributes)
 		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
-		l.storeObligation(&loaded.obligation, key, loaded.id, loaded.idHash, loaded.attributes)
+		debts := l.getDebts(loaded.debtor)
+		debts.storeObligation(debts.obligations.records.Add(loaded.obligation), &key, loaded.id, loaded.idHash, loaded.attributes)
 	})
 	return nil
 }

@@ -40,7 +40,7 @@ type market struct {
 	debts                            []dayfile.Event
 	pendingSwaps                     [][]*reserveCommand
 	entryCount, postCount, swapCount int
-	legCount                         int
+	legCount, skippedEntryCount      int
 }
 
 func newMarket(t testing.TB, participantCount int, postingsPerSecond float64) *market {
@@ -54,7 +54,9 @@ func newMarket(t testing.TB, participantCount int, postingsPerSecond float64) *m
 	return &market{generator: generator, readEvent: readEvent, random: rand.New(rand.NewPCG(1, 2))}
 }
 
-func (m *market) getTimeMS() int64 { return startMS + int64(m.entryCount)*marketEntryMS }
+func (m *market) getTimeMS() int64 {
+	return startMS + int64(m.entryCount-m.skippedEntryCount)*marketEntryMS
+}
 
 func (m *market) buildEntry(requests ...[]any) *machine.Entry {
 	m.entryCount++

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -22,16 +21,31 @@ const (
 	maxAttempt = 1<<31 - 1
 )
 
-// findOpenObligation returns the index of an open obligation, or compact.None.
-func (l *Ledger) findOpenObligation(debtor, id string) int32 {
-	return l.obligations.findIndex(l.accounts.findNumber(debtor), id)
+// obligationRef is an open obligation, or one that the current command has closed. It is valid as the result of
+// getDebts is.
+type obligationRef struct {
+	debts *debtPartition
+	index int32
+}
+
+func (r obligationRef) getRecord() *obligation { return r.debts.obligations.records.Get(r.index) }
+
+func (r obligationRef) modifyRecord() *obligation { return r.debts.obligations.records.Modify(r.index) }
+
+func (r obligationRef) getText() []byte { return r.debts.obligations.texts.Get(r.getRecord().text) }
+
+// findOpenObligation takes an account number or compact.None.
+func (l *Ledger) findOpenObligation(debtor int32, id string) (found obligationRef, isFound bool) {
+	found.debts = l.getDebts(debtor)
+	found.index = found.debts.obligations.findIndex(debtor, id)
+	return found, found.index != compact.None
 }
 
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
 // The message is nil if the obligation has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
-	if index := l.findOpenObligation(debtor, id); index != compact.None {
-		return l.describeObligation(index), pb.ObligationState_OBLIGATION_STATE_OPEN
+	if open, isOpen := l.findOpenObligation(l.accounts.findNumber(debtor), id); isOpen {
+		return l.describeObligation(open), pb.ObligationState_OBLIGATION_STATE_OPEN
 	}
 	if closed := l.findClosedObligation(debtor, id); closed != nil {
 		return closed, closed.State
@@ -41,9 +55,8 @@ func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.Obligatio
 }
 
 // describeObligation returns a message that stays valid.
-func (l *Ledger) describeObligation(index int32) *pb.Obligation {
-	source := l.obligations.records.Get(index)
-	return l.fillObligation(source, bytes.Clone(l.obligations.texts.Get(source.text)), &pb.Obligation{})
+func (l *Ledger) describeObligation(source obligationRef) *pb.Obligation {
+	return l.fillObligation(source.getRecord(), bytes.Clone(source.getText()), &pb.Obligation{})
 }
 
 // fillObligation overwrites message, whose strings then alias text.
@@ -87,9 +100,13 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 		return &pb.LedgerResult{Error: write.err}
 	}
 	post, key := &write.Post, write.key
+	l.invalidateProbes(hashPostKey(&write.key))
 	debtor := l.accounts.completeNumber(write.parties[sideDebtor], post.Debtor)
-	if index := l.obligations.findHashed(debtor, post.ID, write.idHash); index != compact.None {
-		return l.repeatOpenPost(post, l.obligations.records.Get(index))
+	if debtor != compact.None {
+		debts := l.getDebts(debtor)
+		if index := debts.obligations.findHashed(debtor, post.ID, write.idHash); index != compact.None {
+			return l.repeatOpenPost(post, obligationRef{debts, index})
+		}
 	}
 	if record, isUsed := l.history.GetID(key); isUsed {
 		if repeated := l.repeatPost(post, record); repeated != nil {
@@ -105,8 +122,8 @@ func (l *Ledger) postObligation(write *preparedWrite, gatewayRejection *pb.Error
 	return accepted
 }
 
-func (l *Ledger) repeatOpenPost(post *wire.Post, open *obligation) *pb.LedgerResult {
-	text := l.obligations.texts.Get(open.text)
+func (l *Ledger) repeatOpenPost(post *wire.Post, existing obligationRef) *pb.LedgerResult {
+	open, text := existing.getRecord(), existing.getText()
 	attributes := open.getPostedAttributes(text)
 	attributes.DueAtMS = post.Attributes.DueAtMS
 	if l.accounts.getName(open.creditor) != post.Creditor || open.postedAmount != post.Amount ||
@@ -126,17 +143,15 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 	if l.version < 3 {
 		maxCount = maxOpenObligationsVersion2
 	}
-	if l.obligations.openCount >= maxCount {
+	if l.hasOpenObligations(maxCount) {
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"ledger=%d has its maximum of %d open obligations", l.config.ID, maxCount)
 	}
 	if debtor == compact.None {
 		debtor, rejection = l.openAccount(post.Debtor)
-		if rejection != nil {
-			return rejection
-		}
+	} else {
+		rejection = l.rejectNewDebt(post.Debtor, debtor)
 	}
-	rejection = l.rejectNewDebt(post.Debtor, debtor)
 	if rejection != nil {
 		return rejection
 	}
@@ -146,61 +161,40 @@ func (l *Ledger) addObligation(write *preparedWrite, debtor int32) (rejection *p
 			return rejection
 		}
 	}
-	l.obligations.lastSequence++
-	added := obligation{
-		debtor:       debtor,
-		creditor:     creditor,
-		amount:       post.Amount,
-		postedAmount: post.Amount,
-		postedAtMS:   l.timeMS,
-		debtDigest:   write.debtDigest,
-		sequence:     l.obligations.lastSequence,
-	}
-	attributes := post.Attributes
-	attributes.DueAtMS = cmp.Or(attributes.DueAtMS, int64(attributes.ValueDate)*swap.DayMS)
-	if attributes.DueAtMS > l.timeMS {
-		added.flags = flagNotDue
-	}
-	l.value = attributes.AppendFields(l.value[:0])
-	index, nettableChange := l.storeObligation(&added, write.key, post.ID, write.idHash, l.value)
-	l.emitObligation(index,
-		obligationChange{action: pb.ObligationAction_OBLIGATION_ACTION_POSTED, nettableChange: nettableChange})
+	write.parties[sideDebtor], write.parties[sideCreditor] = debtor, creditor
+	l.acceptPost(write, debtor)
 	return nil
+}
+
+// hasOpenObligations reports whether at least count obligations are open.
+func (l *Ledger) hasOpenObligations(count int) bool {
+	if l.debts.entryOpenCount+l.debts.getEntryPostCount() < count {
+		return false
+	}
+	l.finishAllOperations()
+	return l.debts.getOpenCount() >= count
+}
+
+// acceptPost opens the obligation of a post that has passed every check, and whose parties have their numbers.
+func (l *Ledger) acceptPost(write *preparedWrite, debtor int32) {
+	l.debts.lastSequence++
+	if l.defersDebts {
+		operation := l.records.block.batches[getPartitionNumber(debtor)].addOperation(compact.None, nil, moveNone)
+		operation.write, operation.value = write, l.debts.lastSequence
+	} else {
+		l.getDebts(debtor).addPosted(write, l.debts.lastSequence, l.timeMS)
+	}
+	l.records.addChange(debtor)
 }
 
 // rejectNewDebt returns nil if the account with name and number may post a debt.
 func (l *Ledger) rejectNewDebt(name string, number int32) *pb.LedgerResult {
-	switch source := l.accounts.records.Get(number); {
-	case source.suspended:
+	switch {
+	case l.accounts.records.Get(number).suspended:
 		return l.rejectSuspended(name)
-	case source.openDebtCount >= maxOpenDebts:
+	case l.getDebts(number).hasOpenDebts(number, maxOpenDebts):
 		return newRejection(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"debtor=%q has its maximum of %d open obligations on ledger=%d", name, maxOpenDebts, l.config.ID)
 	}
 	return nil
-}
-
-// updateObligation follows every change of an obligation that had nettableBefore.
-// It cancels what a cancelled obligation no longer has pending, and moves an
-// obligation with nothing left to pay into history.
-func (l *Ledger) updateObligation(index, pairIndex int32, nettableBefore int64) {
-	t, target, owner := &l.obligations, l.getObligation(index), l.getPair(pairIndex)
-	l.scheduleRecheck(target.debtor)
-	if target.hasFlag(flagCancelRequested) {
-		remainder := target.getFreeAmount()
-		target.amount -= remainder
-		target.cancelled += remainder
-	}
-	if target.settled < target.amount {
-		t.updatePair(owner, index, nettableBefore)
-		return
-	}
-	t.detachFromPair(owner, index, nettableBefore)
-	target.flags |= flagClosed
-	l.getAccount(target.debtor).openDebtCount--
-	t.openCount--
-	hash := hashObligation(target.debtor, t.getID(target))
-	t.closed = append(t.closed, closedObligation{index: index, pair: pairIndex, hash: hash})
-	l.prefetchRemoval(hash, owner)
-	l.archiveObligation(target)
 }

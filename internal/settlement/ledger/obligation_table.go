@@ -17,8 +17,10 @@ const prefetchBatchSize = 32
 
 // obligation mirrors pb.Obligation, which documents the fields.
 type obligation struct {
-	// sequence comes first, so that compactOrder reads one cache line.
-	sequence                            uint64
+	// sequence and children come first, so that a search of a tree or of the order reads one cache line.
+	sequence uint64
+	// children are the subtrees of older and of newer obligations in a tree of the pair.
+	children                            [2]int32
 	amount, pending, settled, cancelled int64
 	postedAmount, postedAtMS            int64
 	// lastPaymentCursor is that of the last entry that paid a part, or 0.
@@ -26,8 +28,6 @@ type obligation struct {
 	// debtDigest is the result of computeDebtDigest.
 	debtDigest       uint64
 	debtor, creditor int32
-	// children are the subtrees of older and of newer obligations in a tree of the pair.
-	children [2]int32
 	// text is described at idOffset.
 	text     compact.Text
 	idLength uint8
@@ -39,7 +39,7 @@ type obligationFlags uint8
 // The values are stored in snapshots.
 const (
 	flagCancelRequested obligationFlags = 1 << iota
-	// flagClosed marks a record that is freed when the current entry ends.
+	// flagClosed marks a record that is freed before the current entry ends.
 	flagClosed
 	flagHeldByDebtor
 	flagHeldByCreditor
@@ -99,7 +99,7 @@ func (o *obligation) fillMessage(message *pb.Obligation, ledger uint32, text []b
 	}
 }
 
-// obligationTable holds the open obligations.
+// obligationTable holds the open obligations of one partition.
 type obligationTable struct {
 	records compact.SharedSlab[obligation]
 	texts   compact.SharedText
@@ -109,10 +109,9 @@ type obligationTable struct {
 	gap   orderGap
 	// dueTimers has a timer for each obligation with flagNotDue, and others that are outdated.
 	dueTimers timerHeap
-	// closed lists the records that the current entry has closed. Its legs may still refer to them.
-	closed       []closedObligation
-	openCount    int
-	lastSequence uint64
+	// closed lists the records that the current entry has closed. A queued leg may still refer to them.
+	closed    []closedObligation
+	openCount int
 }
 
 type closedObligation struct {
@@ -156,53 +155,6 @@ func (t *obligationTable) findHashed(debtor int32, id string, idHash uint64) int
 		}
 	}
 	return compact.None
-}
-
-// getObligation returns an obligation for reading and writing, until the current entry ends.
-func (l *Ledger) getObligation(index int32) *obligation { return l.obligations.records.Modify(index) }
-
-// storeObligation adds an open obligation, whose sequence must be the greatest so far.
-// It returns its index and the change of its pair's nettable amount.
-func (l *Ledger) storeObligation(
-	added *obligation, key machine.IDKey, id string, idHash uint64, attributes []byte,
-) (index int32, nettableChange int64) {
-	t := &l.obligations
-	var text []byte
-	added.text, text = t.texts.Allocate(idOffset + len(id) + len(attributes))
-	copy(text[copy(text, key[:]):], id)
-	copy(text[idOffset+len(id):], attributes)
-	added.idLength = uint8(len(id))
-	index = t.records.Add(*added)
-	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
-	t.order.Append(
-		orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)},
-	)
-	t.openCount++
-	if added.hasFlag(flagNotDue) {
-		t.scheduleDueTime(index)
-	}
-	l.getAccount(added.debtor).openDebtCount++
-	owner := l.getPair(l.openPair(added.debtor, added.creditor))
-	nettableBefore := owner.getNettableAmount()
-	owner.pending += uint64(added.pending)
-	t.attachToPair(owner, index)
-	return index, owner.getNettableAmount() - nettableBefore
-}
-
-// removeClosedObligations frees the records that the current entry has closed, and their pairs if those are empty.
-func (l *Ledger) removeClosedObligations() {
-	t := &l.obligations
-	l.prefetcher.Flush()
-	for _, closed := range t.closed {
-		t.index.Remove(closed.hash, closed.index)
-		t.texts.Remove(t.records.Get(closed.index).text)
-		t.records.Remove(closed.index)
-		l.removePairIfEmpty(closed.pair)
-	}
-	if t.gap.end > 0 || int(t.order.GetLength()) > 2*t.openCount {
-		t.compactOrder(int32(orderStepsPerClosing*len(t.closed)), &l.prefetcher)
-	}
-	t.closed = t.closed[:0]
 }
 
 func (t *obligationTable) compactOrder(stepCount int32, prefetcher *compact.Prefetcher) {

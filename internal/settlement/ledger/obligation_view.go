@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"math"
 	"sort"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -36,26 +37,37 @@ func newHintFilter(party int32, id string) hintFilter {
 	return filter
 }
 
-// obligationView is an obligationTable as it was between two entries.
-type obligationView struct {
+// obligationView is the obligations of a debtTable as they were between two entries.
+type obligationView [partitionCount]partitionView
+
+type partitionView struct {
 	records *compact.View[obligation]
 	texts   compact.TextView
 	order   *compact.View[orderEntry]
 	gap     orderGap
 }
 
-func (t *obligationTable) captureView() obligationView {
-	return obligationView{records: t.records.Capture(), texts: t.texts.Capture(), order: t.order.Capture(), gap: t.gap}
+func (t *debtTable) captureView() (view obligationView) {
+	for number := range view {
+		source := &t.partitions[number].obligations
+		view[number] = partitionView{
+			records: source.records.Capture(), texts: source.texts.Capture(), order: source.order.Capture(),
+			gap: source.gap,
+		}
+	}
+	return view
 }
 
 func (v *obligationView) releaseViews() {
-	v.records.Release()
-	v.texts.Release()
-	v.order.Release()
+	for _, partition := range v {
+		partition.records.Release()
+		partition.texts.Release()
+		partition.order.Release()
+	}
 }
 
 // loadRun copies consecutive entries of the order from position on to buffer. Positions leave out the gap.
-func (v *obligationView) loadRun(position int, buffer []orderEntry) []orderEntry {
+func (v *partitionView) loadRun(position int, buffer []orderEntry) []orderEntry {
 	if position >= int(v.gap.start) {
 		return v.order.LoadRun(int32(position)+v.gap.end-v.gap.start, buffer)
 	}
@@ -66,55 +78,94 @@ func (v *obligationView) loadRun(position int, buffer []orderEntry) []orderEntry
 // the next.
 func (v *obligationView) listFrom(firstSequence uint64, filter hintFilter) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
-		var buffer [orderRunSize]orderEntry
-		count := int(v.order.GetLength() - (v.gap.end - v.gap.start))
-		position := sort.Search(count, func(position int) bool {
-			return v.loadRun(position, buffer[:1])[0].sequence >= firstSequence
-		})
-		var batch obligationBatch
-		for position < count {
-			batch.sequences, batch.indexes = batch.sequences[:0], batch.indexes[:0]
-			for position < count && len(batch.indexes) < prefetchBatchSize {
-				run := v.loadRun(position, buffer[:])
-				for _, entry := range run {
-					difference := entry.hints ^ filter.hints
-					if min(difference&filter.debtorMask, difference&filter.creditorMask) == 0 {
-						batch.sequences = append(batch.sequences, entry.sequence)
-						batch.indexes = append(batch.indexes, entry.index)
-					}
-				}
-				position += len(run)
-			}
-			v.loadBatch(&batch)
-			for offset, sequence := range batch.sequences {
-				if record := &batch.records[offset]; record.sequence == sequence && !yield(record) {
-					return
+		var scans [partitionCount]*partitionScan
+		var sequences [partitionCount]uint64
+		for number := range scans {
+			scans[number] = v[number].startScan(firstSequence, filter)
+			sequences[number] = scans[number].advance()
+		}
+		for {
+			oldest := 0
+			for number, sequence := range sequences {
+				if sequence < sequences[oldest] {
+					oldest = number
 				}
 			}
+			scan := scans[oldest]
+			if sequences[oldest] == math.MaxUint64 || !yield(&scan.records[scan.offset]) {
+				return
+			}
+			sequences[oldest] = scan.advance()
 		}
 	}
 }
 
-// obligationBatch has entries of the order, and a copy of the record at each index. An entry whose record has another
-// sequence is of a closed obligation.
-type obligationBatch struct {
+// partitionScan reads the obligations of one partition that pass filter, a batch at a time.
+type partitionScan struct {
+	view   *partitionView
+	filter hintFilter
+	// position is that of the order's first entry after the batch, and count the number of its entries.
+	position, count int
+	// The batch has entries of the order, and a copy of the record at each index. An entry whose record has another
+	// sequence is of a closed obligation. offset selects the current one.
 	sequences  []uint64
 	indexes    []int32
 	records    [prefetchBatchSize + orderRunSize]obligation
+	offset     int
 	prefetcher compact.Prefetcher
 }
 
-// loadBatch fills batch.records, and prefetches the texts of the open ones.
-func (v *obligationView) loadBatch(batch *obligationBatch) {
-	for _, index := range batch.indexes {
-		v.records.Prefetch(&batch.prefetcher, index)
-	}
-	batch.prefetcher.Flush()
-	v.records.LoadElements(batch.indexes, batch.records[:])
-	for offset, sequence := range batch.sequences {
-		if record := &batch.records[offset]; record.sequence == sequence {
-			compact.PrefetchEnds(&batch.prefetcher, v.texts.Get(record.text)[idOffset:])
+func (v *partitionView) startScan(firstSequence uint64, filter hintFilter) *partitionScan {
+	scan := &partitionScan{view: v, filter: filter, count: int(v.order.GetLength() - (v.gap.end - v.gap.start))}
+	var buffer [1]orderEntry
+	scan.position = sort.Search(scan.count, func(position int) bool {
+		return v.loadRun(position, buffer[:])[0].sequence >= firstSequence
+	})
+	return scan
+}
+
+// advance moves to the next open obligation and returns its sequence, or math.MaxUint64 after the last.
+func (s *partitionScan) advance() uint64 {
+	for s.offset++; ; s.offset++ {
+		for s.offset >= len(s.sequences) {
+			if s.position >= s.count {
+				return math.MaxUint64
+			}
+			s.selectBatch()
+			s.loadBatch()
+		}
+		if sequence := s.sequences[s.offset]; s.records[s.offset].sequence == sequence {
+			return sequence
 		}
 	}
-	batch.prefetcher.Flush()
+}
+
+func (s *partitionScan) selectBatch() {
+	var buffer [orderRunSize]orderEntry
+	s.sequences, s.indexes, s.offset = s.sequences[:0], s.indexes[:0], 0
+	for filter := s.filter; s.position < s.count && len(s.indexes) < prefetchBatchSize; {
+		run := s.view.loadRun(s.position, buffer[:])
+		for _, entry := range run {
+			difference := entry.hints ^ filter.hints
+			if min(difference&filter.debtorMask, difference&filter.creditorMask) == 0 {
+				s.sequences, s.indexes = append(s.sequences, entry.sequence), append(s.indexes, entry.index)
+			}
+		}
+		s.position += len(run)
+	}
+}
+
+// loadBatch fills records, and prefetches the texts of the open ones.
+func (s *partitionScan) loadBatch() {
+	for _, index := range s.indexes {
+		s.view.records.Prefetch(&s.prefetcher, index)
+	}
+	s.prefetcher.Flush()
+	s.view.records.LoadElements(s.indexes, s.records[:])
+	for offset, sequence := range s.sequences {
+		if record := &s.records[offset]; record.sequence == sequence {
+			compact.PrefetchEnds(&s.prefetcher, s.view.texts.Get(record.text)[idOffset:])
+		}
+	}
+	s.prefetcher.Flush()
 }

@@ -30,8 +30,8 @@ func (l *Ledger) captureOpenState() *openState {
 	return &openState{
 		ledger:      l.config.ID,
 		accounts:    l.accounts.captureView(),
-		obligations: l.obligations.captureView(),
-		openCount:   l.obligations.openCount,
+		obligations: l.debts.captureView(),
+		openCount:   l.debts.getOpenCount(),
 	}
 }
 
@@ -40,7 +40,9 @@ func (s *openState) releaseViews() {
 	s.obligations.releaseViews()
 }
 
-func (s *openState) getText(source *obligation) []byte { return s.obligations.texts.Get(source.text) }
+func (s *openState) getText(source *obligation) []byte {
+	return s.obligations[getPartitionNumber(source.debtor)].texts.Get(source.text)
+}
 
 // fillObligation overwrites message, whose strings then alias text.
 func (s *openState) fillObligation(source *obligation, text []byte, message *pb.Obligation) *pb.Obligation {
@@ -87,12 +89,12 @@ func (s *openState) encodeQueryResult(history machine.HistoryReader) ([]byte, er
 
 // readDebtGraph answers an OpenStateQuery for pairs with one journal batch.
 func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
-	state, pairs, isPaused := l.captureOpenState(), l.pairs.records.Capture(), l.paused
+	state, pairs, isPaused := l.captureOpenState(), l.debts.capturePairs(), l.paused
 	accounts := state.accounts
-	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.obligations.openCount)}
+	header := journal.Header{TimeMS: l.timeMS, OpenObligationCount: uint32(l.debts.getOpenCount())}
 	return func(history machine.HistoryReader) error {
 		defer state.releaseViews()
-		defer pairs.Release()
+		defer pairs.releaseViews()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
@@ -103,7 +105,9 @@ func (l *Ledger) readDebtGraph(result *pb.LedgerQueryResult) historyStep {
 			encoder.AddAccountOpened(uint32(number), accounts.getName(number))
 			encoder.AddAccount(&described)
 		}
-		addNettablePairs(&encoder, pairs)
+		for _, partition := range pairs {
+			addNettablePairs(&encoder, partition)
+		}
 		state.addIneligibleObligations(&encoder)
 		encoder.AddPaused(isPaused)
 		result.DebtGraph = encoder.GetBatch()

@@ -27,11 +27,26 @@ type pair struct {
 	nettableCount           int32
 	// windowEnd is the oldest obligation of the nettable tree that is not in the window, or compact.None.
 	windowEnd int32
-	// links join the pairs that have the same account on a side.
+	// links join the partition's pairs that have the same account on a side.
 	links [sideCount]pairLinks
 }
 
 type pairLinks struct{ previous, next int32 }
+
+// pairListHead starts such a list. The zero value is empty.
+type pairListHead struct{ firstPlusOne int32 }
+
+func (h *pairListHead) getFirst() int32 { return h.firstPlusOne - 1 }
+
+func (h *pairListHead) setFirst(index int32) { h.firstPlusOne = index + 1 }
+
+// getPairList takes a debtor only if that belongs to the partition.
+func (d *debtPartition) getPairList(number int32, side int) *pairListHead {
+	if side == sideDebtor {
+		return &d.getDebtor(number).pairs
+	}
+	return d.creditors.Extend(number)
+}
 
 // getNettableAmount returns the largest amount that one pair leg can have.
 func (p *pair) getNettableAmount() int64 { return p.windowAmount.GetCapped(swap.MaxAmount) }
@@ -41,21 +56,19 @@ func (p *pair) isRemoved() bool { return p.accounts[sideDebtor] == p.accounts[si
 
 func (p *pair) isEmpty() bool { return p.nettableRoot == compact.None && p.otherRoot == compact.None }
 
-// pairTable holds each pair that has an open obligation.
+// pairTable holds each pair of one partition that has an open obligation.
 type pairTable struct {
 	records compact.SharedSlab[pair]
 	index   compact.ShardedIndex
-	// counterpartyLists is nil until a query needs it.
-	counterpartyLists *counterpartyCache
 }
 
-func hashPair(debtor, creditor int32) uint64 {
-	return compact.HashPair(uint64(debtor), uint64(creditor))
+func hashPair(parties [sideCount]int32) uint64 {
+	return compact.HashPair(uint64(parties[sideDebtor]), uint64(parties[sideCreditor]))
 }
 
 // findIndex returns the index of a pair, or compact.None.
 func (t *pairTable) findIndex(debtor, creditor int32) int32 {
-	for index := range t.index.Find(hashPair(debtor, creditor)) {
+	for index := range t.index.Find(hashPair([sideCount]int32{debtor, creditor})) {
 		if t.records.Get(index).accounts == [sideCount]int32{debtor, creditor} {
 			return index
 		}
@@ -64,47 +77,47 @@ func (t *pairTable) findIndex(debtor, creditor int32) int32 {
 }
 
 // getPair returns a pair for reading and writing, until the current entry ends.
-func (l *Ledger) getPair(index int32) *pair { return l.pairs.records.Modify(index) }
+func (d *debtPartition) getPair(index int32) *pair { return d.pairs.records.Modify(index) }
 
 // openPair returns the index of a pair, which it creates if needed.
-func (l *Ledger) openPair(debtor, creditor int32) int32 {
-	if index := l.pairs.findIndex(debtor, creditor); index != compact.None {
+func (d *debtPartition) openPair(debtor, creditor int32) int32 {
+	if index := d.pairs.findIndex(debtor, creditor); index != compact.None {
 		return index
 	}
-	index := l.pairs.records.Add(pair{
+	index := d.pairs.records.Add(pair{
 		accounts:     [sideCount]int32{debtor, creditor},
 		nettableRoot: compact.None, otherRoot: compact.None, windowEnd: compact.None,
 	})
-	l.pairs.index.Insert(hashPair(debtor, creditor), index)
-	added := l.getPair(index)
+	d.pairs.index.Insert(hashPair([sideCount]int32{debtor, creditor}), index)
+	added := d.getPair(index)
 	for side, number := range added.accounts {
-		first := &l.getAccount(number).firstPairs[side]
-		added.links[side] = pairLinks{previous: compact.None, next: *first}
-		if *first != compact.None {
-			l.getPair(*first).links[side].previous = index
+		list := d.getPairList(number, side)
+		added.links[side] = pairLinks{previous: compact.None, next: list.getFirst()}
+		if list.getFirst() != compact.None {
+			d.getPair(list.getFirst()).links[side].previous = index
 		}
-		*first = index
+		list.setFirst(index)
 	}
 	return index
 }
 
-func (l *Ledger) removePairIfEmpty(index int32) {
-	removed := l.getPair(index)
+func (d *debtPartition) removePairIfEmpty(index int32) {
+	removed := d.getPair(index)
 	if removed.isRemoved() || !removed.isEmpty() {
 		return
 	}
 	for side, links := range removed.links {
 		if links.previous == compact.None {
-			l.getAccount(removed.accounts[side]).firstPairs[side] = links.next
+			d.getPairList(removed.accounts[side], side).setFirst(links.next)
 		} else {
-			l.getPair(links.previous).links[side].next = links.next
+			d.getPair(links.previous).links[side].next = links.next
 		}
 		if links.next != compact.None {
-			l.getPair(links.next).links[side].previous = links.previous
+			d.getPair(links.next).links[side].previous = links.previous
 		}
 	}
-	l.pairs.index.Remove(hashPair(removed.accounts[sideDebtor], removed.accounts[sideCreditor]), index)
-	l.pairs.records.Remove(index)
+	d.pairs.index.Remove(hashPair(removed.accounts), index)
+	d.pairs.records.Remove(index)
 }
 
 func (t *obligationTable) isInWindow(owner *pair, member *obligation) bool {
@@ -161,5 +174,21 @@ func (t *obligationTable) updatePair(owner *pair, index int32, nettableBefore in
 		t.attachToPair(owner, index)
 	case t.isInWindow(owner, changed):
 		owner.windowAmount.Add(amount - nettableBefore)
+	}
+}
+
+// pairView is the pairs of a debtTable as they were between two entries.
+type pairView [partitionCount]*compact.View[pair]
+
+func (t *debtTable) capturePairs() (view pairView) {
+	for number := range view {
+		view[number] = t.partitions[number].pairs.records.Capture()
+	}
+	return view
+}
+
+func (v pairView) releaseViews() {
+	for _, partition := range v {
+		partition.Release()
 	}
 }

@@ -18,42 +18,58 @@ type obligationReader interface {
 
 // partyReader reads the open obligations of one account through its pairs.
 type partyReader struct {
-	ledger      uint32
+	ledger     uint32
+	number     int32
+	partitions [partitionCount]partitionReader
+	accounts   interface{ getName(int32) string }
+}
+
+// partitionReader is the part of a partyReader for one partition.
+type partitionReader struct {
 	firstPairs  [sideCount]int32
 	pairs       interface{ Get(int32) *pair }
 	obligations obligationReader
 	texts       interface{ Get(compact.Text) []byte }
-	accounts    interface{ getName(int32) string }
 }
 
 // readParty calls read for the account with number: at once if that has few open
 // obligations, and otherwise in the returned step, on a capture of the present state.
 func (l *Ledger) readParty(number int32, read func(*partyReader)) historyStep {
-	firstPairs := l.accounts.records.Get(number).firstPairs
-	present := &partyReader{
-		l.config.ID,
-		firstPairs,
-		&l.pairs.records,
-		&l.obligations.records,
-		&l.obligations.texts,
-		&l.accounts,
+	reader := &partyReader{ledger: l.config.ID, number: number, accounts: &l.accounts}
+	for partition := range reader.partitions {
+		debts := &l.debts.partitions[partition]
+		firstPairs := [sideCount]int32{compact.None, debts.getPairList(number, sideCreditor).getFirst()}
+		if partition == getPartitionNumber(number) {
+			firstPairs[sideDebtor] = debts.getPairList(number, sideDebtor).getFirst()
+		}
+		reader.partitions[partition] = partitionReader{
+			firstPairs, &debts.pairs.records, &debts.obligations.records, &debts.obligations.texts,
+		}
 	}
-	if !present.hasMoreThan(maxInlineObligations) {
-		read(present)
+	if !reader.hasMoreThan(maxInlineObligations) {
+		read(reader)
 		return func(machine.HistoryReader) error { return nil }
 	}
-	state, pairs := l.captureOpenState(), l.pairs.records.Capture()
+	state, pairs := l.captureOpenState(), l.debts.capturePairs()
+	reader.accounts = state.accounts
+	for partition, view := range state.obligations {
+		firstPairs := reader.partitions[partition].firstPairs
+		reader.partitions[partition] = partitionReader{firstPairs, pairs[partition], view.records, view.texts}
+	}
 	return func(history machine.HistoryReader) error {
 		defer state.releaseViews()
-		defer pairs.Release()
+		defer pairs.releaseViews()
 		if err := machine.AdmitScan(history); err != nil {
 			return err
 		}
-		read(&partyReader{
-			state.ledger, firstPairs, pairs, state.obligations.records, state.obligations.texts, state.accounts,
-		})
+		read(reader)
 		return nil
 	}
+}
+
+// getPartition takes the debtor of a pair.
+func (r *partyReader) getPartition(debtor int32) *partitionReader {
+	return &r.partitions[getPartitionNumber(debtor)]
 }
 
 func (r *partyReader) hasMoreThan(limit int) bool {
@@ -70,6 +86,18 @@ func (r *partyReader) hasMoreThan(limit int) bool {
 
 // listObligations yields the obligations in which the account is on side, in no fixed order.
 func (r *partyReader) listObligations(side int) iter.Seq[*obligation] {
+	return func(yield func(*obligation) bool) {
+		for number := range r.partitions {
+			for source := range r.partitions[number].listObligations(side) {
+				if !yield(source) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *partitionReader) listObligations(side int) iter.Seq[*obligation] {
 	return func(yield func(*obligation) bool) {
 		// A queue of the trees' nodes, filled a batch at a time, lets their cache misses overlap.
 		var prefetcher compact.Prefetcher

@@ -17,7 +17,7 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 	if err := swap.ValidateAmount("amount", cmp.Or(command.Amount, 1)); err != nil {
 		return &pb.LedgerResult{Error: err}
 	}
-	index, target := l.findChangeable(command.Debtor, command.Id)
+	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
 		return l.rejectChange(command.Debtor, command.Id)
 	}
@@ -38,12 +38,12 @@ func (l *Ledger) payObligation(command *pb.PayObligationCommand) *pb.LedgerResul
 		requestID: command.RequestId, obligationID: command.Id, payer: target.debtor,
 		payee: target.creditor, amount: amount,
 	})
-	nettableChange := l.changeObligation(index, func() { target.settled += amount })
-	l.emitObligation(index, obligationChange{
+	nettableChange := l.changeObligation(found, func() { target.settled += amount })
+	l.emitObligation(found, obligationChange{
 		action: pb.ObligationAction_OBLIGATION_ACTION_PAID, nettableChange: nettableChange,
 		operator: command.Operator, paid: amount,
 	})
-	result := l.reportObligation(index)
+	result := l.reportObligation(found)
 	result.Account = l.describeAccount(target.debtor)
 	return result
 }

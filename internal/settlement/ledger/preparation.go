@@ -77,6 +77,8 @@ type preparedChunk struct {
 	next     chunkReader
 	commands []preparedCommand
 	writes   []preparedWrite
+	// probes is set only in an entry with workers.
+	probes chunkProbes
 }
 
 // preparer prepares chunks on one goroutine.
@@ -88,6 +90,10 @@ type preparer struct {
 	// names lists the parties of the current chunk, and numbers their accounts.
 	names   []string
 	numbers [sideCount * chunkSize]int32
+	// These are parallel lists for buildProbes.
+	postKeys   []machine.IDKey
+	postProbes []*debtProbe
+	mayBeUsed  [chunkSize]bool
 }
 
 // prepareChunk overwrites chunk with the items at reader, which it advances.
@@ -112,6 +118,13 @@ func extendList[T any](list *[]T) *T {
 	}
 	*list = (*list)[:length+1]
 	return &(*list)[length]
+}
+
+// extendListBy adds count elements with arbitrary content to list, and returns them.
+func extendListBy[T any](list *[]T, count int) []T {
+	length := len(*list)
+	*list = slices.Grow(*list, count)[:length+count]
+	return (*list)[length:]
 }
 
 func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedChunk) {

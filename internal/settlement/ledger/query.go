@@ -109,6 +109,7 @@ func (l *Ledger) GetRenderer() *journal.Renderer {
 
 // GetStatus returns the ledger's clock, totals and watermarks.
 func (l *Ledger) GetStatus() *pb.LedgerStatus {
+	openCount, dischargedCount := l.debts.countObligations()
 	status := &pb.LedgerStatus{
 		Ledger:                    l.config.ID,
 		TimeMs:                    l.timeMS,
@@ -120,13 +121,13 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		EscrowTotal:               l.totals.escrow,
 		ReservedTotal:             l.totals.reserved,
 		AccountCount:              uint64(l.accounts.getCount()),
-		OpenObligationCount:       uint64(l.obligations.openCount),
+		OpenObligationCount:       uint64(openCount),
 		QueuedLegCount:            l.totals.legCounts[pb.LegQueued],
 		ReservedLegCount:          l.totals.legCounts[pb.LegReserved],
 		LockedLegCount:            l.totals.legCounts[pb.LegLocked],
 		OverdueLegCount:           l.totals.overdueLegCount,
-		PostedObligationCount:     l.obligations.lastSequence,
-		DischargedObligationCount: l.totals.dischargedObligationCount,
+		PostedObligationCount:     l.debts.lastSequence,
+		DischargedObligationCount: dischargedCount,
 		ClaimedLegCount:           l.totals.legCounts[pb.LegClaimed],
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
 		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),

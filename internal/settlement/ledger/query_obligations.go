@@ -43,14 +43,14 @@ func (l *Ledger) listObligations(query *pb.ObligationsQuery, result *pb.LedgerQu
 	}
 	page := &obligationPage{query: query, result: result, budget: pb.NewPageBudget(query.Limit)}
 	position := &page.position
-	*position = listPosition{lastSequence: l.obligations.lastSequence, cursor: l.cursor}
+	*position = listPosition{lastSequence: l.debts.lastSequence, cursor: l.cursor}
 	if _, err := decodePageToken(query.PageToken, position.listNumbers()...); err != nil {
 		return nil, err
 	}
 	// The work of a page grows with lastSequence.
-	if position.lastSequence > l.obligations.lastSequence {
+	if position.lastSequence > l.debts.lastSequence {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"page_token has last_sequence=%d, expected at most %d", position.lastSequence, l.obligations.lastSequence)
+			"page_token has last_sequence=%d, expected at most %d", position.lastSequence, l.debts.lastSequence)
 	}
 	partyName := cmp.Or(query.Participant, query.Debtor)
 	party := l.accounts.findNumber(partyName)

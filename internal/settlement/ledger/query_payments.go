@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -19,8 +18,8 @@ type obligationLookup struct {
 
 func (l *Ledger) startObligationLookup(view *journal.View, debtor, id string) *obligationLookup {
 	lookup := &obligationLookup{view: view, debtor: debtor, id: id, number: l.accounts.findNumber(debtor)}
-	if index := l.obligations.findIndex(lookup.number, id); index != compact.None {
-		lookup.found, lookup.cursor = l.describeObligation(index), l.obligations.records.Get(index).lastPaymentCursor
+	if open, isOpen := l.findOpenObligation(lookup.number, id); isOpen {
+		lookup.found, lookup.cursor = l.describeObligation(open), open.getRecord().lastPaymentCursor
 	}
 	return lookup
 }

@@ -95,10 +95,10 @@ func (l *Ledger) readPositions(query *pb.PositionsQuery, result *pb.LedgerQueryR
 func (l *Ledger) readCounterpartyPositions(
 	number int32, query *pb.PositionsQuery, result *pb.LedgerQueryResult,
 ) historyStep {
-	if l.pairs.counterpartyLists == nil {
-		l.pairs.counterpartyLists = &counterpartyCache{}
+	if l.debts.counterpartyLists == nil {
+		l.debts.counterpartyLists = &counterpartyCache{}
 	}
-	token, pageSize, cache := string(query.PageToken), pb.GetPageSize(query.Limit), l.pairs.counterpartyLists
+	token, pageSize, cache := string(query.PageToken), pb.GetPageSize(query.Limit), l.debts.counterpartyLists
 	_, cursorText, _ := strings.Cut(token, "\x00")
 	firstCursor, err := strconv.ParseUint(cursorText, 10, 64)
 	if err != nil {
@@ -109,8 +109,8 @@ func (l *Ledger) readCounterpartyPositions(
 	for index := range page {
 		// A pair may have been removed or added since the list was sorted.
 		other := page[index].number
-		page[index].pairs[sideDebtor] = l.pairs.findIndex(number, other)
-		page[index].pairs[sideCreditor] = l.pairs.findIndex(other, number)
+		page[index].pairs[sideDebtor] = l.getDebts(number).pairs.findIndex(number, other)
+		page[index].pairs[sideCreditor] = l.getDebts(other).pairs.findIndex(other, number)
 	}
 	return l.readParty(number, func(reader *partyReader) {
 		if cached == nil {
@@ -143,9 +143,10 @@ func (r *partyReader) buildPositions(page []counterparty) (messages []*pb.Positi
 		var sum position
 		for side, pairIndex := range other.pairs {
 			if pairIndex != compact.None {
-				source := r.pairs.Get(pairIndex)
-				r.addTree(&sum[side], source.nettableRoot)
-				r.addTree(&sum[side], source.otherRoot)
+				partition := r.getPartition([sideCount]int32{r.number, other.number}[side])
+				source := partition.pairs.Get(pairIndex)
+				partition.addTree(&sum[side], source.nettableRoot)
+				partition.addTree(&sum[side], source.otherRoot)
 			}
 		}
 		if sum[sideDebtor].count+sum[sideCreditor].count > 0 {
@@ -155,7 +156,7 @@ func (r *partyReader) buildPositions(page []counterparty) (messages []*pb.Positi
 	return messages
 }
 
-func (r *partyReader) addTree(totals *debtTotals, root int32) {
+func (r *partitionReader) addTree(totals *debtTotals, root int32) {
 	for root != compact.None {
 		node := r.obligations.Get(root)
 		totals.addObligation(node)

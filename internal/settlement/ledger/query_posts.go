@@ -15,8 +15,8 @@ func (l *Ledger) checkPosts(query *pb.PostsQuery, result *pb.LedgerQueryResult) 
 	for index, message := range query.Posts {
 		post := wire.ConvertPost(message)
 		debtor := l.accounts.findNumber(post.Debtor)
-		if open := l.obligations.findIndex(debtor, post.ID); open != compact.None {
-			result.PostResults[index] = l.repeatOpenPost(&post, l.obligations.records.Get(open))
+		if open, isOpen := l.findOpenObligation(debtor, post.ID); isOpen {
+			result.PostResults[index] = l.repeatOpenPost(&post, open)
 			continue
 		}
 		unopenedIndexes = append(unopenedIndexes, index)

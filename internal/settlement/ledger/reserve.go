@@ -99,7 +99,6 @@ func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb
 	case payer.suspended || l.accounts.records.Get(target.payee).suspended:
 		return pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_SUSPENDED
 	}
-	target.pair = l.pairs.findIndex(target.payer, target.payee)
 	debtReason := l.checkDebts(target, state.amount)
 	// Escrowed funds count as held by other cycles, because an aborted cycle returns them.
 	ceiling, laterFunds := payer.balance+payer.escrowed, l.getLaterFunds(target.payer, state.businessDate)
@@ -124,11 +123,18 @@ func (l *Ledger) checkLeg(state *swapState, target *leg, earmarkedCash int64) pb
 
 // checkDebts is the part of checkLeg that concerns the obligations.
 func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReason) {
+	target.pair = l.findProbedPair()
+	if target.pair != compact.None {
+		return noRefusal
+	}
+	l.invalidateProbes(hashPair([sideCount]int32{target.payer, target.payee}))
+	debts := l.getDebts(target.payer)
+	target.pair = debts.pairs.findIndex(target.payer, target.payee)
 	if target.pair == compact.None {
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
 	if target.isPairLeg {
-		owner := l.pairs.records.Get(target.pair)
+		owner := debts.pairs.records.Get(target.pair)
 		switch shortfall := legAmount - owner.getNettableAmount(); {
 		case shortfall <= 0:
 			return noRefusal
@@ -137,8 +143,8 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 		}
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
-	for index, amount := range l.listParts(target) {
-		switch owed := l.obligations.records.Get(index); {
+	for index, amount := range l.getParts(target).iterate() {
+		switch owed := debts.obligations.records.Get(index); {
 		case !owed.isEligible() || amount > owed.amount-owed.settled:
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 		case amount > owed.getFreeAmount():
@@ -150,20 +156,17 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 
 // grantLeg reserves a leg that has passed checkLeg, and locks it if that was requested.
 func (l *Ledger) grantLeg(state *swapState, target *leg) {
-	if target.isPairLeg {
-		l.allocateOldestFirst(target, state.amount)
-	}
-	transition := legTransition{nettableChange: l.moveAllocations(target, moveReserve)}
+	l.reserveDebts(target, state.amount)
 	l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
 	if target.locksOnGrant && !l.getAccount(target.payer).selfLocking {
-		l.lockLeg(state, target, transition)
+		l.lockLeg(state, target, legTransition{})
 		return
 	}
 	l.setLegState(state, target, pb.LegReserved)
-	l.emitLeg(state, target, transition)
+	l.emitLeg(state, target, legTransition{})
 }
 
-// lockLeg moves a leg's reserved funds into escrow.
+// lockLeg moves a leg's reserved funds into escrow. It emits the leg.
 func (l *Ledger) lockLeg(state *swapState, target *leg, transition legTransition) {
 	cash := target.getCash(state)
 	l.changeFunds(target.payer, fundsChange{balance: -cash, reserved: -cash, escrowed: cash})
@@ -206,6 +209,7 @@ func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 	case target.awaitsPayer && !isPayer:
 		result.err = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "payer=%q has given no mandate", payer)
 	default:
+		l.moveAllocations(target, moveNone)
 		l.lockLeg(state, target, legTransition{previousState: pb.LegReserved})
 	}
 	return result

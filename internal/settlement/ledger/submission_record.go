@@ -60,7 +60,7 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	if swap.IsOpen(status.State) && !isResolved {
 		return fmt.Errorf("state=%s, but payer=%q has no such open obligation", status.State, source.Payer)
 	}
-	added.pair = l.pairs.findIndex(added.payer, added.payee)
+	added.pair = l.getDebts(added.payer).pairs.findIndex(added.payer, added.payee)
 	return nil
 }
 

@@ -64,32 +64,40 @@ func (l *Ledger) applySwapCommand(command *preparedCommand, previousLeg *leg) sw
 	}
 }
 
-// applyCommandBatch executes a shard's batch, and returns its results if needsResponse.
+// applyCommandBatch executes a shard's batch, and adds its results to response unless that is nil.
 // A malformed command ends the batch, so the shard gets fewer results than it expects.
-func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, needsResponse bool) (response []byte) {
-	if needsResponse {
-		response = wire.StartResults(make([]byte, 0, len(request.Payload)/3), l.timeMS)
+func (l *Ledger) applyCommandBatch(requestIndex int, request machine.Request, response *draftResponse) {
+	if response != nil {
+		response.draft = wire.StartResults(make([]byte, 0, len(request.Payload)/3), l.timeMS)
 	}
 	if request.Caller != machine.RoleCoordinator {
-		return wire.AppendResult(response, wire.Result{ErrorCode: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
+		if response != nil {
+			response.draft = wire.AppendResult(response.draft,
+				wire.Result{ErrorCode: pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED})
+		}
+		return
 	}
 	for reader := newChunkReader(requestIndex, request.Payload); !reader.isFinished; {
-		commands := l.chunks.readChunk(&reader).commands
-		var previousLeg *leg
-		l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands, first, end) }, func(index int) {
-			result := l.applySwapCommand(&commands[index], previousLeg)
-			previousLeg = result.leg
-			if needsResponse {
-				response = l.appendResult(response, result)
-			}
-			if (index+1)%commandsPerCleanup == 0 {
-				previousLeg = nil
-				l.finishBatch()
-			}
-		})
+		l.applyCommands(l.readChunk(&reader), response)
 	}
 	l.finishBatch()
-	return response
+}
+
+func (l *Ledger) applyCommands(chunk *preparedChunk, response *draftResponse) {
+	commands := chunk.commands
+	var previousLeg *leg
+	l.runPrefetched(len(commands), func(first, end int) { l.startCommands(commands, first, end) }, func(index int) {
+		l.probe = l.getProbe(chunk, index)
+		result := l.applySwapCommand(&commands[index], previousLeg)
+		l.probe, previousLeg = nil, result.leg
+		if response != nil {
+			l.appendResult(response, result)
+		}
+		if (index+1)%commandsPerCleanup == 0 {
+			previousLeg = nil
+			l.finishBatch()
+		}
+	})
 }
 
 func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
@@ -101,21 +109,19 @@ func appendClaimedLegs(response []byte, claimedLegs uint8) []byte {
 	return response
 }
 
-func (l *Ledger) appendResult(response []byte, result swapResult) []byte {
+func (l *Ledger) appendResult(response *draftResponse, result swapResult) {
 	if result.endedLegs != 0 {
-		return appendClaimedLegs(response, result.endedLegs)
+		response.draft = appendClaimedLegs(response.draft, result.endedLegs)
+		return
 	}
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
-	response = wire.AppendResult(response, wire.Result{
+	response.draft = wire.AppendResult(response.draft, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
 		LegCount: uint8(len(legs)),
 	})
-	var status wire.LegStatus
 	for _, reported := range legs {
-		l.fillFlatStatus(&status, reported)
-		response = wire.AppendLegStatus(response, &status)
+		l.appendLegStatus(response, reported)
 	}
-	return response
 }
 
 func (l *Ledger) describeResult(result swapResult) *pb.LedgerResult {

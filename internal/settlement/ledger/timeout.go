@@ -20,6 +20,7 @@ func (l *Ledger) advanceTime(timeMS int64) {
 			l.reportLocks(state)
 		}
 		l.expireLegs(state)
+		l.submitFullBlock()
 	}
 	l.tombstones.removeExpired(l.timeMS)
 }
@@ -72,6 +73,7 @@ func (l *Ledger) flagIfOverdue(state *swapState, target *leg) {
 	if l.notify {
 		l.addNotice(state, target)
 	}
+	l.moveAllocations(target, moveNone)
 	l.emitLeg(state, target, legTransition{previousState: pb.LegLocked})
 }
 

@@ -62,6 +62,10 @@ type timer struct {
 	index    int32
 }
 
+func (t *timer) isBefore(other *timer) bool {
+	return t.atMS < other.atMS || t.atMS == other.atMS && t.sequence < other.sequence
+}
+
 // timerHeap implements heap.Interface. pushTimer and popTimer avoid its allocations.
 type timerHeap []timer
 
@@ -78,10 +82,7 @@ func (h *timerHeap) popTimer() timer {
 
 func (h *timerHeap) Len() int { return len(*h) }
 
-func (h *timerHeap) Less(left, right int) bool {
-	first, second := &(*h)[left], &(*h)[right]
-	return first.atMS < second.atMS || first.atMS == second.atMS && first.sequence < second.sequence
-}
+func (h *timerHeap) Less(left, right int) bool { return (*h)[left].isBefore(&(*h)[right]) }
 
 func (h *timerHeap) Swap(left, right int) { (*h)[left], (*h)[right] = (*h)[right], (*h)[left] }
 

@@ -11,15 +11,15 @@ func (o *obligation) getPostedAttributes(text []byte) wire.Attributes {
 }
 
 // isPostponement reports whether valueDate, which may be 0, would make target nettable later than it is now.
-func (l *Ledger) isPostponement(target *obligation, valueDate uint32) bool {
-	dueAtMS := target.getAttributes(l.obligations.texts.Get(target.text)).DueAtMS
+func (l *Ledger) isPostponement(target obligationRef, valueDate uint32) bool {
+	dueAtMS := target.getRecord().getAttributes(target.getText()).DueAtMS
 	return int64(valueDate)*swap.DayMS > max(dueAtMS, l.timeMS)
 }
 
 // changeValueDate makes an open obligation due at the start of valueDate in UTC. As
 // with a hold, a leg that has already reserved a part of it continues.
-func (l *Ledger) changeValueDate(index int32, valueDate uint32) {
-	t, target := &l.obligations, l.getObligation(index)
+func (l *Ledger) changeValueDate(changed obligationRef, valueDate uint32) {
+	t, target := &changed.debts.obligations, changed.modifyRecord()
 	oldText := t.texts.Get(target.text)
 	attributes := target.getAttributes(oldText)
 	attributes.ValueDate, attributes.DueAtMS = valueDate, int64(valueDate)*swap.DayMS
@@ -32,6 +32,6 @@ func (l *Ledger) changeValueDate(index int32, valueDate uint32) {
 	target.flags &^= flagNotDue
 	if attributes.DueAtMS > l.timeMS {
 		target.flags |= flagNotDue
-		t.scheduleDueTime(index)
+		t.scheduleDueTime(changed.index)
 	}
 }

@@ -3,10 +3,13 @@ package ledger_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"hash"
 	"slices"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/base/require"
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -16,10 +19,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// tracedHistory hashes the writes in their order, as a replica's digest does.
+// tracedHistory hashes the writes as a replica's digest does: in their order, apart from the used IDs of version 3.
 type tracedHistory struct {
 	*memory.History
-	digest hash.Hash
+	digest  hash.Hash
+	version uint8
+	idSum   uint64
 }
 
 func (h *tracedHistory) Put(key, value []byte) {
@@ -33,7 +38,10 @@ func (h *tracedHistory) Append(stream machine.Stream, record []byte) {
 }
 
 func (h *tracedHistory) PutID(key machine.IDKey, record machine.IDRecord) {
-	_, _ = fmt.Fprint(h.digest, key, record)
+	h.idSum += xxhash.Sum64String(fmt.Sprint(key, record))
+	if h.version < 3 {
+		_, _ = fmt.Fprint(h.digest, key, record)
+	}
 	h.History.PutID(key, record)
 }
 
@@ -42,9 +50,9 @@ type tracedReplica struct {
 	history tracedHistory
 }
 
-func newTracedReplica(usesWorkers func(int) bool) *tracedReplica {
+func newTracedReplica(getWorkerCount func(int) int) *tracedReplica {
 	return &tracedReplica{
-		Ledger:  ledger.New(ledger.Config{ID: 1, LedgerCount: 14, UsesWorkers: usesWorkers}),
+		Ledger:  ledger.New(ledger.Config{ID: 1, LedgerCount: 14, GetWorkerCount: getWorkerCount}),
 		history: tracedHistory{History: memory.NewHistory(), digest: sha256.New()},
 	}
 }
@@ -57,6 +65,7 @@ func (r *tracedReplica) applyEntry(t *testing.T, source *machine.Entry, isSnapsh
 		entry.Requests[index].Payload = bytes.Clone(entry.Requests[index].Payload)
 	}
 	r.history.BeginEntry(entry.Index, entry.TimeMS, 0)
+	r.history.version = entry.Version
 	for _, response := range r.Apply(&entry, &r.history) {
 		r.history.digest.Write(response)
 	}
@@ -67,7 +76,7 @@ func (r *tracedReplica) applyEntry(t *testing.T, source *machine.Entry, isSnapsh
 	if isSnapshotDue {
 		require.NoError(t, r.Snapshot()(r.history.digest))
 	}
-	return r.history.digest.Sum(nil)
+	return binary.LittleEndian.AppendUint64(r.history.digest.Sum(nil), r.history.idSum)
 }
 
 // drawDisturbance returns a command that takes an infrequent path for earlier, which is a post or a reservation.
@@ -106,8 +115,10 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	traffic := newMarket(t, participantCount, 50_000)
 	serial := newTracedReplica(nil)
 	others := map[string]*tracedReplica{
-		"always":      newTracedReplica(func(int) bool { return true }),
-		"alternating": newTracedReplica(func(int) bool { return traffic.entryCount%2 == 0 }),
+		"1 worker":  newTracedReplica(func(int) int { return 1 }),
+		"3 workers": newTracedReplica(func(int) int { return 3 }),
+		"8 workers": newTracedReplica(func(int) int { return 8 }),
+		"changing":  newTracedReplica(func(int) int { return traffic.entryCount % 3 }),
 	}
 	var posts, reserves []any
 	for entry := traffic.buildEntry(traffic.listDeposits(participantCount * 9 / 10)); entry.Index <= entryCount; {

@@ -19,20 +19,25 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	reader := newChunkReader(requestIndex, request.Payload)
 	l.setActor(reader.writes.Actor)
 	for !reader.isFinished {
-		writes := l.chunks.readChunk(&reader).writes
-		l.runPrefetched(len(writes), func(first, end int) { l.startWrites(writes, first, end) }, func(index int) {
-			if result := l.applyWrite(&writes[index]); result != accepted {
+		chunk := l.readChunk(&reader)
+		l.runPrefetched(len(chunk.writes), func(first, end int) { l.startWrites(chunk, first, end) }, func(index int) {
+			if result := l.applyWrite(chunk, index); result != accepted {
 				response.Results = append(response.Results, result)
 				response.ResultIndexes = append(response.ResultIndexes, response.WriteCount)
 			}
 			response.WriteCount++
+			l.submitFullBlock()
 		})
 	}
 	l.setActor(wire.Actor{})
 	return response
 }
 
-func (l *Ledger) applyWrite(write *preparedWrite) *pb.LedgerResult {
+func (l *Ledger) applyWrite(chunk *preparedChunk, index int) *pb.LedgerResult {
+	write := &chunk.writes[index]
+	if l.acceptProbedPost(write, l.getProbe(chunk, index)) {
+		return accepted
+	}
 	if write.Command == nil {
 		return l.postObligation(write, nil)
 	}

@@ -56,15 +56,28 @@ const (
 
 // AppendLegStatus adds one of the legs that AppendResult has announced.
 func AppendLegStatus(batch []byte, status *LegStatus) []byte {
+	if len(status.Allocations) == 0 {
+		return appendLegState(batch, status, 0)
+	}
+	return AppendStatusAllocations(AppendLegStatusStart(batch, status), status.Allocations)
+}
+
+// AppendLegStatusStart is AppendLegStatus up to the allocations, which AppendStatusAllocations must add.
+func AppendLegStatusStart(batch []byte, status *LegStatus) []byte {
+	return appendLegState(batch, status, flagHasAllocations)
+}
+
+// AppendStatusAllocations takes allocations that are not empty.
+func AppendStatusAllocations(batch []byte, allocations Allocations) []byte {
+	return appendBytes(batch, allocations)
+}
+
+func appendLegState(batch []byte, status *LegStatus, flags byte) []byte {
 	hasDetails := status.Reason != 0 || status.AwaitsPayer || status.AwaitedLedgers != 0
-	batch = append(batch, status.LegIndex&7|byte(status.State&7)<<3|
-		flat.SelectFlag(len(status.Allocations) > 0, flagHasAllocations)|flat.SelectFlag(hasDetails, flagHasDetails))
+	batch = append(batch, status.LegIndex&7|byte(status.State&7)<<3|flags|flat.SelectFlag(hasDetails, flagHasDetails))
 	if hasDetails {
 		batch = append(batch, byte(status.Reason), flat.SelectFlag(status.AwaitsPayer, 1))
 		batch = binary.AppendUvarint(batch, uint64(status.AwaitedLedgers))
-	}
-	if len(status.Allocations) > 0 {
-		batch = appendBytes(batch, status.Allocations)
 	}
 	return batch
 }

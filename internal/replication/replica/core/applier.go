@@ -195,9 +195,9 @@ func (a *Applier) runStateMachine(entry *machine.Entry, horizonMS int64) ([][]by
 		return nil, err
 	}
 	entry.FollowsRestore = history.CompleteRestore()
-	a.digesting.beginEntry(history, a.position.Digest)
+	a.digesting.beginEntry(history, a.position.Digest, entry.Version)
 	responses := a.config.StateMachine.Apply(entry, &a.digesting)
-	a.position.Digest = a.digesting.hash.Sum64()
+	a.position.Digest = a.digesting.getDigest()
 	if entry.Index%checkpointInterval == 0 {
 		a.position.Checkpoint = Checkpoint{Index: entry.Index, Digest: a.position.Digest}
 	}

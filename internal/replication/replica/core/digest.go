@@ -30,15 +30,20 @@ type Checkpoint struct {
 // as soon as it has any effect.
 type digestingHistory struct {
 	machine.History
-	hash    xxhash.Digest
+	hash xxhash.Digest
+	// idSum has the hashes of the used IDs if sumsIDs. Unlike hash, it does not depend on their order.
+	idSum   uint64
+	sumsIDs bool
 	scratch [64]byte
 }
 
 // beginEntry chains the entry's writes to the digest of all earlier ones.
-func (h *digestingHistory) beginEntry(history machine.History, previousDigest uint64) {
-	h.History = history
+func (h *digestingHistory) beginEntry(history machine.History, previousDigest uint64, version uint8) {
+	h.History, h.idSum, h.sumsIDs = history, 0, version >= 3
 	h.hash.ResetWithSeed(previousDigest)
 }
+
+func (h *digestingHistory) getDigest() uint64 { return h.hash.Sum64() + h.idSum }
 
 // Writes to an xxhash.Digest do not fail.
 func (h *digestingHistory) addBytes(data []byte) { _, _ = h.hash.Write(data) }
@@ -57,7 +62,12 @@ func (h *digestingHistory) Append(stream machine.Stream, record []byte) {
 func (h *digestingHistory) PutID(key machine.IDKey, record machine.IDRecord) {
 	encoded := binary.LittleEndian.AppendUint64(append(h.scratch[:0], key[:]...), record.Digest)
 	encoded = binary.LittleEndian.AppendUint64(encoded, record.Cursor)
-	h.addBytes(binary.LittleEndian.AppendUint64(encoded, uint64(record.Detail)<<16|uint64(record.Verdict)))
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(record.Detail)<<16|uint64(record.Verdict))
+	if h.sumsIDs {
+		h.idSum += xxhash.Sum64(encoded)
+	} else {
+		h.addBytes(encoded)
+	}
 	h.History.PutID(key, record)
 }
 

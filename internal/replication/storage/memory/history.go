@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 )
@@ -33,12 +34,17 @@ type History struct {
 	streams   [machine.StreamCount][]record
 
 	idHorizonMS int64
-	ids         map[machine.IDKey]usedID
+	// idMutex guards ids against ScreenIDs.
+	idMutex *sync.Mutex
+	ids     map[machine.IDKey]usedID
 }
 
 // NewHistory returns an empty history.
 func NewHistory() *History {
-	return &History{values: make(map[string]value), ids: make(map[machine.IDKey]usedID)}
+	return &History{
+		values: make(map[string]value), ids: make(map[machine.IDKey]usedID),
+		idMutex: &sync.Mutex{},
+	}
 }
 
 // BeginEntry sets the cursor and the time of the following writes, and expires

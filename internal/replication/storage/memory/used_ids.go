@@ -25,8 +25,19 @@ func (h *History) GetID(key machine.IDKey) (machine.IDRecord, bool) {
 // PrefetchIDs implements machine.History.
 func (h *History) PrefetchIDs([]machine.IDKey) {}
 
+// ScreenIDs implements machine.History.
+func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
+	h.idMutex.Lock()
+	defer h.idMutex.Unlock()
+	for index, key := range keys {
+		_, mayBeUsed[index] = h.ids[key]
+	}
+}
+
 // PutID implements machine.History.
 func (h *History) PutID(key machine.IDKey, record machine.IDRecord) {
+	h.idMutex.Lock()
+	defer h.idMutex.Unlock()
 	h.ids[key] = usedID{second: machine.GetIDSecond(h.timeMS), record: record}
 }
 

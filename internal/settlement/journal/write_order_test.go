@@ -22,38 +22,36 @@ func (h *orderedHistory) Put(key, value []byte) {
 }
 
 // listWrittenKeys closes enough obligations to fill chunks of the activity and the ID index in the same entries.
-func listWrittenKeys(version uint8, usesWorker bool) []string {
+func listWrittenKeys(indexesEarly bool) []string {
 	const entryCount, recordCount, accountCount = 50, 4000, 6000
-	var queue journal.Queue
 	history, writer, sequence := &orderedHistory{History: memory.NewHistory()}, journal.NewWriter(1), uint64(0)
 	for cursor := uint64(1); cursor <= entryCount; cursor++ {
 		history.BeginEntry(cursor, 0, 0)
 		writer.BeginEntry(history, cursor, 0)
-		writer.SetVersion(version, version)
-		queue.Begin(writer, usesWorker)
+		writer.SetVersion(3, 3)
 		for range recordCount {
 			sequence++
-			*queue.StartChange() = journal.ObligationChange{
+			writer.AddObligation(&journal.ObligationChange{
 				Debtor: uint32(2 * sequence % accountCount), Creditor: uint32((2*sequence + 1) % accountCount),
 				Action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED,
 				Obligation: journal.Obligation{
 					ID: strconv.FormatUint(sequence, 10), Sequence: sequence, IsClosed: true,
 				},
+			})
+			if indexesEarly && sequence%500 == 0 {
+				writer.IndexActivity()
 			}
-			queue.FinishChange()
 		}
 		history.Put([]byte("a write of the ledger"), []byte{1})
-		queue.Drain().FinishEntry(0, 0)
+		writer.FinishEntry(0, 0)
 	}
 	return history.keys
 }
 
-func TestWorkerKeepsTheOrderOfHistoryWrites(t *testing.T) {
-	for _, version := range []uint8{2, 3} {
-		expected, actual := listWrittenKeys(version, false), listWrittenKeys(version, true)
-		if len(expected) < 1000 || !slices.Equal(actual, expected) {
-			t.Errorf("version=%d wrote %d keys with a worker and %d without, expected over 1000 in the same order",
-				version, len(actual), len(expected))
-		}
+func TestEarlyIndexingKeepsTheOrderOfHistoryWrites(t *testing.T) {
+	expected, actual := listWrittenKeys(false), listWrittenKeys(true)
+	if len(expected) < 1000 || !slices.Equal(actual, expected) {
+		t.Errorf("wrote %d keys with IndexActivity and %d without, expected over 1000 in the same order",
+			len(actual), len(expected))
 	}
 }

@@ -1,0 +1,54 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
+)
+
+// screenedKeyCount keys are prefetched together, in each filter.
+const screenedKeyCount = 8
+
+// ScreenIDs implements machine.History. It reads no file, and holds the lock only for the memtables, because a
+// PutID that meets it puts the applying goroutine to sleep.
+func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
+	prefetcher := compact.NewPrefetcher(2 * len(keys))
+	runs := h.screenMemtables(keys, mayBeUsed, prefetcher)
+	for first := 0; first < len(keys)+screenedKeyCount; first += screenedKeyCount {
+		for index := first; index < min(first+screenedKeyCount, len(keys)); index++ {
+			keyProbe := newIDKey(keys[index]).getProbe()
+			for _, source := range runs {
+				compact.Prefetch(prefetcher, source.filter.getBlock(keyProbe))
+			}
+		}
+		prefetcher.Flush()
+		for index := max(first-screenedKeyCount, 0); index < min(first, len(keys)); index++ {
+			keyProbe := newIDKey(keys[index]).getProbe()
+			for _, source := range runs {
+				if source.filter.testFirstWords(keyProbe) != 0 && source.filter.mayContain(keyProbe) {
+					mayBeUsed[index] = true
+				}
+			}
+		}
+	}
+}
+
+// screenMemtables sets mayBeUsed from the memtables, and returns the runs that hold every other ID.
+func (h *History) screenMemtables(keys []machine.IDKey, mayBeUsed []bool, prefetcher *compact.Prefetcher) []*idRun {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	clear(mayBeUsed[:len(keys)])
+	for _, source := range h.ids.memtables {
+		for _, key := range keys {
+			source.index.Prefetch(prefetcher, newIDKey(key).getHash())
+		}
+		prefetcher.Flush()
+		for index, key := range keys {
+			if source.index.FindFirst(newIDKey(key).getHash()) != compact.None {
+				mayBeUsed[index] = true
+			}
+		}
+	}
+	return slices.Clone(h.ids.runs)
+}
