@@ -16,6 +16,8 @@ const (
 	// within these limits. It would otherwise be collected many times a second under load.
 	collectionInterval                 = 2 * time.Second
 	minHeadroomBytes, maxHeadroomBytes = 4 << 20, 96 << 20
+	// A costly collection raises the upper limit. A busy shard leader or gateway scans 40 to 80 MiB.
+	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20
 	// peakDecay applies at each sample. A target that followed every dip of the rate
 	// would return memory to the kernel and fault it in again.
 	peakDecay = 0.95
@@ -79,10 +81,12 @@ func (p *Pacer) Adjust() {
 	}
 }
 
-// computeGrowthPercent allows one byte of growth for each byte that a collection
-// scans, so it equals Go's default for a heap in which every object has pointers.
+// computeGrowthPercent allows at least one byte of growth for each byte that a collection
+// scans, which is Go's default for a heap in which every object has pointers.
 func computeGrowthPercent(liveBytes, scannedBytes, allocatedBytesPerSecond float64) int {
-	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), minHeadroomBytes), maxHeadroomBytes)
-	headroomBytes = max(headroomBytes, min(scannedBytes, liveBytes))
+	scannedBytes = min(scannedBytes, liveBytes)
+	limitBytes := max(maxHeadroomBytes, min(headroomPerScannedByte*scannedBytes, maxScannedHeadroomBytes))
+	headroomBytes := min(max(allocatedBytesPerSecond*collectionInterval.Seconds(), minHeadroomBytes), limitBytes)
+	headroomBytes = max(headroomBytes, scannedBytes)
 	return max(int(100*headroomBytes/max(liveBytes, minBaseBytes)), limitedGrowthPercent)
 }

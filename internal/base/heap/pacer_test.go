@@ -18,6 +18,10 @@ func TestGrowthFollowsCollectionCost(t *testing.T) {
 		{name: "idle", liveBytes: 8 * mib, scannedBytes: 2 * mib, bytesPerSecond: 1000, expectedPercent: 50},
 		{name: "small heap under load", liveBytes: 8 * mib, bytesPerSecond: 16 * mib, expectedPercent: 400},
 		{name: "maximum headroom", liveBytes: 8 * mib, bytesPerSecond: 900 * mib, expectedPercent: 1200},
+		{
+			name: "costly collection", liveBytes: 100 * mib, scannedBytes: 50 * mib, bytesPerSecond: 900 * mib,
+			expectedPercent: 300,
+		},
 		{name: "large heap without pointers", liveBytes: 2000 * mib, bytesPerSecond: 900 * mib, expectedPercent: 20},
 		{name: "large heap of pointers", liveBytes: 2000 * mib, scannedBytes: 2100 * mib, expectedPercent: 100},
 	}
