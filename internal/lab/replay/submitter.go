@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -22,6 +24,8 @@ const (
 	replyBufferBytes         = 256 << 10
 	// replyHeaderBytes holds a reply's time of receipt and the size of its cycle.
 	replyHeaderBytes = 8 + 4
+	// fieldCycleLegs is the number of Cycle.legs.
+	fieldCycleLegs = 6
 )
 
 // submitter is one pipeline of submissions.
@@ -84,21 +88,24 @@ func (s *submitter) observeResult(
 	result *client.EncodedSubmitResult, submissionID string, sequence int, atMS int64,
 ) error {
 	r, nowMS := s.run, time.Now().UnixMilli()
-	var cycle *pb.Cycle
-	if result.EncodedCycle != nil {
-		cycle = &s.cycle
-		cycle.ResetVT()
-		if err := cycle.UnmarshalVTUnsafe(result.EncodedCycle); err != nil {
+	if s.replyFile != nil {
+		// The recorder needs no legs, and the audit decodes them later.
+		if err := s.decodeCycle(result.EncodedCycle, r.options.OnOutcome != nil); err != nil {
 			return err
 		}
-	}
-	if s.replyFile != nil {
-		if cycle.GetStatus().IsFinal() && cycle.SubmissionId == submissionID {
-			r.recordOutcome(cycle)
+		if s.cycle.Status.IsFinal() && s.cycle.SubmissionId == submissionID {
+			r.recordOutcome(&s.cycle)
 			s.addReply(result.EncodedCycle, nowMS)
 			return nil
 		}
 		r.auditor.ExpectReply(submissionID, r.startTime.UnixMilli()+atMS)
+	}
+	var cycle *pb.Cycle
+	if result.EncodedCycle != nil {
+		if err := s.decodeCycle(result.EncodedCycle, true); err != nil {
+			return err
+		}
+		cycle = &s.cycle
 	}
 	if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE ||
 		cycle.GetStatus() == pb.CycleStatus_CYCLE_STATUS_IN_DOUBT {
@@ -109,6 +116,27 @@ func (s *submitter) observeResult(
 	}
 	r.auditor.ObserveReply(submissionID, cycle, nowMS)
 	return nil
+}
+
+// decodeCycle overwrites s.cycle, which then aliases encoded.
+func (s *submitter) decodeCycle(encoded []byte, includesLegs bool) error {
+	s.cycle.ResetVT()
+	// Decoding merges, so the runs of fields between the legs are decoded one by one.
+	for offset := 0; !includesLegs && offset < len(encoded); {
+		field, _, size := protowire.ConsumeField(encoded[offset:])
+		switch {
+		case size < 0:
+			return protowire.ParseError(size)
+		case field != fieldCycleLegs:
+			offset += size
+			continue
+		}
+		if err := s.cycle.UnmarshalVTUnsafe(encoded[:offset]); err != nil {
+			return err
+		}
+		encoded, offset = encoded[offset+size:], 0
+	}
+	return s.cycle.UnmarshalVTUnsafe(encoded)
 }
 
 func (s *submitter) addReply(encodedCycle []byte, receivedAtMS int64) {
@@ -136,8 +164,7 @@ func (s *submitter) auditDeferredReplies() error {
 		if _, err := io.ReadFull(reader, encoded); err != nil {
 			return err
 		}
-		s.cycle.ResetVT()
-		if err := s.cycle.UnmarshalVTUnsafe(encoded); err != nil {
+		if err := s.decodeCycle(encoded, true); err != nil {
 			return err
 		}
 		s.run.auditor.ExpectReply(s.cycle.SubmissionId, receivedAtMS)
