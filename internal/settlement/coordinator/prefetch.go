@@ -17,6 +17,12 @@ func prefetchRecord(prefetcher *compact.Prefetcher, record *Record) {
 	compact.Prefetch(prefetcher, &record.revealedAllocations)
 }
 
+func prefetchSubmission(prefetcher *compact.Prefetcher, record *Record) {
+	const maxPrefetchedBytes = 512
+	compact.PrefetchRange(prefetcher, record.submission, 0, maxPrefetchedBytes)
+	compact.Prefetch(prefetcher, &record.submission[len(record.submission)-1])
+}
+
 // prefetchDecided loads the records of sequences, each of which is multiplied by
 // factor. With isFinishing, it also loads what their outcomes need.
 func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinishing bool) {
@@ -37,7 +43,7 @@ func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinis
 		return
 	}
 	for _, record := range records {
-		compact.PrefetchEnds(prefetcher, record.submission)
+		prefetchSubmission(prefetcher, record)
 		compact.PrefetchEnds(prefetcher, record.revealedAllocations)
 		t.bySubmissionID.Prefetch(prefetcher, uint64(record.idHash))
 	}
@@ -60,7 +66,7 @@ func (d *Driver) prefetchChanges(records []Record) {
 		record := &records[index]
 		compact.PrefetchWhole(&d.prefetcher, d.slots.Extend(record.slot))
 		if record.phase != phaseRetired {
-			compact.PrefetchEnds(&d.prefetcher, record.submission)
+			prefetchSubmission(&d.prefetcher, record)
 		}
 		if record.phase != phaseRevealed {
 			d.byHashlock.Prefetch(&d.prefetcher, hashHashlock(&record.terms.Hashlock))

@@ -43,9 +43,10 @@ func (f filter) getBlock(key probe) *[filterBlockWords]uint64 {
 }
 
 func (f filter) addKey(key probe) {
-	block := f.getBlock(key)
+	block, hash := f.getBlock(key), key.bitHash
 	for wordIndex := range block {
-		block[wordIndex] |= 1 << (key.bitHash >> (6 * wordIndex) & 63)
+		block[wordIndex] |= 1 << (hash & 63)
+		hash >>= 6
 	}
 }
 

@@ -92,20 +92,21 @@ func (m *idMemtable) findEntry(key idKey, hash uint64) *idEntry {
 	return nil
 }
 
-func (m *idMemtable) putEntry(entry idEntry) {
+func (m *idMemtable) putEntry(entry *idEntry) {
 	hash := entry.key.getHash()
 	if existing := m.findEntry(entry.key, hash); existing != nil {
-		*existing = entry
+		*existing = *entry
 		return
 	}
 	m.index.Insert(hash, int32(len(m.entries)))
-	m.entries = append(m.entries, entry)
+	m.entries = append(m.entries, *entry)
 }
 
-// visitSorted visits the entries in key order. A counting sort by the high bits
-// leaves about one entry in each bucket.
+// visitSorted visits the entries in key order. A counting sort by the high bits leaves about one in each bucket. It
+// sorts their positions, which fit the second-level cache.
 func (m *idMemtable) visitSorted(visit func(entry *idEntry) error) error {
-	bucketBits := bits.Len(uint(len(m.entries)))
+	const prefetchCount = 32
+	bucketBits := bits.Len(uint(len(m.entries) / 2))
 	shift := 64 - bucketBits
 	ends := make([]int32, 1<<bucketBits+1)
 	for index := range m.entries {
@@ -114,24 +115,37 @@ func (m *idMemtable) visitSorted(visit func(entry *idEntry) error) error {
 	for bucket := 1; bucket < len(ends); bucket++ {
 		ends[bucket] += ends[bucket-1]
 	}
-	// Copying the entries lets the cache misses overlap, which visiting them by index does not.
-	sorted := make([]idEntry, len(m.entries))
+	positions := make([]int32, len(m.entries))
 	for index := range m.entries {
-		bucket := m.entries[index].key.high >> shift
-		sorted[ends[bucket]] = m.entries[index]
-		ends[bucket]++
+		end := &ends[m.entries[index].key.high>>shift]
+		positions[*end] = int32(index)
+		*end++
 	}
-	var start int32
+	var prefetcher compact.Prefetcher
+	var start, prefetchedEnd int32
 	for _, end := range ends {
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], func(left, right idEntry) int { return left.key.compareTo(right.key) })
+		if end+prefetchCount > prefetchedEnd {
+			for ; prefetchedEnd < min(end+2*prefetchCount, int32(len(positions))); prefetchedEnd++ {
+				compact.PrefetchBounds(&prefetcher, &m.entries[positions[prefetchedEnd]])
+			}
+			prefetcher.Flush()
 		}
-		start = end
-	}
-	for index := range sorted {
-		if err := visit(&sorted[index]); err != nil {
-			return err
+		m.sortPositions(positions[start:end])
+		for ; start < end; start++ {
+			if err := visit(&m.entries[positions[start]]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (m *idMemtable) sortPositions(positions []int32) {
+	compare := func(left, right int32) int { return m.entries[left].key.compareTo(m.entries[right].key) }
+	switch {
+	case len(positions) > 2:
+		slices.SortFunc(positions, compare)
+	case len(positions) == 2 && compare(positions[0], positions[1]) > 0:
+		positions[0], positions[1] = positions[1], positions[0]
+	}
 }

@@ -98,9 +98,10 @@ func (h *History) insertPendingIDs() {
 	for index := range pending {
 		active.index.Prefetch(&ids.prefetcher, pending[index].key.getHash())
 	}
+	compact.PrefetchRange(&ids.prefetcher, active.entries, len(active.entries), len(active.entries)+len(pending))
 	ids.prefetcher.Flush()
 	for index := range pending {
-		active.putEntry(pending[index])
+		active.putEntry(&pending[index])
 	}
 	h.mutex.Unlock()
 	if len(active.entries) >= h.getIDMemtableCapacity() {
