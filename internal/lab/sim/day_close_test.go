@@ -274,13 +274,19 @@ func runClosesUnderFaults(w *world) {
 }
 
 func TestClosesUnderFaults(t *testing.T) {
+	runScriptSeeds(t, runClosesUnderFaults,
+		"cycles in statements", "payments of a close", "legs claimed after their cut-off", "snapshots installed")
+}
+
+// runScriptSeeds runs script with half of the seeds, which together must reach each of requiredStatistics.
+func runScriptSeeds(t *testing.T, script func(w *world), requiredStatistics ...string) {
 	var mutex sync.Mutex
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		runs.Go(func() error {
-			result, err := runScript(seed, nil, runClosesUnderFaults)
+			result, err := runScript(seed, nil, script)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -293,9 +299,7 @@ func TestClosesUnderFaults(t *testing.T) {
 		})
 	}
 	_ = runs.Wait()
-	for _, name := range []string{
-		"cycles in statements", "payments of a close", "legs claimed after their cut-off", "snapshots installed",
-	} {
+	for _, name := range requiredStatistics {
 		t.Logf("%10d %s", totals[name], name)
 		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("no run reached %q", name)

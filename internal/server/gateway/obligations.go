@@ -82,6 +82,10 @@ func (g *Gateway) ListObligations(
 			Limit:       uint32(pageSize), PageToken: token,
 		}}}
 	}, (*pb.LedgerQueryResult).GetObligations)
+	// Two busy firms share most batches of the history, and their debts on one ledger fill the page.
+	if request.Counterparty != "" && position.sourceIndex < len(sources) {
+		sources[position.sourceIndex].isCostly = true
+	}
 	listed, err := readPage(ctx, sources, position, pageSize, request.AllowPartial)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,8 @@ import (
 // pageSource is one group's part of a list.
 type pageSource[Item pb.Sizer] struct {
 	group uint32
+	// isCostly keeps the later sources of a page from being read before this one has answered.
+	isCostly bool
 	// read returns the items from token on, and the token of the rest, if any.
 	read func(ctx context.Context, token []byte) (items []Item, nextToken []byte, err *pb.Error)
 }
@@ -116,7 +118,11 @@ func readPage[Item pb.Sizer](
 			return result, nil
 		}
 		if len(answers) == 0 {
-			answers = startReads(ctx, sources[index:min(index+readCount, len(sources))], start.token, allowPartial)
+			end := min(index+readCount, len(sources))
+			if sources[index].isCostly {
+				end = index + 1
+			}
+			answers = startReads(ctx, sources[index:end], start.token, allowPartial)
 			start.token, readCount = nil, 2*readCount
 			// The timeouts of unreachable sources must overlap.
 			if allowPartial {
