@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"iter"
 	"math/big"
 	"slices"
 
@@ -58,7 +59,24 @@ func newPositionCommand() *cobra.Command {
 				return err
 			}
 		}
-		return positionTable.printList(s, s.api.IteratePositions(s.ctx, request), 0)
+		return positionTable.printList(s, iteratePositions(s, request), 0)
 	})
 	return command
+}
+
+func iteratePositions(s *session, request *pb.ListPositionsRequest) iter.Seq2[*pb.Position, error] {
+	if !request.ByCounterparty || request.Ledger != 0 {
+		return s.api.IteratePositions(s.ctx, request)
+	}
+	return func(yield func(*pb.Position, error) bool) {
+		positions, err := s.api.ListCounterpartyPositions(s.ctx, request.Participant)
+		if err != nil {
+			yield(nil, err)
+		}
+		for _, position := range positions {
+			if !yield(position, nil) {
+				return
+			}
+		}
+	}
 }

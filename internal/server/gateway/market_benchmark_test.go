@@ -91,6 +91,9 @@ func (c *benchmarkCluster) listTreasuryLookups(b *testing.B, busiest, dealer, ra
 		newLookup(ctx, "position", api.ListPositions, &pb.ListPositionsRequest{Participant: busiest}),
 		newLookup(ctx, "position-by-counterparty/first-page", api.ListPositions,
 			&pb.ListPositionsRequest{Participant: busiest, ByCounterparty: true}),
+		{name: "position-by-counterparty/all-concurrently", call: func() error {
+			return getError(api.ListCounterpartyPositions(ctx, busiest))
+		}},
 		{name: "position-by-counterparty/all", call: func() (err error) {
 			request := &pb.ListPositionsRequest{Participant: busiest, ByCounterparty: true, Limit: client.MaxBatchItems}
 			for _, err = range api.IteratePositions(ctx, request) {
