@@ -61,9 +61,10 @@ func (f *File) Release() {
 	if f.referenceCount.Add(-1) > 0 {
 		return
 	}
-	_ = f.handle.Close()
-	if !f.set.isRemovalDisabled.Load() {
-		_ = f.set.directory.FS.Remove(f.GetPath())
+	if f.set.isRemovalDisabled.Load() {
+		_ = f.handle.Close()
+	} else {
+		f.removeFile()
 	}
 }
 

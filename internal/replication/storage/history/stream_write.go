@@ -99,8 +99,7 @@ func (h *History) deleteOldestSegment(target *stream) {
 	target.deletedCursor = expired.getLastCursor()
 	target.segments = slices.Delete(target.segments, 0, 1)
 	h.mutex.Unlock()
-	// Removing a large file takes tens of milliseconds.
-	h.workers.startWork(expired.file.Release)
+	expired.file.Release()
 }
 
 // encodeRecords fills frames and blocks. It ends a block at each blockBytes, so that a backlog makes no large ones.
