@@ -15,6 +15,7 @@ const (
 
 var (
 	killLedgerLeader       = fault.Fault{Action: fault.ActionKill, Target: "ledger/1/leader"}
+	pauseLedgerLeader      = fault.Fault{Action: fault.ActionPause, Target: killLedgerLeader.Target}
 	killCoordinatorLeader  = fault.Fault{Action: fault.ActionKill, Target: "coordinator/leader"}
 	pauseCoordinatorLeader = fault.Fault{Action: fault.ActionPause, Target: killCoordinatorLeader.Target}
 	killFinder             = fault.Fault{Action: fault.ActionKill, Target: "finder"}
@@ -30,7 +31,7 @@ func List(seed uint64) []Benchmark {
 	peak := createLoad(workload.ShapeChains)
 	tiered, sparse := createLoad(workload.ShapeTiered), createLoad(workload.ShapeSparse)
 	tiered.Rate, tiered.Duration, sparse.Duration = 120_000, fullDuration, fullDuration
-	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered, sparse),
+	return slices.Concat(listUnequalCases(tiered, sparse), listStressCases(tiered, sparse), listRecoveryCases(tiered),
 		listChainCases(peak), listSubmissionCases(peak), listPeakFaultCases(peak))
 }
 
@@ -63,12 +64,11 @@ func listUnequalCases(tiered, sparse Load) []Benchmark {
 }
 
 func listStressCases(tiered, sparse Load) []Benchmark {
-	bursts, scarce, dense, failover := tiered, tiered, sparse, tiered
+	bursts, scarce, dense := tiered, tiered, sparse
 	bursts.Rate, bursts.Variations = 30_000, []workload.Variation{workload.NewBursts(4, 5*time.Second, 20*time.Second)}
 	scarce.Rate, scarce.Liquidity, scarce.LiquidityRange = 30_000, 0.10, 0.15
 	scarce.ChangesPerSecond, scarce.WithdrawalShare = 30, 0.5
 	dense.ParticipantCount, dense.Rate, dense.Duration = 1000, 0, time.Minute
-	failover.Duration = 2 * time.Minute
 	return []Benchmark{
 		{
 			Name: "bursts", Summary: "Tiered traffic at 30,000 postings/s, and four times that for 5 s in every 20",
@@ -87,6 +87,13 @@ func listStressCases(tiered, sparse Load) []Benchmark {
 			Name: "dense-import", Summary: "Unrelated pairs of debts while a complete graph of 1,000 firms is imported",
 			Target: "each pair settles within 2 s", Load: dense, execute: executeDenseImport,
 		},
+	}
+}
+
+func listRecoveryCases(tiered Load) []Benchmark {
+	failover, competing := tiered, tiered
+	failover.Duration, competing.Duration = 2*time.Minute, time.Minute
+	return []Benchmark{
 		{
 			Name:    "failover",
 			Summary: "A ledger's leader, a coordinator's and the finder killed during the tiered case",
@@ -97,6 +104,15 @@ func listStressCases(tiered, sparse Load) []Benchmark {
 			Name: "takeover", Summary: "A coordinator's leader killed, then paused, during the tiered case",
 			Target: "no cycle delayed by more than 2 s", Load: failover,
 			execute: measureFaults(killCoordinatorLeader, pauseCoordinatorLeader),
+		},
+		{
+			Name: "ledger-takeover", Summary: "The busiest ledger's leader killed, then paused, during the tiered case",
+			Target: "no cycle delayed by more than 2 s", Load: failover,
+			execute: measureFaults(killLedgerLeader, pauseLedgerLeader),
+		},
+		{
+			Name: "competing-load", Summary: "A busy process for each core, for 8 s of the tiered case",
+			Target: "p99 <= 1.5 s in each second from 3 s after the load", Load: competing, execute: executeCompetingLoad,
 		},
 	}
 }

@@ -22,8 +22,7 @@ func executeLagRecovery(ctx context.Context, s *session) error {
 	faults := []fault.Fault{
 		killLedgerLeader, killCoordinatorLeader,
 		{Action: fault.ActionKill, Target: fmt.Sprintf("ledger/%d/leader", s.Settings.LedgerCount)},
-		{Action: fault.ActionPause, Target: killLedgerLeader.Target},
-		pauseCoordinatorLeader,
+		pauseLedgerLeader, pauseCoordinatorLeader,
 	}
 	period := (s.load.Duration - injectedLag) / time.Duration(len(faults))
 	if period < minFaultPeriod {
