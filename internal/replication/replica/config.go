@@ -112,7 +112,7 @@ type Config struct {
 	CommitDelay time.Duration
 	// BatchWindow is the minimum interval between entries.
 	BatchWindow time.Duration
-	// ElectionTimeout is the minimum silence after which a leader is replaced.
+	// ElectionTimeout is the silence after which a leader is replaced. It falls to half while messages are regular.
 	ElectionTimeout time.Duration
 	// Retention is how long history is kept, in group time.
 	Retention time.Duration

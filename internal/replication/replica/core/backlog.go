@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -110,10 +111,11 @@ func (c *Core) updateThrottling() {
 }
 
 // getCampaignDelay returns the time that the member needed for its queued entries at its recent rate, up to the
-// election timeout. It would serve nobody meanwhile, so a member that is up to date campaigns first.
+// election timeout. It would serve nobody meanwhile, so a member that is up to date campaigns first. Until the first
+// leader of a cold start, every member has a backlog.
 func (c *Core) getCampaignDelay() time.Duration {
 	b := &c.backlog
-	if b.queuedBytes < minOverloadBytes || c.IsFenced() {
+	if b.queuedBytes < minOverloadBytes || c.election.leaderID == raft.None {
 		return 0
 	}
 	delay := float64(rateWindow) * float64(b.queuedBytes) / max(b.appliedBytes, 1)

@@ -154,7 +154,7 @@ func TestDelayedAnswerDoesNotWorsenClockEstimate(t *testing.T) {
 
 func TestFailoverTime(t *testing.T) {
 	for name, limit := range map[string]time.Duration{
-		"paused": 4 * testElectionTimeout / 3, "disconnected": 3 * campaignStagger,
+		"paused": gapFactor*idleInterval + 2*campaignStagger, "disconnected": 3 * campaignStagger,
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, Config{})

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// campaignStagger separates the hastened campaigns of different members by
+	// campaignStagger separates the campaigns of different members by
 	// more than an election takes on a local network, so that they do not tie.
 	campaignStagger = 20 * time.Millisecond
 	// maxCampaignBackoffShift caps the retry interval at 4 election timeouts.
@@ -36,6 +36,7 @@ type election struct {
 	hasExtendedTimeout bool
 	// checkedAt is the time at which the timer was last found not to be due.
 	checkedAt time.Duration
+	gaps      gapTracker
 
 	leaderID          uint64
 	leaderChangedAt   time.Duration
@@ -63,17 +64,21 @@ func (c *Core) countLeaders() {
 }
 
 func (c *Core) postponeElection() {
-	timeout := c.getElectionTimeout()
-	c.election.campaignAt = c.now.Monotonic + timeout + c.drawDuration(timeout/3)
+	c.election.campaignAt = c.now.Monotonic + c.getSilenceTimeout() + c.getCampaignRank()*campaignStagger
 	c.election.hasExtendedTimeout = false
+}
+
+// getCampaignRank orders the members, from 0. They lose their leader at the same moment, so random delays would
+// have to be ten times longer to make a tie as rare.
+func (c *Core) getCampaignRank() time.Duration {
+	return time.Duration((c.config.MemberID + c.config.CampaignOffset) % uint64(c.config.MemberCount))
 }
 
 // scheduleEarlyElection is for a member that has reason to believe that no leader
 // exists. If one does, the pre-vote fails and disturbs nobody.
 func (c *Core) scheduleEarlyElection() {
 	c.election.leaseExpiresAt = 0
-	rank := 1 + (c.config.MemberID+c.config.CampaignOffset)%uint64(c.config.MemberCount)
-	c.election.campaignAt = min(c.election.campaignAt, c.now.Monotonic+time.Duration(rank)*campaignStagger)
+	c.election.campaignAt = min(c.election.campaignAt, c.now.Monotonic+(1+c.getCampaignRank())*campaignStagger)
 }
 
 // ReportDisconnect reports that the stream from the peer has ended. After a
@@ -94,7 +99,8 @@ func (c *Core) observeForElection(message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= c.hardState.GetTerm() {
 			c.election.backoffShift = 0
-			c.election.leaseExpiresAt = c.now.Monotonic + c.getElectionTimeout()*3/4
+			c.election.gaps.observeMessage(c.now.Monotonic, 2*c.getElectionTimeout())
+			c.election.leaseExpiresAt = c.now.Monotonic + c.getSilenceTimeout()*3/4
 			c.postponeElection()
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
