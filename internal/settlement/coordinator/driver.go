@@ -49,6 +49,7 @@ type Driver struct {
 	byHashlock compact.HashIndex
 	// sweepPosition is the index in cycles at which the next tick continues.
 	sweepPosition int
+	takeover      takeover
 
 	// update collects the next proposal if hasUpdate is true. proposals holds the complete ones.
 	update    pb.DriverUpdate
@@ -98,6 +99,7 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 		d.configuredLinks = append(d.configuredLinks, target)
 	}
 	d.HandleChanges(initial, nowMS)
+	d.startTakeover()
 	// An ordered attempt would otherwise find its position one commit at a time.
 	for _, inherited := range d.cycles {
 		if inherited.record.phase == phaseUndecided && !inherited.isOptimistic() {
@@ -198,6 +200,7 @@ func (d *Driver) Advance(nowMS int64) Output {
 	for _, target := range d.configuredLinks {
 		output.Calls = d.appendCalls(output.Calls, target)
 	}
+	output.Calls = d.appendProgressCalls(output.Calls)
 	if d.hasUpdate {
 		d.closeUpdate()
 	}

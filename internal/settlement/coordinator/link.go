@@ -38,6 +38,8 @@ type Call struct {
 	tasks      []task
 	deadlineMS int64
 	isFinished bool
+	// readsProgress marks a query of a takeover, which has no tasks either.
+	readsProgress bool
 }
 
 // link is the Driver's connection to one ledger.
@@ -114,6 +116,9 @@ func (d *Driver) HandleResponse(call *Call, response []byte, nowMS int64) error 
 	switch {
 	case call.isFinished:
 		return nil
+	case call.readsProgress:
+		call.isFinished = true
+		return d.handleProgress(source, response)
 	case len(call.tasks) == 0:
 		call.isFinished = true
 		return d.handleStatus(source, response)

@@ -1746,6 +1746,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_OperatorActions
 	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
+	//	*LedgerQuery_LegProgress
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1941,6 +1942,15 @@ func (x *LedgerQuery) GetDay() *DayQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetLegProgress() *LegProgressQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_LegProgress); ok {
+			return x.LegProgress
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2029,6 +2039,11 @@ type LedgerQuery_Day struct {
 	Day *DayQuery `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
 }
 
+type LedgerQuery_LegProgress struct {
+	// Answered with notices.
+	LegProgress *LegProgressQuery `protobuf:"bytes,80,opt,name=leg_progress,json=legProgress,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2063,6 +2078,54 @@ func (*LedgerQuery_ObligationKeys) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Day) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_LegProgress) isLedgerQuery_Kind() {}
+
+// LegProgressQuery asks for the LOCKED and CLAIMED legs of recent swaps. It reads no history, so it may omit some.
+type LegProgressQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashlocks, 32 bytes each.
+	Hashlocks     []byte `protobuf:"bytes,1,opt,name=hashlocks,proto3" json:"hashlocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegProgressQuery) Reset() {
+	*x = LegProgressQuery{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegProgressQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegProgressQuery) ProtoMessage() {}
+
+func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
+func (*LegProgressQuery) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LegProgressQuery) GetHashlocks() []byte {
+	if x != nil {
+		return x.Hashlocks
+	}
+	return nil
+}
+
 type LedgerStatusQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2071,7 +2134,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2146,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2159,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 // PostsQuery asks for the result that a new attempt of each post would have.
@@ -2109,7 +2172,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2184,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2197,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2154,7 +2217,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2229,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2242,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2199,7 +2262,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2274,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2287,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2246,7 +2309,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2321,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2334,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2320,7 +2383,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2395,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2408,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2435,7 +2498,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2510,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2523,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2486,7 +2549,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2561,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2574,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2532,7 +2595,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2607,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2620,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2587,7 +2650,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2662,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2675,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2655,7 +2718,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2730,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2743,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2718,7 +2781,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2793,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2806,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2784,7 +2847,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2859,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2872,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2857,7 +2920,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2932,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2945,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2906,7 +2969,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2981,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +2994,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -2976,7 +3039,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3051,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3064,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3058,6 +3121,8 @@ type LedgerQueryResult struct {
 	PostResults           []*LedgerResult   `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
 	OperatorActions       []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
 	Day                   *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
+	// In the encoding of a record of the notice stream.
+	Notices []byte `protobuf:"bytes,80,opt,name=notices,proto3" json:"notices,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -3066,7 +3131,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3143,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3156,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3234,6 +3299,13 @@ func (x *LedgerQueryResult) GetDay() *DayResult {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetNotices() []byte {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
 	if x != nil {
 		return x.CompleteFromMs
@@ -3277,7 +3349,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3361,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3374,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3472,7 +3544,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3556,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3569,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3536,7 +3608,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3620,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3633,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3615,7 +3687,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3699,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3712,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3836,7 +3908,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb5\b\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xf8\b\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3856,8 +3928,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bdeposits\x18$ \x01(\v2\x19.cervane.v1.DepositsQueryH\x00R\bdeposits\x12M\n" +
 	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
-	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03dayB\x06\n" +
-	"\x04kind\"\x13\n" +
+	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
+	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgressB\x06\n" +
+	"\x04kind\"0\n" +
+	"\x10LegProgressQuery\x12\x1c\n" +
+	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"\x13\n" +
 	"\x11LedgerStatusQuery\";\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
@@ -3929,7 +4004,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xa5\b\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbf\b\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -3952,7 +4027,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
 	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12E\n" +
 	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12'\n" +
-	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12(\n" +
+	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x18\n" +
+	"\anotices\x18P \x01(\fR\anotices\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
@@ -4016,7 +4092,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4038,46 +4114,47 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*ClaimCommand)(nil),            // 17: cervane.v1.ClaimCommand
 	(*RelayCommand)(nil),            // 18: cervane.v1.RelayCommand
 	(*LedgerQuery)(nil),             // 19: cervane.v1.LedgerQuery
-	(*LedgerStatusQuery)(nil),       // 20: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 21: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 22: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 23: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 24: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 25: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 26: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 27: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 28: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 29: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 30: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 31: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 32: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 33: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 34: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 35: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 36: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 37: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 38: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 39: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 40: cervane.v1.LegRecord
-	nil,                             // 41: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 42: cervane.v1.DayCommand
-	(*Error)(nil),                   // 43: cervane.v1.Error
-	(*Obligation)(nil),              // 44: cervane.v1.Obligation
-	(*Account)(nil),                 // 45: cervane.v1.Account
-	(*LegStatus)(nil),               // 46: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 47: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 48: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 49: cervane.v1.DayResult
-	(*OperatorActionsQuery)(nil),    // 50: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 51: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 52: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 53: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 54: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 55: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 56: cervane.v1.Position
-	(*OperatorAction)(nil),          // 57: cervane.v1.OperatorAction
-	(*SwapTerms)(nil),               // 58: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 59: cervane.v1.Leg
+	(*LegProgressQuery)(nil),        // 20: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 21: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 22: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 23: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 24: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 25: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 26: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 27: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 28: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 29: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 30: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 31: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 32: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 33: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 34: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 35: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 36: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 37: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 38: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 39: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 40: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 41: cervane.v1.LegRecord
+	nil,                             // 42: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 43: cervane.v1.DayCommand
+	(*Error)(nil),                   // 44: cervane.v1.Error
+	(*Obligation)(nil),              // 45: cervane.v1.Obligation
+	(*Account)(nil),                 // 46: cervane.v1.Account
+	(*LegStatus)(nil),               // 47: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 48: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 49: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 50: cervane.v1.DayResult
+	(*OperatorActionsQuery)(nil),    // 51: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 52: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 53: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 54: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 55: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 56: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 57: cervane.v1.Position
+	(*OperatorAction)(nil),          // 58: cervane.v1.OperatorAction
+	(*SwapTerms)(nil),               // 59: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 60: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4093,70 +4170,71 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	42, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	43, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
 	16, // 14: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
 	17, // 15: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	18, // 16: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	15, // 17: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	43, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	44, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	45, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	46, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	47, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	48, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	49, // 24: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	43, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	45, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	47, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	20, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	24, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	25, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	28, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	29, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	30, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	23, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	31, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	32, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	33, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	34, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	35, // 39: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	21, // 40: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	22, // 41: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	50, // 42: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	27, // 43: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	51, // 44: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	4,  // 45: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	9,  // 46: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	48, // 47: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	52, // 48: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	26, // 49: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	43, // 50: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	37, // 51: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	45, // 52: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	44, // 53: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	38, // 54: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	18, // 55: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	53, // 56: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	54, // 57: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	55, // 58: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	56, // 59: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	56, // 60: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 61: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	57, // 62: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	49, // 63: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	41, // 64: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 65: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	39, // 66: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	47, // 67: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	58, // 68: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	40, // 69: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	59, // 70: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	46, // 71: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	44, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	45, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	46, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	47, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	48, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	49, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	50, // 24: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	44, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	46, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	48, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	21, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	25, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	26, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	29, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	30, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	31, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	24, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	32, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	33, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	34, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	35, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	36, // 39: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	22, // 40: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	23, // 41: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	51, // 42: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	28, // 43: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	52, // 44: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	20, // 45: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	4,  // 46: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	9,  // 47: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	49, // 48: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	53, // 49: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	27, // 50: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	44, // 51: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	38, // 52: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	46, // 53: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	45, // 54: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	39, // 55: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	18, // 56: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	54, // 57: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	55, // 58: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	56, // 59: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	57, // 60: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	57, // 61: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 62: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	58, // 63: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	50, // 64: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	42, // 65: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 66: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	40, // 67: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	48, // 68: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	59, // 69: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	41, // 70: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	60, // 71: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	47, // 72: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4207,6 +4285,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_OperatorActions)(nil),
 		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),
+		(*LedgerQuery_LegProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4214,7 +4293,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
