@@ -49,6 +49,16 @@ func (m *Map[V]) Remove(key uint64) {
 	m.shards[selectShard(hash)].removeKey(key, hash)
 }
 
+// Clear removes every key, and keeps the memory.
+func (m *Map[V]) Clear() {
+	for index := range m.shards {
+		if shard := &m.shards[index]; shard.count > 0 {
+			clear(shard.slots)
+			shard.count = 0
+		}
+	}
+}
+
 // Prefetch queues the cache line that an operation with key reads first. It may run concurrently with Remove.
 func (m *Map[V]) Prefetch(prefetcher *Prefetcher, key uint64) {
 	hash := hashKey(key)

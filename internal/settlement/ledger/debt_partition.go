@@ -173,7 +173,6 @@ func (d *debtPartition) updateObligation(index, pairIndex int32, nettableBefore 
 	hash := hashObligation(target.debtor, target.getID(text))
 	t.closed = append(t.closed, closedObligation{index: index, pair: pairIndex, hash: hash})
 	d.prefetchRemoval(hash, owner)
-	d.probing.addRecentID(hash)
 	used := extendList(&d.output.closedIDs)
 	used.key, used.debtDigest, used.state = machine.IDKey(text), target.debtDigest, target.getClosedState()
 }
@@ -187,6 +186,10 @@ func (d *debtPartition) removeClosedObligations() {
 	}
 	d.prefetcher.Flush()
 	for _, closed := range t.closed {
+		if d.probing.isActive {
+			// History's screen of a later post does not cover this entry.
+			d.probing.addKey(buildIDKey(closed.hash))
+		}
 		t.index.Remove(closed.hash, closed.index)
 		removed := t.records.Get(closed.index)
 		d.getDebtor(removed.debtor).debtCount--

@@ -189,6 +189,9 @@ func (d *debtPartition) prefetchFreeSlots(idLength int) {
 func (d *debtPartition) prefetchRemoval(hash uint64, owner *pair) {
 	d.obligations.index.Prefetch(d.prefetcher, hash)
 	compact.Prefetch(d.prefetcher, d.getDebtor(owner.accounts[sideDebtor]))
+	if d.probing.isActive {
+		d.probing.seen.Prefetch(d.prefetcher, buildIDKey(hash))
+	}
 	if owner.isEmpty() {
 		d.pairs.index.Prefetch(d.prefetcher, hashPair(owner.accounts))
 		for side := range owner.links {

@@ -96,43 +96,52 @@ func hasAccounts(parties [sideCount]int32) bool {
 	return min(parties[sideDebtor], parties[sideCreditor]) != compact.None
 }
 
-// probeState is what a partition's probes know of the current entry. Its maps are nil in an entry without workers.
+// probeState is what a partition's probes know of the current entry.
 type probeState struct {
-	// unclaimedAmounts has, for each probed pair, its nettable amount at its first probe less the amount of every
-	// probe, or -1. Posts and claims never lower a nettable amount, and a leg lowers it by at most its amount.
-	unclaimedAmounts map[[sideCount]int32]int64
-	// recentIDs has the hash of each ID that was probed or closed.
-	recentIDs map[uint64]struct{}
-	isActive  bool
+	// seen has the key of each ID that was probed or freed, and that of each probed pair.
+	seen compact.Map[seenKey]
+	// isActive is false in an entry without workers.
+	isActive bool
 }
 
-// addRecentID reports whether hash is new.
-func (s *probeState) addRecentID(hash uint64) bool {
-	if !s.isActive {
-		return false
+type seenKey struct {
+	// unclaimed is a pair's nettable amount at its first probe less the amount of every probe, or -1. Posts and claims
+	// never lower a nettable amount, and a leg lowers it by at most its amount.
+	unclaimed int64
+	isSet     bool
+}
+
+// buildIDKey takes the result of hashObligation. No pair has the same key.
+func buildIDKey(hash uint64) uint64 { return hash | 1<<63 }
+
+func (p *debtProbe) getKey() uint64 {
+	if p.isPost {
+		return buildIDKey(p.value)
 	}
-	count := len(s.recentIDs)
-	s.recentIDs[hash] = struct{}{}
-	return len(s.recentIDs) > count
+	return uint64(p.parties[sideDebtor])<<32 | uint64(p.parties[sideCreditor])
 }
 
-// clearMaps prepares for the next entry.
-func (s *probeState) clearMaps() {
-	s.unclaimedAmounts, s.recentIDs = clearMap(s.unclaimedAmounts), clearMap(s.recentIDs)
+// addKey returns the unclaimed amount of key, and whether key is new.
+func (s *probeState) addKey(key uint64) (unclaimed *int64, isNew bool) {
+	value := s.seen.Insert(key)
+	isNew, value.isSet = !value.isSet, true
+	return &value.unclaimed, isNew
 }
 
-func clearMap[Key comparable, Value any](cleared map[Key]Value) map[Key]Value {
-	if cleared == nil || len(cleared) > maxReusedKeyCount {
-		return map[Key]Value{}
+func (s *probeState) finishEntry() {
+	if s.seen.GetCount() > maxReusedKeyCount {
+		s.seen = compact.Map[seenKey]{}
 	}
-	clear(cleared)
-	return cleared
+	s.seen.Clear()
+	s.isActive = false
 }
 
 func (d *debtPartition) answerProbes(probes []debtProbe) {
 	prefetcher := &d.taskPrefetcher
 	for index := range probes {
-		if probe := &probes[index]; probe.isPost {
+		probe := &probes[index]
+		d.probing.seen.Prefetch(prefetcher, probe.getKey())
+		if probe.isPost {
 			d.obligations.index.Prefetch(prefetcher, probe.value)
 			compact.Prefetch(prefetcher, d.getDebtor(probe.parties[sideDebtor]))
 		} else {
@@ -148,8 +157,8 @@ func (d *debtPartition) answerProbes(probes []debtProbe) {
 	prefetcher.Flush()
 	for index := range probes {
 		if probe := &probes[index]; probe.isPost {
-			probe.isPassed = d.probing.addRecentID(probe.value) &&
-				d.obligations.index.FindFirst(probe.value) == compact.None
+			_, isNew := d.probing.addKey(probe.getKey())
+			probe.isPassed = isNew && d.obligations.index.FindFirst(probe.value) == compact.None
 			probe.answer = d.getDebtor(probe.parties[sideDebtor]).debtCount
 		} else {
 			d.answerLegProbe(probe)
@@ -159,12 +168,12 @@ func (d *debtPartition) answerProbes(probes []debtProbe) {
 
 func (d *debtPartition) answerLegProbe(probe *debtProbe) {
 	probe.answer = d.pairs.findIndex(probe.parties[sideDebtor], probe.parties[sideCreditor])
-	unclaimed, isProbed := d.probing.unclaimedAmounts[probe.parties]
-	if !isProbed && probe.answer != compact.None {
-		unclaimed = d.pairs.records.Get(probe.answer).getNettableAmount()
+	unclaimed, isNew := d.probing.addKey(probe.getKey())
+	if isNew && probe.answer != compact.None {
+		*unclaimed = d.pairs.records.Get(probe.answer).getNettableAmount()
 	}
-	unclaimed = max(unclaimed-int64(probe.value), -1)
-	d.probing.unclaimedAmounts[probe.parties], probe.isPassed = unclaimed, unclaimed >= 0
+	*unclaimed = max(*unclaimed-int64(probe.value), -1)
+	probe.isPassed = *unclaimed >= 0
 }
 
 // invalidateProbes precedes a change that the probes of a pair or of an ID do not foresee. It takes the result of

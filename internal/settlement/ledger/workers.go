@@ -52,11 +52,7 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 	l.invalidatedHashes.Clear()
 	l.records.block = blockPool.Get().(*recordBlock)
 	for number := range l.debts.partitions {
-		probing := &l.debts.partitions[number].probing
-		if probing.recentIDs == nil {
-			probing.clearMaps()
-		}
-		probing.isActive = true
+		l.debts.partitions[number].probing.isActive = true
 	}
 	l.chunks.startPreparing(l.pool, entry.Requests, l.history)
 	writer := l.records.writer
@@ -67,11 +63,7 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 func (l *Ledger) stopWorkers() {
 	l.submitBlock()
 	for number := range l.debts.partitions {
-		probing := &l.debts.partitions[number].probing
-		l.addPartitionTask(number, func() {
-			probing.clearMaps()
-			probing.isActive = false
-		})
+		l.addPartitionTask(number, l.debts.partitions[number].probing.finishEntry)
 	}
 	for l.records.submitted.GetLength() > 0 {
 		l.archiveClosedIDs(&l.closedIDs)
