@@ -9,8 +9,8 @@ import (
 // they run only while that loop could become the limit. See journal/ledger-partitions.md.
 const (
 	applyLoadInterval = 250 * time.Millisecond
-	// The gap between these shares of an interval exceeds what the workers save, so they do not alternate.
-	workerStartShare, workerStopShare = 0.7, 0.2
+	// These are shares of an interval. Workers about halve the share, so they seldom alternate.
+	workerStartShare, workerStopShare = 0.7, 0.3
 	// minWorkerPayloadBytes take about two milliseconds to apply, and a worker may take one to start.
 	minWorkerPayloadBytes = 128 << 10
 	// maxWorkerCount workers keep up with the apply loop.

@@ -15,8 +15,8 @@ func TestLedgerUsesWorkersOnlyWhileBusy(t *testing.T) {
 		{busyPercent: 50, payloadBytes: 1 << 20, expected: false},
 		{busyPercent: 80, payloadBytes: 1 << 20, expected: true},
 		{busyPercent: 80, payloadBytes: 1 << 10, expected: false},
-		{busyPercent: 30, payloadBytes: 1 << 20, expected: true},
-		{busyPercent: 10, payloadBytes: 1 << 20, expected: false},
+		{busyPercent: 40, payloadBytes: 1 << 20, expected: true},
+		{busyPercent: 20, payloadBytes: 1 << 20, expected: false},
 	} {
 		const entryInterval = 20 * time.Millisecond
 		var actual bool

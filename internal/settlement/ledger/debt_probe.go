@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxExactCheckCount commands of a chunk may need a partition at once. With more, deferring the rest gains nothing.
-	maxExactCheckCount = 3
+	maxExactCheckCount = 24
 	// maxReusedKeyCount keeps one large entry from making every later one clear a large map.
 	maxReusedKeyCount = 1 << 15
 )
