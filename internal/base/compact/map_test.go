@@ -27,3 +27,14 @@ func TestMapAgreesWithBuiltInMap(t *testing.T) {
 		t.Errorf("GetCount() = %d, expected %d", actual.GetCount(), len(expected))
 	}
 }
+
+func TestClearedMapHasNoKey(t *testing.T) {
+	var table compact.Map[int]
+	for key := uint64(1); key <= 1000; key++ {
+		*table.Insert(key) = 1
+	}
+	table.Clear()
+	if count := table.GetCount(); count != 0 || table.Find(5) != nil || *table.Insert(6) != 0 {
+		t.Errorf("key_count=%d after Clear, expected 0, no key, and a zero value for a new one", count)
+	}
+}
