@@ -106,7 +106,7 @@ func (h *HashIndex) Prefetch(prefetcher *Prefetcher, hash uint64) {
 	if len(h.slots) > 0 {
 		// A probe or a removal often reads the next few slots, which may lie in the next cache line.
 		first := uintptr(unsafe.Pointer(&h.slots[int(uint32(hash))&(len(h.slots)-1)]))
-		prefetcher.addresses = append(prefetcher.addresses, first, first+3*unsafe.Sizeof(hashSlot{}))
+		prefetcher.addAddresses(first, first+3*unsafe.Sizeof(hashSlot{}))
 	}
 }
 

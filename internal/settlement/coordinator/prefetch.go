@@ -20,7 +20,6 @@ func prefetchRecord(prefetcher *compact.Prefetcher, record *Record) {
 func prefetchSubmission(prefetcher *compact.Prefetcher, record *Record) {
 	const maxPrefetchedBytes = 512
 	compact.PrefetchRange(prefetcher, record.submission, 0, maxPrefetchedBytes)
-	compact.Prefetch(prefetcher, &record.submission[len(record.submission)-1])
 }
 
 // prefetchDecided loads the records of sequences, each of which is multiplied by

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 )
@@ -69,6 +70,19 @@ func (w *Writer) addTerm(x *termIndex, term uint64) {
 	}
 	target.entries = binary.AppendUvarint(binary.AppendUvarint(target.entries, difference), term>>bucketBits)
 	target.lastCursor = cursor
+}
+
+// prefetchBuckets loads the end of every bucket, for a caller that will add a term to most.
+func (x *termIndex) prefetchBuckets(prefetcher *compact.Prefetcher) {
+	const burstCount = 64
+	for buckets := range slices.Chunk(x.buckets, burstCount) {
+		for index := range buckets {
+			if entries := buckets[index].entries; len(entries) > 0 {
+				compact.Prefetch(prefetcher, &entries[len(entries)-1])
+			}
+		}
+		prefetcher.FlushForWriting()
+	}
 }
 
 // storeChunks sorts the chunks, because their order depends on the calls of IndexActivity.

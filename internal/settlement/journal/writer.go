@@ -2,6 +2,7 @@ package journal
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -139,23 +140,34 @@ func (w *Writer) addLeg(leg *Leg, id SubmissionID) {
 
 func (w *Writer) markEvent(first, second uint32) {
 	w.hasPublicEvent = true
-	w.markActive(first)
-	w.markActive(second)
+	w.markActive(first, second)
 }
 
-func (w *Writer) markActive(account uint32) {
-	for int(account/64) >= len(w.isActive) {
+func (w *Writer) markActive(first, second uint32) {
+	for int(max(first, second)/64) >= len(w.isActive) {
 		w.isActive = append(w.isActive, 0)
 	}
-	// A branch on the bit would be unpredictable, so the account is appended and then cut off if it was active.
-	word, count := &w.isActive[account/64], len(w.activeAccounts)
-	w.activeAccounts = append(w.activeAccounts, account)[:count+int(^*word>>(account%64)&1)]
-	*word |= 1 << (account % 64)
+	count := len(w.activeAccounts)
+	if cap(w.activeAccounts)-count < 2 {
+		w.activeAccounts = slices.Grow(w.activeAccounts, 2)
+	}
+	// A branch on the bit would be unpredictable, so each account is stored, and then counted unless it was active.
+	accounts := w.activeAccounts[:count+2]
+	for _, account := range [...]uint32{first, second} {
+		word := &w.isActive[account/64]
+		accounts[count] = account
+		count += int(^*word >> (account % 64) & 1)
+		*word |= 1 << (account % 64)
+	}
+	w.activeAccounts = w.activeAccounts[:count]
 }
 
 // IndexActivity adds the accounts that have become active to their index. If defersChunks, the result does not
 // depend on when it is called, provided that a call precedes each other term of that index.
 func (w *Writer) IndexActivity() {
+	if len(w.activeAccounts)-w.indexedCount >= bucketCount/2 {
+		w.activity.prefetchBuckets(&w.encoder.prefetcher)
+	}
 	for _, account := range w.activeAccounts[w.indexedCount:] {
 		w.addTerm(&w.activity, uint64(account))
 	}
@@ -165,8 +177,7 @@ func (w *Writer) IndexActivity() {
 func hashClosedID(id string) uint64 { return xxhash.Sum64String(id) >> (64 - hashTermBits) }
 
 func (w *Writer) indexClosing(debtor, creditor uint32, closed *Obligation) {
-	w.markActive(debtor)
-	w.markActive(creditor)
+	w.markActive(debtor, creditor)
 	w.addTerm(&w.closedIDs, hashClosedID(closed.ID))
 	if closed.CounterpartyID != "" && w.hasSearchIndexes {
 		w.addTerm(&w.closedIDs, hashClosedID(closed.CounterpartyID))

@@ -29,8 +29,8 @@ func (l *Ledger) openAccount(name string) (int32, *pb.LedgerResult) {
 // fundsChange is added to the fields of an account.
 type fundsChange struct{ balance, reserved, escrowed int64 }
 
-// changeFunds is the only function that changes an account's funds.
-func (l *Ledger) changeFunds(number int32, change fundsChange) {
+// changeFunds is the only function that changes an account's funds. It returns the account for writing.
+func (l *Ledger) changeFunds(number int32, change fundsChange) *account {
 	target := l.getAccount(number)
 	target.balance += change.balance
 	target.reserved += change.reserved
@@ -38,7 +38,10 @@ func (l *Ledger) changeFunds(number int32, change fundsChange) {
 	l.totals.balance += change.balance
 	l.totals.reserved += change.reserved
 	l.totals.escrow += change.escrowed
-	l.scheduleRecheck(number)
+	if target.hasQueue {
+		l.scheduleRecheck(number)
+	}
+	return target
 }
 
 // transfer is a payment outside any cycle.

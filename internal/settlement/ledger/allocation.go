@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // The text of a leg's allocations has partBytes for each: the index of its
@@ -98,17 +100,41 @@ func (l *Ledger) allocateLegText(target *leg, length, allocationCount int) (text
 	return text
 }
 
+// namedAllocation is an allocation that a command or a stored record names. idHash is compact.HashString(id).
+type namedAllocation struct {
+	id     string
+	amount int64
+	idHash uint64
+}
+
+// parseLeg validates a leg of amount, and appends its allocations, which alias encoded, to list.
+func parseLeg(list *[]namedAllocation, payer, payee string, encoded wire.Allocations, amount int64) *pb.Error {
+	if err := swap.ValidateParties("payer", payer, "payee", payee); err != nil || len(encoded) == 0 {
+		return err
+	}
+	validator := swap.AllocationValidator{LegAmount: amount}
+	for id, part := range encoded.Iterate() {
+		if err := validator.AddAllocation(id, part); err != nil {
+			return err
+		}
+		added := extendList(list)
+		added.id, added.amount, added.idHash = id, part, compact.HashString(id)
+	}
+	return validator.ValidateSum()
+}
+
 // resolveAllocations stores the valid, non-empty allocations of a new leg, and
 // reports whether each obligation is open and owed by the payer to the payee.
-func (l *Ledger) resolveAllocations(target *leg, allocations wire.Allocations) (isResolved bool) {
+func (l *Ledger) resolveAllocations(target *leg, allocations []namedAllocation) (isResolved bool) {
 	debts := l.getDebts(target.payer)
 	debts.allocating.clearParts()
 	isResolved = true
-	for id, amount := range allocations.Iterate() {
-		index := debts.obligations.findIndex(target.payer, id)
+	for position := range allocations {
+		named := &allocations[position]
+		index := debts.obligations.findHashed(target.payer, named.id, named.idHash)
 		isResolved = isResolved && index != compact.None &&
 			debts.obligations.records.Get(index).creditor == target.payee
-		debts.allocating.addPart(index, id, amount)
+		debts.allocating.addPart(index, named.id, named.amount)
 	}
 	l.storeAllocations(target, &debts.allocating)
 	return isResolved
@@ -152,7 +178,9 @@ func (l *Ledger) moveAllocations(source *leg, move allocationMove) {
 	}
 	debts := l.getDebts(source.payer)
 	debts.moveParts(source.pair, parts, move, l.cursor)
-	l.archiveClosedIDs(&debts.output.closedIDs)
+	if len(debts.output.closedIDs) > 0 {
+		l.archiveClosedIDs(&debts.output.closedIDs)
+	}
 }
 
 // moveParts applies move to each of parts, and adds their new states to the output. It also links a settlement at

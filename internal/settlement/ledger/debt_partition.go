@@ -156,7 +156,8 @@ func (d *debtPartition) storeObligation(
 // obligation no longer has pending, and closes one with nothing left to pay.
 func (d *debtPartition) updateObligation(index, pairIndex int32, nettableBefore int64) {
 	t := &d.obligations
-	target, owner := t.records.Modify(index), d.getPair(pairIndex)
+	// The caller has made both writable.
+	target, owner := t.records.Get(index), d.pairs.records.Get(pairIndex)
 	if target.hasFlag(flagCancelRequested) {
 		remainder := target.getFreeAmount()
 		target.amount -= remainder

@@ -82,10 +82,13 @@ func (l *Ledger) startNewLeg(command *preparedCommand) {
 		return
 	}
 	debts := l.debts.getPartition(parties[sideDebtor])
-	l.prefetching.debts.startParties(debts, parties, childOlder)
-	for id := range command.Allocations.Iterate() {
-		l.prefetching.debts.startID(debts, hashObligation(parties[sideDebtor], id))
+	side := int32(childOlder)
+	for position := range command.allocations {
+		hash := combineObligationHash(parties[sideDebtor], command.allocations[position].idHash)
+		l.prefetching.debts.startID(debts, hash)
+		side = noDescent
 	}
+	l.prefetching.debts.startParties(debts, parties, side)
 }
 
 // startSwap begins the chain from a hashlock to everything that the end of its legs changes.
@@ -161,8 +164,10 @@ func (l *Ledger) prefetchLink(link int32) {
 }
 
 func (l *Ledger) startCommands(commands []preparedCommand, first, end int) {
-	// A worker may have prepared them on another core.
-	compact.PrefetchRange(&l.prefetcher, commands, end+groupSize, end+2*groupSize)
+	if l.pool != nil {
+		// A worker may have prepared them on another core.
+		compact.PrefetchRange(&l.prefetcher, commands, end+groupSize, end+2*groupSize)
+	}
 	commands = commands[first:end]
 	t, swapCount, legCount := &l.swaps, 0, 0
 	for index := range commands {

@@ -23,9 +23,11 @@ var unresolvedParties = [sideCount]int32{compact.None, compact.None}
 // preparedCommand is a swap command. A Claim has the hashlock of its secret in its terms.
 type preparedCommand struct {
 	wire.Command
-	// The remaining fields belong to a Reserve. err is the result of validateReserve.
+	// The remaining fields belong to a Reserve. err is the result of its validation.
 	err     *pb.Error
 	parties [sideCount]int32
+	// allocations is empty for a pair leg.
+	allocations []namedAllocation
 	// idHash is the hash of the submission ID.
 	idHash uint64
 	// repeatsTerms is true if the preceding command of the chunk is a valid Reserve with the same terms.
@@ -76,7 +78,9 @@ type preparedChunk struct {
 	// next is the start of the following chunk.
 	next     chunkReader
 	commands []preparedCommand
-	writes   []preparedWrite
+	// allocations holds those of commands.
+	allocations []namedAllocation
+	writes      []preparedWrite
 	// probes is set only in an entry with workers.
 	probes chunkProbes
 }
@@ -130,7 +134,7 @@ func extendListBy[T any](list *[]T, count int) []T {
 func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedChunk) {
 	var validTerms *wire.Terms
 	// The commands must not move while their hashlocks are pending.
-	chunk.commands = slices.Grow(chunk.commands, chunkSize)
+	chunk.commands, chunk.allocations = slices.Grow(chunk.commands, chunkSize), chunk.allocations[:0]
 	for len(chunk.commands) < chunkSize {
 		command := extendList(&chunk.commands)
 		if !reader.ReadCommand(&command.Command) {
@@ -141,7 +145,7 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 		validTerms = nil
 		switch command.Kind {
 		case wire.CommandReserve:
-			p.prepareReserve(command, previousTerms)
+			p.prepareReserve(command, previousTerms, &chunk.allocations)
 			if command.err == nil {
 				validTerms = &command.Terms
 			}
@@ -160,15 +164,20 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 }
 
 // prepareReserve takes the terms of the preceding command if that is a valid Reserve, or nil.
-func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms) {
+func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.Terms, allocations *[]namedAllocation) {
 	terms := &command.Terms
-	command.repeatsTerms = previousTerms != nil && *previousTerms == *terms
-	command.err = nil
+	command.repeatsTerms = previousTerms != nil && previousTerms.Amount == terms.Amount && *previousTerms == *terms
+	command.err, command.allocations = nil, nil
 	if !command.repeatsTerms {
 		command.err = terms.Validate()
 	}
 	if command.err == nil {
-		command.err = validateReserve(&command.Command, p.ledgerID)
+		start := len(*allocations)
+		command.err = parseLeg(allocations, command.Payer, command.Payee, command.Allocations, terms.Amount)
+		command.allocations = (*allocations)[start:]
+	}
+	if command.err == nil {
+		command.err = validatePosition(&command.Command, p.ledgerID)
 	}
 	command.idHash = compact.HashString(terms.SubmissionID)
 	p.names = append(p.names, command.Payer, command.Payee)

@@ -42,7 +42,7 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 	l.setParties(added, command.Payer, command.Payee, &prepared.parties)
 	isResolved := added.payer != compact.None
 	if !added.isPairLeg {
-		isResolved = l.resolveAllocations(added, command.Allocations)
+		isResolved = l.resolveAllocations(added, prepared.allocations)
 	}
 
 	switch reason := l.checkNewLeg(state, added, isResolved); {
@@ -157,8 +157,8 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 // grantLeg reserves a leg that has passed checkLeg, and locks it if that was requested.
 func (l *Ledger) grantLeg(state *swapState, target *leg) {
 	l.reserveDebts(target, state.amount)
-	l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
-	if target.locksOnGrant && !l.getAccount(target.payer).selfLocking {
+	payer := l.changeFunds(target.payer, fundsChange{reserved: target.getCash(state)})
+	if target.locksOnGrant && !payer.selfLocking {
 		l.lockLeg(state, target, legTransition{})
 		return
 	}
@@ -169,9 +169,8 @@ func (l *Ledger) grantLeg(state *swapState, target *leg) {
 // lockLeg moves a leg's reserved funds into escrow. It emits the leg.
 func (l *Ledger) lockLeg(state *swapState, target *leg, transition legTransition) {
 	cash := target.getCash(state)
-	l.changeFunds(target.payer, fundsChange{balance: -cash, reserved: -cash, escrowed: cash})
-	target.lockedAtMS = l.timeMS
-	l.getAccount(target.payer).isUnresponsive = false
+	payer := l.changeFunds(target.payer, fundsChange{balance: -cash, reserved: -cash, escrowed: cash})
+	target.lockedAtMS, payer.isUnresponsive = l.timeMS, false
 	l.setLegState(state, target, pb.LegLocked)
 	l.emitLeg(state, target, transition)
 }
@@ -249,12 +248,9 @@ func (l *Ledger) cancelSwap(command *wire.Command) swapResult {
 	return swapResult{swap: state, swapVerdict: swapVerdict{isDuplicate: wasCancelled, refusal: owner.refusal}}
 }
 
-// validateReserve checks a Reserve command with valid terms.
-func validateReserve(command *wire.Command, ledgerID uint32) *pb.Error {
+// validatePosition checks the leg index and the set-off of a Reserve command with valid terms.
+func validatePosition(command *wire.Command, ledgerID uint32) *pb.Error {
 	terms, legIndex := &command.Terms, command.LegIndex
-	if err := validateLeg(command.Payer, command.Payee, command.Allocations, terms.Amount); err != nil {
-		return err
-	}
 	if legIndex >= terms.HopCount || uint32(terms.Ledgers[legIndex]) != ledgerID {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"leg_index=%d of ledgers=%v is not on ledger=%d", legIndex, bytes.Clone(terms.GetLedgers()), ledgerID)

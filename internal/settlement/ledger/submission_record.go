@@ -36,8 +36,9 @@ func (l *Ledger) addSubmissionRecord(record *pb.SubmissionRecord) (*swapState, e
 
 func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	source, status := record.Leg, record.Status
-	allocations := wire.AppendAllocationMessages(nil, source.GetAllocations())
-	if err := validateLeg(source.GetPayer(), source.GetPayee(), allocations, state.amount); err != nil {
+	var allocations []namedAllocation
+	encoded := wire.AppendAllocationMessages(nil, source.GetAllocations())
+	if err := parseLeg(&allocations, source.GetPayer(), source.GetPayee(), encoded, state.amount); err != nil {
 		return err
 	}
 	if status.GetLegIndex() >= uint32(state.hopCount) || status.GetState() < pb.LegQueued ||
@@ -62,11 +63,4 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	}
 	added.pair = l.getDebts(added.payer).pairs.findIndex(added.payer, added.payee)
 	return nil
-}
-
-func validateLeg(payer, payee string, allocations wire.Allocations, amount int64) *pb.Error {
-	if err := swap.ValidateParties("payer", payer, "payee", payee); err != nil {
-		return err
-	}
-	return allocations.Validate(amount)
 }

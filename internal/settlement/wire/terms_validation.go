@@ -48,17 +48,3 @@ func ParseTerms(message *pb.SwapTerms) (Terms, *pb.Error) {
 	terms := ConvertTerms(message)
 	return terms, terms.Validate()
 }
-
-// Validate checks that a is empty, or pays distinct obligations that sum to legAmount.
-func (a Allocations) Validate(legAmount int64) *pb.Error {
-	if len(a) == 0 {
-		return nil
-	}
-	validator := swap.AllocationValidator{LegAmount: legAmount}
-	for obligationID, amount := range a.Iterate() {
-		if err := validator.AddAllocation(obligationID, amount); err != nil {
-			return err
-		}
-	}
-	return validator.ValidateSum()
-}

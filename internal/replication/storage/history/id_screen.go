@@ -13,7 +13,7 @@ const screenedKeyCount = 8
 // ScreenIDs implements machine.History. It reads no file, and holds the lock only for the memtables, because a
 // PutID that meets it puts the applying goroutine to sleep.
 func (h *History) ScreenIDs(keys []machine.IDKey, mayBeUsed []bool) {
-	prefetcher := compact.NewPrefetcher(2 * len(keys))
+	prefetcher := new(compact.Prefetcher)
 	runs := h.screenMemtables(keys, mayBeUsed, prefetcher)
 	for first := 0; first < len(keys)+screenedKeyCount; first += screenedKeyCount {
 		for index := first; index < min(first+screenedKeyCount, len(keys)); index++ {
