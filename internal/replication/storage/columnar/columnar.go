@@ -7,7 +7,7 @@
 // therefore holds a block back until its locks are claimed. The block then stores the secret in place of the
 // hashlock, and the claim refers to the lock. Decoding a block needs the locks of the blocks that it refers to.
 //
-// One function describes each layout for both directions, so that encoding and decoding cannot disagree. The
+// One function describes the columns of each record for both directions, so that they cannot disagree. The
 // layouts are stored formats, independent of package journal: a batch that they do not match only compresses less.
 // See journal/columnar-history.md.
 package columnar

@@ -141,11 +141,10 @@ func TestNumbersOfEveryLengthAreRestored(t *testing.T) {
 	}
 	read.loadColumns(written.appendColumns(nil, &new(Encoder).scratch), &new(decoder).scratch)
 	for _, expected := range values {
-		var fromColumn, fromRow uint64
-		source := row{data: append(binary.AppendUvarint(nil, expected), make([]byte, 8)...)}
+		var fromColumn uint64
+		fromRow, end := parseUint(append(binary.AppendUvarint(nil, expected), make([]byte, 8)...), 0)
 		read.codeNumber(columnAmount, &fromColumn)
-		source.codeUint(&fromRow)
-		if fromColumn != expected || fromRow != expected || read.hasFailed || source.hasFailed {
+		if fromColumn != expected || fromRow != expected || read.hasFailed || end == failedOffset {
 			t.Errorf("column has value=%d and row has value=%d, expected %d", fromColumn, fromRow, expected)
 		}
 	}
@@ -175,9 +174,9 @@ func TestStoredBlocksKeepTheirMeaning(t *testing.T) {
 	const expected = "3f6870eb91eea663727894a81ab2f0cae5e5babb6fd9e09480dd88fbbb82e934"
 	stored, err := os.ReadFile("testdata/blocks.bin")
 	require.NoError(t, err)
-	blocks, source := make([][]byte, 4), row{data: stored}
+	blocks, offset := make([][]byte, 4), 0
 	for index := range blocks {
-		source.codeString(&blocks[index])
+		blocks[index], offset = parseString(stored, offset)
 	}
 	records, err := decodeBlocks(blocks)
 	require.NoError(t, err)

@@ -227,40 +227,46 @@ func appendChunk(buffer, chunk []byte, scratch *huff0.Scratch) []byte {
 
 // loadColumns prepares the decoding of what appendColumns has stored.
 func (c *columns) loadColumns(stored []byte, scratch *huff0.Scratch) {
-	source, totalBytes := row{data: stored}, uint64(0)
-	c.isDecoding = true
+	var size, totalBytes uint64
+	offset := 0
+	c.isDecoding, c.hasFailed = true, true
 	for index := range c.symbols {
-		var size uint64
-		source.codeUint(&size)
+		size, offset = parseUint(stored, offset)
 		totalBytes += size
-		if size > maxDecodedBytes || totalBytes > maxDecodedBytes || source.hasFailed {
-			c.hasFailed = true
+		if size > maxDecodedBytes || totalBytes > maxDecodedBytes || offset == failedOffset {
 			return
 		}
 		c.symbols[index] = slices.Grow(c.symbols[index], int(size))[:size]
 		for chunk := range slices.Chunk(c.symbols[index], chunkBytes) {
-			readChunk(&source, chunk, scratch)
+			offset = parseChunk(stored, offset, chunk, scratch)
 		}
 	}
-	c.mantissas, c.hasFailed = append(c.mantissas, stored[source.offset:]...), source.hasFailed
+	if offset != failedOffset {
+		c.mantissas, c.hasFailed = append(c.mantissas, stored[offset:]...), false
+	}
 }
 
-func readChunk(source *row, chunk []byte, scratch *huff0.Scratch) {
-	var mode uint64
-	source.codeUint(&mode)
-	switch mode {
+// parseChunk fills chunk, and returns the offset that follows it in stored, or failedOffset.
+func parseChunk(stored []byte, offset int, chunk []byte, scratch *huff0.Scratch) (end int) {
+	var content []byte
+	switch mode, offset := parseUint(stored, offset); mode {
 	case modeRaw:
-		source.codeFixed(chunk)
+		content, end = parseBytes(stored, offset, uint64(len(chunk)))
+		copy(chunk, content)
 	case modeRepeated:
-		source.codeByte(&chunk[0])
+		chunk[0], end = parseByte(stored, offset)
 		for filled := 1; filled < len(chunk); filled *= 2 {
 			copy(chunk[filled:], chunk[:filled])
 		}
 	default:
-		_, codes, err := huff0.ReadTable(source.readBytes(mode-modeHuffman), scratch)
+		content, end = parseBytes(stored, offset, mode-modeHuffman)
+		_, codes, err := huff0.ReadTable(content, scratch)
 		if err == nil {
 			_, err = scratch.Decoder().Decompress4X(chunk[:0:len(chunk)], codes)
 		}
-		source.hasFailed = source.hasFailed || err != nil
+		if err != nil {
+			return failedOffset
+		}
 	}
+	return end
 }

@@ -3,7 +3,6 @@ package columnar
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
@@ -38,10 +37,11 @@ type decoder struct {
 	claims      legSection
 	scratch     huff0.Scratch
 	allocations [maxShortCount]obligation
-	opaque      row
+	// opaque has been read up to opaqueOffset.
+	opaque       []byte
+	opaqueOffset int
 	// output collects the data of all records, and body the current journal record.
-	output []byte
-	body   row
+	output, body []byte
 	// referenced holds the results of getLocks by distance.
 	referenced    [maxDistance + 1]*Locks
 	getLocks      func(distance int) (*Locks, error)
@@ -63,11 +63,11 @@ func (d *decoder) release() {
 }
 
 func splitParts(block []byte) (parts [partCount][]byte, isValid bool) {
-	source := row{data: block}
+	offset := 0
 	for index := range parts {
-		source.codeString(&parts[index])
+		parts[index], offset = parseString(block, offset)
 	}
-	return parts, source.hasEndedAt(len(block))
+	return parts, offset == len(block)
 }
 
 // DecodeLocks returns the locks of a block. They do not alias it.
@@ -139,8 +139,8 @@ func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
 	if size, err := s2.DecodedLen(parts[partOpaque]); !isValid || err != nil || size > maxDecodedBytes {
 		return header, false
 	}
-	opaque, err := s2.Decode(d.opaque.data[:cap(d.opaque.data)], parts[partOpaque])
-	d.opaque = row{data: opaque}
+	opaque, err := s2.Decode(d.opaque[:cap(d.opaque)], parts[partOpaque])
+	d.opaque, d.opaqueOffset = opaque, 0
 	d.claims.loadColumns(parts[partClaims], &d.scratch)
 	d.records.loadColumns(parts[partRecords], &d.scratch)
 	if err != nil || d.claims.hasFailed || d.records.hasFailed {
@@ -153,8 +153,7 @@ func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
 
 // decodeRuns appends the data of one record to output.
 func (d *decoder) decodeRuns(timeMS uint64) (err error) {
-	for err == nil && !d.records.hasFailed && !d.claims.hasFailed && !d.opaque.hasFailed {
-		d.body = row{data: d.body.data[:0], isWriting: true}
+	for err == nil && !d.records.hasFailed && !d.claims.hasFailed && d.opaqueOffset != failedOffset {
 		switch d.records.readSymbol(columnRun) {
 		case runEnd:
 			if !d.records.hasFailed {
@@ -163,12 +162,13 @@ func (d *decoder) decodeRuns(timeMS uint64) (err error) {
 		case runOpaque:
 			var size uint64
 			d.records.codeNumber(columnOpaqueSize, &size)
-			d.output = append(d.output, d.opaque.readBytes(size)...)
+			run, end := parseBytes(d.opaque, d.opaqueOffset, size)
+			d.output, d.opaqueOffset = append(d.output, run...), end
 		case runChange:
 			var decoded change
 			var changed obligation
 			d.records.codeChange(&decoded, &changed)
-			d.body.codeChange(&decoded, &changed)
+			d.body = appendChange(d.body[:0], &decoded, &changed)
 			d.appendBody(kindObligation)
 		case runLock:
 			err = d.decodeLock(timeMS)
@@ -185,11 +185,11 @@ func (d *decoder) decodeRuns(timeMS uint64) (err error) {
 }
 
 func (d *decoder) appendBody(kind byte) {
-	if len(d.output)+len(d.body.data) > cap(d.output) {
+	if len(d.output)+len(d.body) > cap(d.output) {
 		d.records.hasFailed = true
 		return
 	}
-	d.output = append(binary.AppendUvarint(append(d.output, kind), uint64(len(d.body.data))), d.body.data...)
+	d.output = appendString(append(d.output, kind), d.body)
 }
 
 func (d *decoder) findLock(reference lockReference) (lock *decodedLock, locks *Locks, err error) {
@@ -220,8 +220,7 @@ func (d *decoder) decodeLock(timeMS uint64) error {
 		}
 		hashlock = &d.hashlock
 	}
-	d.body.codeLeg(&lock.leg, shared, hashlock, timeMS)
-	d.body.codeAllocations(locks.getAllocations(lock), shared.amount)
+	d.body = appendLeg(d.body[:0], &lock.leg, shared, hashlock, locks.getAllocations(lock), timeMS)
 	d.appendBody(kindLeg)
 	return nil
 }
@@ -239,10 +238,10 @@ func (d *decoder) decodeClaim(timeMS uint64) error {
 		return ErrMalformed
 	}
 	shared, allocations := &locks.terms[lock.swapIndex], append(d.allocations[:0], locks.getAllocations(lock)...)
-	locked := getLockState(&lock.leg, allocations)
+	var locked lockState
+	locked.setState(&lock.leg, allocations)
 	d.claims.codeClaim(&claim, shared.amount, allocations, &locked)
-	d.body.codeLeg(&claim, shared, locks.getHash(lock), timeMS)
-	d.body.codeAllocations(allocations, shared.amount)
+	d.body = appendLeg(d.body[:0], &claim, shared, locks.getHash(lock), allocations, timeMS)
 	d.appendBody(kindLeg)
 	return nil
 }

@@ -8,6 +8,9 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
+
+	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/digest"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	minSlotNumber = 1 << 16
 	// A lock's position is the low bits of its block's number, and legIndexBits for its index.
 	legIndexBits = 24
+	// The claims among windowSize records have their secrets hashed, and their locks loaded, together.
+	windowSize = 64
 )
 
 // Block is an encoded block, and the position of its last record.
@@ -48,14 +53,6 @@ type waitingLock struct {
 	swapIndex   int
 }
 
-// parsedLeg is a record of kindLeg.
-type parsedLeg struct {
-	leg
-	terms
-	hash        hash
-	allocations [maxShortCount]obligation
-}
-
 // Encoder encodes the consecutive blocks of one stream. The zero value is ready.
 type Encoder struct {
 	waiting, spare []*waitingBlock
@@ -69,10 +66,11 @@ type Encoder struct {
 	locks, claims  legSection
 	opaque, buffer []byte
 	scratch        huff0.Scratch
-	parsed         parsedLeg
-	// hashlock is the SHA-256 of secret if isHashed.
-	secret, hashlock hash
-	isHashed         bool
+	parser         parser
+	// hashlocks is parallel to parser.records.
+	hashlocks  [windowSize]hash
+	digests    digest.Batch
+	prefetcher compact.Prefetcher
 }
 
 // HasWaitingBlocks is false if no later block will refer to an earlier one.
@@ -96,18 +94,14 @@ func (e *Encoder) AddBlock(records []Record) {
 	}
 	for _, part := range [...]*section{&e.locks.section, &e.claims.section, &e.records} {
 		e.buffer = part.appendColumns(e.buffer[:0], &e.scratch)
-		block.Data = appendPart(block.Data, e.buffer)
+		block.Data = appendString(block.Data, e.buffer)
 	}
 	e.locks.resetSection()
 	e.claims.resetSection()
 	e.records.resetSection()
 	e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], e.opaque)
-	block.Data = appendPart(block.Data, e.buffer)
-	e.opaque, e.parsed = e.opaque[:0], parsedLeg{}
-}
-
-func appendPart(buffer, part []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(part))), part...)
+	block.Data = appendString(block.Data, e.buffer)
+	e.opaque = e.opaque[:0]
 }
 
 func (e *Encoder) startBlock(last *Record) *waitingBlock {
@@ -124,39 +118,47 @@ func (e *Encoder) startBlock(last *Record) *waitingBlock {
 }
 
 func (e *Encoder) addRecord(block *waitingBlock, data []byte, timeMS uint64) {
-	source, opaqueStart := row{data: data, offset: min(1, len(data)), hasFailed: !IsJournalBatch(data)}, 0
-	for range headerFieldCount {
-		source.codeUint(new(uint64))
-	}
-	for !source.hasFailed && source.offset < len(data) {
-		start := source.offset
-		var kind byte
-		var body []byte
-		source.codeByte(&kind)
-		source.codeString(&body)
-		if source.hasFailed {
-			break
-		}
-		// The row extends beyond the body, so that it can load whole words.
-		run, bodyRow := runOpaque, row{data: data[source.offset-len(body):]}
-		switch kind {
-		case kindObligation:
-			// A change shares its section with the runs, so the preceding run is added first.
-			e.addOpaqueRun(data[opaqueStart:start])
-			opaqueStart, run = start, e.addChange(&bodyRow, len(body))
-		case kindLeg:
-			run = e.addLeg(block, &bodyRow, len(body), timeMS)
-			if run != runOpaque {
-				e.addOpaqueRun(data[opaqueStart:start])
+	opaqueStart := 0
+	for offset := skipBatchHeader(data); offset < len(data); {
+		offset = e.parser.parseWindow(data, offset, timeMS)
+		e.prepareClaims()
+		for index := range e.parser.records {
+			parsed := &e.parser.records[index]
+			if len(block.locks) == 1<<legIndexBits {
+				break
 			}
-		}
-		if run != runOpaque {
-			e.records.writeSymbol(columnRun, run)
-			opaqueStart = source.offset
+			e.addOpaqueRun(data[opaqueStart:parsed.start])
+			e.records.writeSymbol(columnRun, e.addParsed(block, parsed))
+			opaqueStart = parsed.end
 		}
 	}
 	e.addOpaqueRun(data[opaqueStart:])
 	e.records.writeSymbol(columnRun, runEnd)
+}
+
+// prepareClaims sets the hashlock of each claim in the window, and prefetches its lock.
+func (e *Encoder) prepareClaims() {
+	var claims [windowSize]*parsedRecord
+	count := 0
+	for index := range e.parser.records {
+		claim := &e.parser.records[index]
+		if claim.isChange || !claim.isClaimed() {
+			continue
+		}
+		if count > 0 && *claims[count-1].hash == *claim.hash {
+			claim.hashlock = claims[count-1].hashlock
+			continue
+		}
+		claim.hashlock, claims[count], count = &e.hashlocks[index], claim, count+1
+		e.digests.AddMessage(claim.hashlock[:], claim.hash[:])
+	}
+	e.digests.Flush()
+	for _, claim := range claims[:count] {
+		if owner, firstIndex := e.findSwap(claim); owner != nil {
+			compact.PrefetchRange(&e.prefetcher, owner.locks, firstIndex, firstIndex+2)
+		}
+	}
+	e.prefetcher.Flush()
 }
 
 func (e *Encoder) addOpaqueRun(data []byte) {
@@ -167,49 +169,36 @@ func (e *Encoder) addOpaqueRun(data []byte) {
 	}
 }
 
-// addChange returns the run that holds a body of size bytes. For runOpaque it has added nothing.
-func (e *Encoder) addChange(source *row, size int) (run byte) {
-	var parsed change
-	var changed obligation
-	source.codeChange(&parsed, &changed)
-	if !source.hasEndedAt(size) {
-		return runOpaque
-	}
-	e.records.codeChange(&parsed, &changed)
-	return runChange
-}
-
-// addLeg is like addChange.
-func (e *Encoder) addLeg(block *waitingBlock, source *row, size int, timeMS uint64) (run byte) {
-	parsed := &e.parsed
-	parsed.leg, parsed.terms = leg{}, terms{}
-	source.codeLeg(&parsed.leg, &parsed.terms, &parsed.hash, timeMS)
-	allocations := parsed.allocations[:parsed.getObligationCount()]
-	source.codeAllocations(allocations, parsed.amount)
+// addParsed returns the run that holds parsed.
+func (e *Encoder) addParsed(block *waitingBlock, parsed *parsedRecord) (run byte) {
 	switch {
-	case !source.hasEndedAt(size) || len(block.locks) == 1<<legIndexBits:
-		return runOpaque
-	case parsed.isClaimed() && e.addClaim(block, allocations):
+	case parsed.isChange:
+		e.records.codeChange(&parsed.change, &parsed.obligations[0])
+		return runChange
+	case parsed.isClaimed() && e.addClaim(block, parsed):
 		return runClaim
 	}
-	e.addLock(block, allocations)
+	e.addLock(block, parsed)
 	return runLock
 }
 
 // The seed is secret, so that a client cannot choose a claim that has the fingerprint of another lock.
 var fingerprintSeed = maphash.MakeSeed()
 
-// computeFingerprint hashes what the claim of e.parsed takes from its lock. It is never 0.
-func (e *Encoder) computeFingerprint(hashlock *hash, allocations []obligation) uint64 {
-	parsed := &e.parsed
-	fields := append(append(e.buffer[:0], hashlock[:]...), parsed.ledgers[:]...)
-	for _, value := range [...]uint64{
-		parsed.payer, parsed.payee, parsed.number, parsed.amount, parsed.timeoutMS, parsed.lockedAtMS,
-	} {
-		fields = binary.LittleEndian.AppendUint64(fields, value)
-	}
-	for index := range allocations {
-		allocation := &allocations[index]
+// computeFingerprint hashes what the claim of a leg takes from its lock. It is never 0.
+func (e *Encoder) computeFingerprint(parsed *parsedRecord, hashlock *hash) uint64 {
+	const headBytes = sha256.Size + 7*wordBytes
+	fields := slices.Grow(e.buffer[:0], headBytes)[:headBytes]
+	head := (*[headBytes]byte)(fields)
+	*(*hash)(head[:]), *(*[wordBytes]byte)(head[sha256.Size:]) = *hashlock, parsed.ledgers
+	binary.LittleEndian.PutUint64(head[40:], parsed.payer)
+	binary.LittleEndian.PutUint64(head[48:], parsed.payee)
+	binary.LittleEndian.PutUint64(head[56:], parsed.number)
+	binary.LittleEndian.PutUint64(head[64:], parsed.amount)
+	binary.LittleEndian.PutUint64(head[72:], parsed.timeoutMS)
+	binary.LittleEndian.PutUint64(head[80:], parsed.lockedAtMS)
+	for index := range parsed.obligations {
+		allocation := &parsed.obligations[index]
 		fields = binary.LittleEndian.AppendUint64(fields, allocation.amount)
 		fields = append(append(fields, byte(len(allocation.id))), allocation.id...)
 	}
@@ -217,44 +206,55 @@ func (e *Encoder) computeFingerprint(hashlock *hash, allocations []obligation) u
 	return max(maphash.Bytes(fingerprintSeed, fields), 1)
 }
 
-func (e *Encoder) addLock(block *waitingBlock, allocations []obligation) {
-	parsed, swapIndex := &e.parsed, len(block.hashes)/sha256.Size-1
+func (e *Encoder) addLock(block *waitingBlock, parsed *parsedRecord) {
+	swapIndex := len(block.hashes)/sha256.Size - 1
 	var isNewSwap byte
-	if swapIndex < 0 || parsed.terms != e.locks.terms || hasSecret(block.secretBits, swapIndex) ||
-		parsed.hash != hash(block.hashes[swapIndex*sha256.Size:]) {
-		*e.getSlot(&parsed.hash) = uint32(block.number)<<legIndexBits | uint32(len(block.locks))
+	if swapIndex < 0 || parsed.number != e.locks.terms.number || parsed.terms != e.locks.terms ||
+		hasSecret(block.secretBits, swapIndex) || *parsed.hash != hash(block.hashes[swapIndex*sha256.Size:]) {
+		*e.getSlot(parsed.number, parsed.hash) = uint32(block.number)<<legIndexBits | uint32(len(block.locks))
 		block.hashes, isNewSwap = append(block.hashes, parsed.hash[:]...), 1
 		swapIndex++
 		if swapIndex%8 == 0 {
 			block.secretBits = append(block.secretBits, 0)
 		}
 	}
-	e.locks.codeLock(&parsed.leg, &isNewSwap, &parsed.terms, allocations)
-	lock := waitingLock{lockState: getLockState(&parsed.leg, allocations), swapIndex: swapIndex}
+	e.locks.codeLock(&parsed.leg, &isNewSwap, &parsed.terms, parsed.obligations)
+	block.locks = append(block.locks, waitingLock{})
+	lock := &block.locks[len(block.locks)-1]
+	lock.setState(&parsed.leg, parsed.obligations)
+	lock.swapIndex = swapIndex
 	if !parsed.isClaimed() {
-		lock.fingerprint = e.computeFingerprint(&parsed.hash, allocations)
+		lock.fingerprint = e.computeFingerprint(parsed, parsed.hash)
 		block.unclaimedCount++
 	}
-	block.locks = append(block.locks, lock)
 }
 
-// getSlot returns the slot of e.parsed. A finder numbers its submissions densely, which keeps their slots in cache.
-func (e *Encoder) getSlot(hashlock *hash) *uint32 {
-	if e.parsed.number >= minSlotNumber {
-		return &e.slots[e.parsed.number%slotCount]
+// getSlot returns the slot of a swap. A finder numbers its submissions densely, which keeps their slots in cache.
+func (e *Encoder) getSlot(number uint64, hashlock *hash) *uint32 {
+	if number >= minSlotNumber {
+		return &e.slots[number%slotCount]
 	}
 	return &e.slots[binary.LittleEndian.Uint32(hashlock[:])%slotCount]
 }
 
-// findLock returns the block and the index of the lock that e.parsed claims, or nil.
-func (e *Encoder) findLock(allocations []obligation) (owner *waitingBlock, legIndex int) {
-	position := *e.getSlot(&e.hashlock)
-	blockIndex, firstIndex := int(byte(position>>legIndexBits)-e.waiting[0].number), int(position%(1<<legIndexBits))
+// findSwap returns the block and the index that may have the first lock of the swap of claim, or nil.
+func (e *Encoder) findSwap(claim *parsedRecord) (owner *waitingBlock, firstIndex int) {
+	position := *e.getSlot(claim.number, claim.hashlock)
+	blockIndex := int(byte(position>>legIndexBits) - e.waiting[0].number)
 	if blockIndex >= len(e.waiting) {
 		return nil, 0
 	}
-	owner, fingerprint := e.waiting[blockIndex], e.computeFingerprint(&e.hashlock, allocations)
-	for legIndex = firstIndex; legIndex < min(firstIndex+len(e.parsed.ledgers), len(owner.locks)); legIndex++ {
+	return e.waiting[blockIndex], int(position % (1 << legIndexBits))
+}
+
+// findLock returns the block and the index of the lock of claim, or nil.
+func (e *Encoder) findLock(claim *parsedRecord) (owner *waitingBlock, legIndex int) {
+	owner, firstIndex := e.findSwap(claim)
+	if owner == nil {
+		return nil, 0
+	}
+	fingerprint := e.computeFingerprint(claim, claim.hashlock)
+	for legIndex = firstIndex; legIndex < min(firstIndex+len(claim.ledgers), len(owner.locks)); legIndex++ {
 		if owner.locks[legIndex].fingerprint == fingerprint {
 			return owner, legIndex
 		}
@@ -262,25 +262,22 @@ func (e *Encoder) findLock(allocations []obligation) (owner *waitingBlock, legIn
 	return nil, 0
 }
 
-// addClaim reports whether it has found the lock of e.parsed, and has added a reference to it.
-func (e *Encoder) addClaim(block *waitingBlock, allocations []obligation) bool {
-	claim := &e.parsed
-	if !e.isHashed || claim.hash != e.secret {
-		e.secret, e.hashlock, e.isHashed = claim.hash, sha256.Sum256(claim.hash[:]), true
-	}
-	owner, legIndex := e.findLock(allocations)
+// addClaim reports whether it has found the lock of claim, and has added a reference to it.
+func (e *Encoder) addClaim(block *waitingBlock, claim *parsedRecord) bool {
+	owner, legIndex := e.findLock(claim)
 	if owner == nil {
 		return false
 	}
 	lock := &owner.locks[legIndex]
 	lock.fingerprint = 0
 	owner.unclaimedCount--
-	*(*hash)(owner.hashes[lock.swapIndex*sha256.Size:]) = claim.hash
+	secret := *claim.hash
+	*(*hash)(owner.hashes[lock.swapIndex*sha256.Size:]) = secret
 	owner.secretBits[lock.swapIndex/8] |= 1 << (lock.swapIndex % 8)
 
 	e.claims.codeLockReference(&lockReference{distance: block.number - owner.number, legIndex: uint64(legIndex)})
 	e.claims.codeFlags(&claim.leg)
-	e.claims.codeClaim(&claim.leg, claim.amount, allocations, &lock.lockState)
+	e.claims.codeClaim(&claim.leg, claim.amount, claim.obligations, &lock.lockState)
 	return true
 }
 

@@ -3,9 +3,6 @@ package columnar
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
-	"math/bits"
-	"unsafe"
 )
 
 // The values below are those of journal batches of formatBatch.
@@ -73,219 +70,66 @@ type change struct {
 	action                           byte
 }
 
-// row parses the body of a journal record into fields or, if isWriting, appends the fields to data. Writing
-// changes no field. Parsing accepts only what writing reproduces byte for byte.
-type row struct {
-	data      []byte
-	offset    int
-	isWriting bool
-	hasFailed bool
-}
-
-func (r *row) hasEndedAt(offset int) bool { return !r.hasFailed && r.offset == offset }
-
-func (r *row) codeByte(value *byte) {
-	switch {
-	case r.isWriting:
-		r.data = append(r.data, *value)
-	case r.offset < len(r.data):
-		*value = r.data[r.offset]
-		r.offset++
-	default:
-		r.hasFailed = true
-	}
-}
-
-func (r *row) codeUint(value *uint64) {
-	if r.isWriting {
-		r.data = binary.AppendUvarint(r.data, *value)
-	} else {
-		r.readUints(unsafe.Slice(value, 1))
-	}
-}
-
-func (r *row) codeUints(values []uint64) {
-	if !r.isWriting {
-		r.readUints(values)
-		return
-	}
-	for _, value := range values {
-		r.data = binary.AppendUvarint(r.data, value)
-	}
-}
-
-// readUints decodes a varint of up to 8 bytes without a branch on its length, which varies at random.
-func (r *row) readUints(values []uint64) {
-	data, offset := r.data, r.offset
-	for index := range values {
-		word := uint64(math.MaxUint64)
-		if offset+8 <= len(data) {
-			word = binary.LittleEndian.Uint64(data[offset : offset+8])
-		}
-		lastBits := ^word & 0x8080808080808080
-		lastShift := uint(bits.TrailingZeros64(lastBits)) & 56
-		// The second condition is that of a last byte that only pads.
-		word &= lastBits ^ (lastBits - 1)
-		if lastBits == 0 || (word|1)>>lastShift == 0 {
-			r.offset = offset
-			r.readLongUint(&values[index])
-			offset = r.offset
-			continue
-		}
-		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-		values[index], offset = word&0x0fffffff|word>>32<<28, offset+int(lastShift/8)+1
-	}
-	r.offset = offset
-}
-
-func (r *row) readLongUint(value *uint64) {
-	result, size := binary.Uvarint(r.data[r.offset:])
-	if size <= 0 || size > 1 && r.data[r.offset+size-1] == 0 {
-		r.hasFailed = true
-		return
-	}
-	*value, r.offset = result, r.offset+size
-}
-
-// readBytes returns the next size bytes of a row that is not writing.
-func (r *row) readBytes(size uint64) []byte {
-	if size > uint64(len(r.data)-r.offset) {
-		r.hasFailed = true
-		return nil
-	}
-	r.offset += int(size)
-	return r.data[r.offset-int(size) : r.offset]
-}
-
-func (r *row) codeFixed(value []byte) {
-	if r.isWriting {
-		r.data = append(r.data, value...)
-	} else {
-		copy(value, r.readBytes(uint64(len(value))))
-	}
-}
-
-func (r *row) codeHash(value *hash) {
-	if r.isWriting {
-		r.data = append(r.data, value[:]...)
-	} else if stored := r.readBytes(sha256.Size); stored != nil {
-		*value = hash(stored)
-	}
-}
-
-func (r *row) codeString(value *[]byte) {
-	switch {
-	case r.isWriting:
-		r.data = append(binary.AppendUvarint(r.data, uint64(len(*value))), *value...)
-	case r.offset < len(r.data) && r.data[r.offset] < 0x80:
-		r.offset++
-		*value = r.readBytes(uint64(r.data[r.offset-1]))
-	default:
-		var size uint64
-		r.readLongUint(&size)
-		*value = r.readBytes(size)
-	}
-}
-
 func encodeZigzag(value uint64) uint64 { return value<<1 ^ uint64(int64(value)>>63) }
 
 func decodeZigzag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
 
-// codeLeg covers a record of kindLeg up to its allocations.
-func (r *row) codeLeg(l *leg, shared *terms, hashBytes *hash, timeMS uint64) {
-	head := [...]uint64{l.payer, l.payee, shared.number}
-	amounts := [...]uint64{shared.amount, l.payerBalance, l.payerReserved, l.payeeBalance}
-	r.codeUints(head[:])
-	r.codeByte(&l.states)
-	r.codeByte(&l.position)
-	r.codeByte(&l.cause)
-	r.codeUints(amounts[:])
-	r.codeHash(hashBytes)
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendString(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// appendLeg appends the body of a record of kindLeg. The last allocation has what the others leave of the amount.
+func appendLeg(body []byte, l *leg, shared *terms, hashBytes *hash, allocations []obligation, timeMS uint64) []byte {
+	body = append(appendUints(body, l.payer, l.payee, shared.number), l.states, l.position, l.cause)
+	body = append(appendUints(body, shared.amount, l.payerBalance, l.payerReserved, l.payeeBalance), hashBytes[:]...)
 	if !l.isClaimed() {
-		r.codeUint(&l.nettableChange)
+		body = appendUints(body, l.nettableChange)
 	}
-	r.codeFixed(shared.ledgers[:l.getHopCount()])
-	timeout, lockedAgeMS := encodeZigzag(shared.timeoutMS-timeMS), uint64(0)
-	r.codeUint(&timeout)
+	body = appendUints(append(body, shared.ledgers[:l.getHopCount()]...), encodeZigzag(shared.timeoutMS-timeMS))
 	if l.position&flagLockedNow == 0 {
-		lockedAgeMS = timeMS - shared.lockedAtMS
-		r.codeUint(&lockedAgeMS)
+		body = appendUints(body, timeMS-shared.lockedAtMS)
 	}
-	if !r.isWriting {
-		l.payer, l.payee, shared.number = head[0], head[1], head[2]
-		shared.amount, l.payerBalance, l.payerReserved, l.payeeBalance = amounts[0], amounts[1], amounts[2], amounts[3]
-		shared.timeoutMS, shared.lockedAtMS = timeMS+decodeZigzag(timeout), timeMS-lockedAgeMS
-		r.hasFailed = r.hasFailed || l.position&flagLegExtra != 0 || l.getObligationCount() == maxShortCount
-	}
-}
-
-// codeAllocations covers the rest of a record of kindLeg. The last allocation has what the others leave of amount.
-func (r *row) codeAllocations(allocations []obligation, amount uint64) {
 	for index := range allocations {
-		allocation := &allocations[index]
 		if index < len(allocations)-1 {
-			r.codeUint(&allocation.amount)
-			amount -= allocation.amount
-		} else if !r.isWriting {
-			allocation.amount = amount
+			body = appendUints(body, allocations[index].amount)
 		}
-		r.codeObligation(allocation, false)
+		body = appendObligation(body, &allocations[index], false)
 	}
+	return body
 }
 
-// codeChange covers a record of kindObligation.
-func (r *row) codeChange(c *change, changed *obligation) {
-	r.codeUint(&c.debtor)
-	r.codeUint(&c.creditor)
-	r.codeByte(&c.action)
-	r.codeUint(&changed.amount)
-	r.codeUint(&c.nettableChange)
-	r.codeObligation(changed, true)
-	r.hasFailed = r.hasFailed || c.action&flagChangeExtra != 0
+// appendChange appends the body of a record of kindObligation.
+func appendChange(body []byte, c *change, changed *obligation) []byte {
+	body = append(appendUints(body, c.debtor, c.creditor), c.action)
+	return appendObligation(appendUints(body, changed.amount, c.nettableChange), changed, true)
 }
 
-func (r *row) codeObligation(o *obligation, isComplete bool) {
-	r.codeString(&o.id)
-	r.codeByte(&o.flags)
-	for partIndex := range o.parts {
+func appendObligation(body []byte, o *obligation, isComplete bool) []byte {
+	body = append(appendString(body, o.id), o.flags)
+	for partIndex, part := range &o.parts {
 		if o.flags>>(2*partIndex)&codeMask == codeExplicit {
-			r.codeUint(&o.parts[partIndex])
+			body = appendUints(body, part)
 		}
 	}
 	if isComplete || o.flags&flagClosed != 0 {
-		r.codeUint(&o.sequence)
-		r.codeUint(&o.ageMS)
+		body = appendUints(body, o.sequence, o.ageMS)
 	}
-	if o.flags&flagObligationExtra != 0 {
-		r.codeByte(&o.extraFlags)
-		if o.extraFlags&flagPreviousPayment != 0 {
-			r.codeUint(&o.paymentCursor)
-		}
-		if o.extraFlags&(flagAmended|flagAttributes) != 0 {
-			r.codeSuffix(o)
-		}
+	if o.flags&flagObligationExtra == 0 {
+		return body
 	}
-	r.hasFailed = r.hasFailed || len(o.id) > math.MaxUint8
-}
-
-func (r *row) codeSuffix(o *obligation) {
-	if r.isWriting {
-		r.data = append(r.data, o.suffix...)
-		return
+	body = append(body, o.extraFlags)
+	if o.extraFlags&flagPreviousPayment != 0 {
+		body = appendUints(body, o.paymentCursor)
 	}
-	var number uint64
-	var text []byte
-	start := r.offset
-	if o.extraFlags&flagAmended != 0 {
-		r.codeUint(&number)
-		r.codeUint(&number)
+	if o.extraFlags&(flagAmended|flagAttributes) != 0 {
+		body = append(body, o.suffix...)
 	}
-	if o.extraFlags&flagAttributes != 0 {
-		r.codeUint(&number)
-		r.codeUint(&number)
-		r.codeString(&text)
-		r.codeString(&text)
-	}
-	o.suffix, r.hasFailed = r.data[start:r.offset], r.hasFailed || r.offset-start > math.MaxUint8
+	return body
 }

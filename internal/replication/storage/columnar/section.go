@@ -222,12 +222,12 @@ type lockState struct {
 	parts amountParts
 }
 
-func getLockState(lock *leg, allocations []obligation) lockState {
-	state := lockState{payerBalance: lock.payerBalance, payeeBalance: lock.payeeBalance}
+// setState fills a zero s.
+func (s *lockState) setState(lock *leg, allocations []obligation) {
+	s.payerBalance, s.payeeBalance = lock.payerBalance, lock.payeeBalance
 	if len(allocations) > 0 {
-		state.parts = allocations[len(allocations)-1].parts
+		s.parts = allocations[len(allocations)-1].parts
 	}
-	return state
 }
 
 // lockReference locates a lock by the number of blocks from it to its claim, and by its index in that block.
