@@ -71,10 +71,10 @@ func (b *debtBatch) addOperation(pairIndex int32, parts allocationParts, move al
 
 // executeBatch runs the operations of batch for the entry with timeMS and cursor, and removes them from it.
 func (d *debtPartition) executeBatch(batch *debtBatch, timeMS int64, cursor uint64) {
-	pipeline, operations, parts := &d.taskPipeline, batch.operations, batch.parts
-	d.output, d.prefetcher, pipeline.Prefetcher = &batch.output, &d.taskPrefetcher, &d.taskPrefetcher
-	startGroup := func(first, end int) { pipeline.startOperations(d, batch, first, end) }
-	runPipeline(d.prefetcher, len(operations), pipeline.advance, startGroup, func(index int) {
+	operations, parts := batch.operations, batch.parts
+	d.output = &batch.output
+	startGroup := func(first, end int) { d.taskPipeline.startOperations(d, batch, first, end) }
+	d.runPrefetched(len(operations), startGroup, func(index int) {
 		switch operation := &operations[index]; {
 		case operation.write != nil:
 			d.addPosted(operation.write, operation.value, timeMS)
@@ -84,7 +84,6 @@ func (d *debtPartition) executeBatch(batch *debtBatch, timeMS int64, cursor uint
 			d.grantOldest(operation.pair, int64(operation.value))
 		}
 	})
-	pipeline.clearLists()
 	batch.operations, batch.parts = operations[:0], parts[:0]
 }
 

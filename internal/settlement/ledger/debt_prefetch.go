@@ -34,6 +34,13 @@ func addDescent(list *[]treeDescent, debts *debtPartition, index, side int32) *t
 	return added
 }
 
+// runPrefetched is runPipeline for a goroutine that has the partition to itself. startGroup uses d.taskPipeline.
+func (d *debtPartition) runPrefetched(count int, startGroup func(first, end int), execute func(index int)) {
+	d.prefetcher, d.taskPipeline.Prefetcher = &d.taskPrefetcher, &d.taskPrefetcher
+	runPipeline(d.prefetcher, count, d.taskPipeline.advance, startGroup, execute)
+	d.taskPipeline.clearLists()
+}
+
 // advance visits the lists from the ends of the chains to their starts, so that each item moves one link.
 func (p *debtPipeline) advance() {
 	for _, item := range p.obligations {

@@ -224,6 +224,7 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 	case *pb.LedgerCommand_Post:
 		write := preparedWrite{Write: wire.Write{Post: wire.ConvertPost(kind.Post)}}
 		write.preparePost()
+		write.key = computePostKey(&write.Post)
 		return l.postObligation(&write, kind.Post.Rejection)
 	case *pb.LedgerCommand_Amend:
 		return l.applyOnce(kind.Amend.Debtor, kind.Amend.RequestId, command,

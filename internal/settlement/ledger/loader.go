@@ -21,8 +21,9 @@ import (
 type Loader struct {
 	target, loaded *Ledger
 	lastSequence   uint64
-	// decoded is reused for each block of obligations.
-	decoded []loadedObligation
+	// unstored has unstoredCount obligations, by partition, that the ledger still lacks.
+	unstored      [partitionCount][]loadedObligation
+	unstoredCount int
 }
 
 // NewLoader returns a loader whose FinishLoading replaces the state of target.
@@ -81,6 +82,7 @@ func (d *Loader) LoadAccount(source *pb.Account) error {
 
 // LoadOpenSubmission adds a submission that has an open leg.
 func (d *Loader) LoadOpenSubmission(record *pb.SubmissionRecord) error {
+	d.storeObligations()
 	l := d.loaded
 	loaded, err := l.addSubmissionRecord(record)
 	if err != nil {
@@ -132,6 +134,7 @@ func (d *Loader) LoadJournal(writer *journal.Writer) { d.loaded.journal = writer
 
 // FinishLoading checks the loaded state, and replaces that of the target with it.
 func (d *Loader) FinishLoading() error {
+	d.storeObligations()
 	l := d.loaded
 	if total := l.totals.balance + l.totals.escrow; total != swap.Supply {
 		return fmt.Errorf("ledger state has balances plus escrows=%d, expected %d", total, swap.Supply)

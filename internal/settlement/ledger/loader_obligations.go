@@ -3,8 +3,11 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -12,14 +15,18 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxUnstoredCount obligations are stored together, each partition's on its own goroutine.
+const maxUnstoredCount = 1 << 15
+
 // loadedObligation is an obligation whose text is not stored yet.
 type loadedObligation struct {
 	obligation
 	id         string
 	attributes []byte
-	// addObligations sets the remaining fields.
+	// storeLoaded sets the remaining fields.
 	debtorName, creditorName string
 	idHash                   uint64
+	key                      machine.IDKey
 }
 
 // LoadObligation adds the next open obligation, which has no attributes and no hold.
@@ -34,39 +41,68 @@ func (d *Loader) LoadObligation(message *pb.Obligation, lastPaymentCursor uint64
 	if message.CancelRequested {
 		loaded.flags = flagCancelRequested
 	}
-	return d.addObligations([]loadedObligation{loaded})
+	return d.addObligation(&loaded)
 }
 
-func (d *Loader) addObligations(obligations []loadedObligation) error {
-	l := d.loaded
-	for index := range obligations {
-		if err := d.checkNextObligation(&obligations[index]); err != nil {
-			return err
-		}
+func (d *Loader) addObligation(loaded *loadedObligation) error {
+	if err := d.checkNextObligation(loaded); err != nil {
+		return err
 	}
+	list := &d.unstored[getPartitionNumber(loaded.debtor)]
+	*list = append(*list, *loaded)
+	d.unstoredCount++
+	if d.unstoredCount == maxUnstoredCount {
+		d.storeObligations()
+	}
+	return nil
+}
+
+// storeObligations precedes any use of the loaded ledger's debts.
+func (d *Loader) storeObligations() {
+	var storing sync.WaitGroup
+	for number, list := range d.unstored {
+		if len(list) > 0 {
+			storing.Go(func() {
+				var digests digest.Batch
+				for chunk := range slices.Chunk(list, chunkSize) {
+					d.loaded.debts.partitions[number].storeLoaded(chunk, &d.loaded.accounts, &digests)
+				}
+			})
+		}
+		d.unstored[number] = list[:0]
+	}
+	storing.Wait()
+	d.unstoredCount = 0
+}
+
+func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *accountTable, digests *digest.Batch) {
+	for index := range obligations {
+		loaded := &obligations[index]
+		loaded.debtorName, loaded.creditorName = accounts.getName(loaded.debtor), accounts.getName(loaded.creditor)
+		d.taskPrefetcher.PrefetchString(loaded.debtorName)
+		d.taskPrefetcher.PrefetchString(loaded.creditorName)
+		d.taskPrefetcher.PrefetchString(loaded.id)
+	}
+	d.taskPrefetcher.Flush()
+	for index := range obligations {
+		loaded := &obligations[index]
+		machine.QueueIDKey(digests, &loaded.key, idObligation, loaded.debtorName, loaded.id)
+		posted := wire.DecodePostedAttributes(loaded.attributes)
+		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
+		loaded.idHash = compact.HashString(loaded.id)
+	}
+	digests.Flush()
 	startGroup := func(first, end int) {
 		for index := first; index < end; index++ {
 			loaded := &obligations[index]
-			loaded.idHash = compact.HashString(loaded.id)
-			parties := [sideCount]int32{loaded.debtor, loaded.creditor}
-			l.prefetching.debts.startNewDebt(l.debts.getPartition(loaded.debtor), parties, loaded.id, loaded.idHash)
+			d.taskPipeline.startNewDebt(d, [sideCount]int32{loaded.debtor, loaded.creditor}, loaded.id, loaded.idHash)
 		}
 	}
-	for index := range obligations {
-		loaded := &obligations[index]
-		loaded.debtorName, loaded.creditorName = l.accounts.getName(loaded.debtor), l.accounts.getName(loaded.creditor)
-		l.prefetcher.PrefetchString(loaded.debtorName)
-		l.prefetcher.PrefetchString(loaded.creditorName)
-	}
-	l.runPrefetched(len(obligations), startGroup, func(index int) {
-		loaded := &obligations[index]
-		key := machine.NewIDKey(idObligation, loaded.debtorName, loaded.id)
-		posted := wire.DecodePostedAttributes(loaded.attributes)
-		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
-		debts := l.getDebts(loaded.debtor)
-		debts.storeObligation(debts.obligations.records.Add(loaded.obligation), &key, loaded.id, loaded.idHash, loaded.attributes)
+	d.runPrefetched(len(obligations), startGroup, func(position int) {
+		loaded := &obligations[position]
+		index := d.obligations.records.Add(loaded.obligation)
+		d.storeObligation(index, &loaded.key, loaded.id, loaded.idHash, loaded.attributes)
 	})
-	return nil
 }
 
 func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
@@ -82,9 +118,8 @@ func (d *Loader) checkNextObligation(loaded *loadedObligation) error {
 	return nil
 }
 
-// loadObligations adds a block that appendObligation has encoded.
+// loadObligations adds a block that appendObligation has encoded, and which must not change until FinishLoading.
 func (d *Loader) loadObligations(block []byte) error {
-	d.decoded = d.decoded[:0]
 	fields := flat.Decoder{Data: block}
 	for previous := (obligation{}); fields.HasMore(); {
 		flags := fields.ReadUint()
@@ -103,8 +138,10 @@ func (d *Loader) loadObligations(block []byte) error {
 		if fields.IsMalformed() {
 			return errors.New("a block ends within an obligation")
 		}
-		d.decoded = append(d.decoded, loadedObligation{obligation: loaded, id: id, attributes: attributes})
+		if err := d.addObligation(&loadedObligation{obligation: loaded, id: id, attributes: attributes}); err != nil {
+			return err
+		}
 		previous = loaded
 	}
-	return d.addObligations(d.decoded)
+	return nil
 }

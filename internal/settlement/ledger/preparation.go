@@ -184,6 +184,8 @@ func (p *preparer) prepareReserve(command *preparedCommand, previousTerms *wire.
 }
 
 func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk) {
+	// The writes must not move while their keys are pending.
+	chunk.writes = slices.Grow(chunk.writes, chunkSize)
 	for len(chunk.writes) < chunkSize {
 		write := extendList(&chunk.writes)
 		if !reader.ReadWrite(&write.Write) {
@@ -192,9 +194,11 @@ func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk)
 		}
 		if write.Command == nil {
 			write.preparePost()
+			machine.QueueIDKey(&p.digests, &write.key, idObligation, write.Post.Debtor, write.Post.ID)
 			p.names = append(p.names, write.Post.Debtor, write.Post.Creditor)
 		}
 	}
+	p.digests.Flush()
 	numbers := p.resolveNames()
 	for index := range chunk.writes {
 		if write := &chunk.writes[index]; write.Command == nil {
@@ -203,11 +207,11 @@ func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk)
 	}
 }
 
-// preparePost leaves the parties unresolved.
+// preparePost leaves the parties unresolved, and the key to its caller.
 func (w *preparedWrite) preparePost() {
 	post := &w.Post
 	w.err, w.parties = validatePost(post), unresolvedParties
-	w.key, w.idHash = computePostKey(post), compact.HashString(post.ID)
+	w.idHash = compact.HashString(post.ID)
 	w.debtDigest = computeDebtDigest(post.Creditor, post.Amount, post.Attributes)
 }
 
