@@ -99,7 +99,7 @@ func (a *debtActions) payDebt(ledger uint32, debt *pb.PostCommand) {
 		a.reuseID(ledger, newCommand(amount+1))
 		a.writeCommand(ledger, newCommand(amount), func(rejection *pb.Error) {
 			if rejection != nil {
-				w.failRun("S7", "ledger=%d rejects the repeated payment request_id=%s: %v", ledger, requestID, rejection)
+				w.failRun("S7", "ledger=%d rejects the repetition of request_id=%s: %v", ledger, requestID, rejection)
 			}
 		})
 	})
@@ -108,7 +108,9 @@ func (a *debtActions) payDebt(ledger uint32, debt *pb.PostCommand) {
 // changeHold releases most holds again.
 func (a *debtActions) changeHold(ledger uint32, debt *pb.PostCommand, party string, isHeld bool) {
 	w := a.world
-	hold := &pb.HoldObligationCommand{RequestId: a.newID(), Debtor: debt.Debtor, Id: debt.Id, Party: party, Held: isHeld}
+	hold := &pb.HoldObligationCommand{
+		RequestId: a.newID(), Debtor: debt.Debtor, Id: debt.Id, Party: party, Held: isHeld,
+	}
 	command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_HoldObligation{HoldObligation: hold}}
 	a.writeCommand(ledger, command, func(rejection *pb.Error) {
 		switch {

@@ -44,8 +44,7 @@ func (f *connectionFlags) loadSignatureVerifier() (*auth.SignatureVerifier, erro
 	if caFile == "" {
 		access, err := f.openCluster()
 		if err != nil {
-			return nil, fmt.Errorf(
-				"an export's signatures need the cluster's ca.pem as --ca-file or $CERVANE_CA_FILE, or a cluster: %w", err)
+			return nil, fmt.Errorf("signatures need the cluster's ca.pem as --ca-file, or a cluster: %w", err)
 		}
 		defer access.Close()
 		caFile = access.GetCAFile()

@@ -33,9 +33,10 @@ func BenchmarkBusiestFirm(b *testing.B) {
 			}
 			debtCount++
 			if debtCount%2 == 0 {
-				cancellations = append(cancellations, &pb.Write{Kind: &pb.Write_Cancel{Cancel: &pb.CancelObligationRequest{
+				request := &pb.CancelObligationRequest{
 					Ledger: event.Ledger, Debtor: event.Participant, Id: event.ID, RequestId: event.ID,
-				}}})
+				}
+				cancellations = append(cancellations, &pb.Write{Kind: &pb.Write_Cancel{Cancel: request}})
 			}
 		}
 	})

@@ -237,7 +237,8 @@ func TestDepositThatItsBatchInvalidatesAddsNoMember(t *testing.T) {
 	f.addMembers(t, "alice")
 	response, err := f.operator.WriteBatch(newTestContext(t), &pb.WriteBatchRequest{Writes: []*pb.Write{
 		newDeposit(1, "alice", "wire-1", 1e18), newDeposit(1, "alcie", "wire-1", 1e18),
-		newDeposit(1, "bob", "wire-2", 1e18), newDeposit(1, "bbo", "wire-2", 1e18), newDeposit(1, "bob", "wire-2", 1e18),
+		newDeposit(1, "bob", "wire-2", 1e18), newDeposit(1, "bbo", "wire-2", 1e18),
+		newDeposit(1, "bob", "wire-2", 1e18),
 		newDeposit(1, "alice", "wire-3", 1e18), newDeposit(1, "alice", "wire-4", 1e18),
 		newDeposit(1, "carol", "beyond-the-supply", 1e18),
 	}})

@@ -147,7 +147,8 @@ func (c *dayCollector) writeAccounts(writer *archive.Writer, accounts []*pb.Acco
 		numbers[number], names[number] = uint32(number), account.Participant
 	}
 	slices.SortFunc(numbers, func(left, right uint32) int { return cmp.Compare(names[left], names[right]) })
-	renderer := &entryRenderer{collector: c, names: names, texts: unsafe.String(unsafe.SliceData(c.texts), len(c.texts))}
+	texts := unsafe.String(unsafe.SliceData(c.texts), len(c.texts))
+	renderer := &entryRenderer{collector: c, names: names, texts: texts}
 	for _, number := range numbers {
 		account := accounts[number]
 		closingBalance := account.Balance + account.Escrowed - c.laterChanges[number]

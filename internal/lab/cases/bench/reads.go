@@ -72,7 +72,8 @@ var treasuryReadKinds = []readKind{
 		return getError(api.ListPositions(ctx, &pb.ListPositionsRequest{Participant: s.payer, ByCounterparty: true}))
 	}},
 	{"search by counterparty", func(ctx context.Context, api *client.Client, s readSubject) error {
-		return getError(api.ListObligations(ctx, &pb.ListObligationsRequest{Participant: s.payer, Counterparty: s.payee}))
+		request := &pb.ListObligationsRequest{Participant: s.payer, Counterparty: s.payee}
+		return getError(api.ListObligations(ctx, request))
 	}},
 	{"funding advice", func(ctx context.Context, api *client.Client, s readSubject) error {
 		return getError(api.GetFundingAdvice(ctx, &pb.GetFundingAdviceRequest{Participant: s.payer}))
