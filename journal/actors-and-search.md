@@ -22,6 +22,7 @@ during such an outage leaves them only in its log.
 **Submitted cycles.** A field in each record and outcome would add 40 bytes to the shards' hot path, and change a stored format. Instead a
 shard stores one history value for each batch: the actor, and 8 bytes of each ID's digest, which it has computed anyway. `GetCycle` finds
 it by the cycle's time of admission. A refusal that a gateway derives while the shard is down has no actor.
+At 5,000 submitted cycles/s, this took 0.8% of the shard's CPU samples.
 
 **Closes** have their actor in ledger 1's record of the day, written by the same command, so it outlives the history. **A token signed with
 the key** names the admin as its issuer, and the registry lists that when it first records the token, which makes the action unique.
@@ -38,3 +39,17 @@ the key** names the admin as its issuer, and the registry lists that when it fir
 
 Two busy firms share most batches, so their closed debts take several pages. An index of closings by pair would remove that, at
 the cost of one more index entry for every closing on the ledger's apply loop; it was not built.
+
+**The busiest firm.** `BenchmarkBusiestFirm` stores 4 million open debts of 400,000 firms; the busiest has 369,000, with 8,466
+counterparties. These are means of 10 calls in ms, as wall time and the cluster's CPU time, at load averages of 16 (before) and 32 (after):
+
+| Call | Before | After | Change |
+|---|---|---|---|
+| Position on all ledgers | 9, 50 | 19, 97 | None: this row shows the noise. |
+| Position by counterparty, all pages in turn | 244, 681 | 318, 420 | A page read every remaining ledger and kept one or two. It now reads one, then two, then four. |
+| The same, `ListCounterpartyPositions` | | 74, 446 | The SDK reads the ledgers concurrently. |
+| Search for a rare counterparty | 10, 29 | 16, 31 | The next row's change adds a round trip. |
+| First closed page with the second dealer, half of the debts closed | 24, 332 | 21, 28 | The first ledger is read alone. |
+| All 17,743 debts with that dealer, half of them closed | 4,146, 9,129 | 4,665, 5,245 | It still reads nearly the whole history, in pages. |
+
+The 243 ms above was noise: at a load average of 110, that search took 38 ms (at most 131) and 156 ms of CPU time.

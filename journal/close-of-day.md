@@ -76,8 +76,20 @@ Three million obligations and 40,000 members, on a 32-core machine with a load a
 The fastest level stays. Two ledgers are built at a time, which bounds the gateway's memory and leaves its other cores to the clients.
 
 A ledger's hot path gains one comparison for each reservation. `BenchmarkApply`, three alternating runs before and after, in ns:
-reserve 2,181, 2,158, 1,886 and 2,170, 2,122, 1,877; claim 1,991, 1,974, 1,762 and 2,014, 1,965, 1,761. Throughput during a close was
-not measured, because the machine's noise was far above 3%.
+reserve 2,181, 2,158, 1,886 and 2,170, 2,122, 1,877; claim 1,991, 1,974, 1,762 and 2,014, 1,965, 1,761.
+
+Clusters that run side by side share the machine's noise. `bench tiered --rate 15000 --duration 45s`, with and without `--close-at 22s`, at
+load averages of 30 to 95; CPU time of the cluster for each posting, in µs:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| No close | 247 | 245 | 242 | 248 | 233 | 231 |
+| One close, of 14 to 18 s | 277 | 273 | 266 | 285 | 271 | 255 |
+
+The p99 latency did not rise (1,107 to 1,204 ms, against 1,155 to 1,197), but the CPU time is 10 to 16% higher, not 3%: every payment is read
+back from the history, rendered twice, compressed and replicated. It is 16 to 25 s for each close, which here covers the opening deposits of
+400,000 firms too. Allocating and collecting entries took a third of the gateway's profile, yet encoding them from one reused message saved
+only 10% (8.8 s to 7.9 s, side by side). Compression takes a quarter.
 
 ## What the tests found
 
