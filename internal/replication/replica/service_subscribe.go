@@ -17,7 +17,7 @@ import (
 const heartbeatInterval = 150 * time.Millisecond
 
 // Subscribe implements the group service. A subscription holds only a cursor
-// into the history, so a slow subscriber delays nothing. All subscribers share the history's bounded tail.
+// into the history, so a slow subscriber delays nothing and buffers nothing.
 func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupService_SubscribeServer) error {
 	n := s.node
 	return s.serveCall(stream.Context(), allowNodes, func(ctx context.Context, _ Caller) error {
@@ -33,10 +33,7 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 			return err
 		}
 		var lastSentAt time.Time
-		pin := n.store.History.PinTail(machine.Stream(request.GetStream()))
-		defer pin.Release()
 		for {
-			pin.SetCursor(cursor)
 			index, timeMS, advanced := n.store.History.GetPosition()
 			var records []*pb.GroupRecord
 			isComplete := true

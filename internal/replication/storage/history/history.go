@@ -82,7 +82,6 @@ type History struct {
 	tableHorizonMS int64
 	isMerging      bool
 	streams        [machine.StreamCount]stream
-	pins           [machine.StreamCount][]*TailPin
 	ids            idStore
 }
 
@@ -150,7 +149,7 @@ func (h *History) EndEntry() error {
 	h.mutex.Lock()
 	var hasExpiredSegment [machine.StreamCount]bool
 	for stream := range machine.StreamCount {
-		h.writers[stream].publishRecord(&h.streams[stream], h.options.TailBytes, h.pins[stream])
+		h.writers[stream].publishRecord(&h.streams[stream], h.options.TailBytes, h.entry.timeMS)
 		hasExpiredSegment[stream] = h.streams[stream].hasExpiredSegment(stream.GetHorizonMS(h.entry.horizonMS))
 	}
 	h.moveToLocked(h.entry)

@@ -115,7 +115,7 @@ func TestRecordsAreReadFromSegmentsAndTailWithoutGap(t *testing.T) {
 }
 
 func appendLargeRecord(t *testing.T, history *History, cursor uint64) {
-	history.BeginEntry(cursor, 10*int64(cursor), 0)
+	history.BeginEntry(cursor, 100*int64(cursor), 0)
 	history.Append(machine.StreamNotices, bytes.Repeat([]byte{byte(cursor)}, largeRecordBytes))
 	requireNoError(t, history.EndEntry())
 }

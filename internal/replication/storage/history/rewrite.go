@@ -41,7 +41,7 @@ func (h *History) copyRecords(
 				return err
 			}
 			writer.unpublished = &next
-			writer.publishRecord(target, h.options.TailBytes, nil)
+			writer.publishRecord(target, h.options.TailBytes, h.entry.timeMS)
 			if writer.queuedBytes >= h.getRecordBlockBytes() {
 				if err := h.writeRecords(writer, target); err != nil {
 					return err

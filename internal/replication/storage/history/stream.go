@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -15,10 +16,16 @@ const (
 	// maxPendingBlocks can collect during the preceding write, before an entry waits for it. They are a second of the
 	// busiest ledger's records.
 	maxPendingBlocks = 512
+	// The tail holds the records of tailDurationMS, from Options.TailBytes to maxTailBytes. A subscriber that pauses
+	// or moves to a new leader would otherwise catch up from files, slowly and for much of a core of the leader.
+	maxTailBytes   = 128 << 20
+	tailDurationMS = 4000
 	// cachedSegmentBytes at the end of a stream stay in the page cache, and later writes reuse
 	// the pages before them. A page that a virtual machine has never used costs it a host's fault.
 	cachedSegmentBytes = 16 << 20
-	recordHeaderBytes  = 18
+	// recordOverheadBytes is charged for each record in the tail on top of its data.
+	recordOverheadBytes = 64
+	recordHeaderBytes   = 18
 )
 
 // The blocks of a segment are S2-compressed items or, in a columnar segment, those of package columnar.
@@ -72,7 +79,8 @@ func (s *stream) hasExpiredSegment(horizonMS int64) bool {
 // streamWriter is the applying goroutine's state for one stream.
 type streamWriter struct {
 	unpublished *record
-	tailBytes   int
+	// trimmedCount records have left the tail since its array was last copied.
+	tailBytes, trimmedCount int
 	// queued has the records that no write has taken yet.
 	queued      []record
 	queuedBytes int
@@ -81,16 +89,23 @@ type streamWriter struct {
 	segments  segmentWriter
 }
 
-// publishRecord adds the current entry's record, if any, to target.
-func (w *streamWriter) publishRecord(target *stream, minTailBytes int, pins []*TailPin) {
-	if w.unpublished == nil {
-		return
+// publishRecord adds the current entry's record, if any, to target, and trims the tail as of timeMS.
+func (w *streamWriter) publishRecord(target *stream, minTailBytes int, timeMS int64) {
+	if published := w.unpublished; published != nil {
+		w.queued, w.queuedBytes = append(w.queued, *published), w.queuedBytes+getStoredSize(*published)
+		w.unpublished, target.tail = nil, append(target.tail, *published)
+		w.tailBytes += cap(published.Data) + recordOverheadBytes
 	}
-	published := *w.unpublished
-	w.unpublished, w.queued, w.queuedBytes = nil, append(w.queued, published), w.queuedBytes+getStoredSize(published)
-	target.tail = append(target.tail, published)
-	w.tailBytes += getTailSize(published)
-	w.trimTail(target, minTailBytes, pins)
+	for w.tailBytes > minTailBytes && target.tail[0].Cursor <= target.writtenCursor &&
+		(w.tailBytes > maxTailBytes || target.tail[0].TimeMS < timeMS-tailDurationMS) {
+		w.tailBytes -= cap(target.tail[0].Data) + recordOverheadBytes
+		target.tailBaseCursor, target.tail = target.tail[0].Cursor, target.tail[1:]
+		w.trimmedCount++
+	}
+	// Readers may hold the array, so only a copy of it lets the removed records be freed.
+	if w.trimmedCount > len(target.tail)/8 {
+		target.tail, w.trimmedCount = slices.Clone(target.tail), 0
+	}
 }
 
 // getStoredSize approximates the size of a record's item.

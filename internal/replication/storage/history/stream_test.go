@@ -8,34 +8,27 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-func TestPinnedRecordsStayInMemoryWithinTheLimit(t *testing.T) {
+func TestSubscriberThatPausesForSecondsReadsFromMemory(t *testing.T) {
+	const lastCursor, cursorsPerSecond = 20, 2
 	options := Options{MemtableBytes: 1 << 20, SegmentBytes: 1 << 30, Synchronous: true}
-	history, lastCursor := createHistory(t, vfs.NewMem(), "/files", options), uint64(0)
-	// appendLargeRecord advances the time by 10 ms.
-	requireInTailAfter := func(durationMS int64, cursor uint64, expected bool) {
-		t.Helper()
-		for range durationMS / 10 {
-			lastCursor++
-			appendLargeRecord(t, history, lastCursor)
-		}
-		_, actual, err := history.readNextRecords(machine.StreamNotices, cursor)
+	history := createHistory(t, vfs.NewMem(), "/files", options)
+	for cursor := uint64(1); cursor <= lastCursor; cursor++ {
+		history.BeginEntry(cursor, int64(cursor)*1000/cursorsPerSecond, 0)
+		history.Append(machine.StreamNotices, make([]byte, minTailBytes))
+		requireNoError(t, history.EndEntry())
+	}
+	for lagSeconds, expected := range map[uint64]bool{4: true, 5: false} {
+		_, actual, err := history.readNextRecords(machine.StreamNotices, lastCursor-lagSeconds*cursorsPerSecond)
 		requireNoError(t, err)
 		if actual != expected {
-			t.Fatalf("is_tail=%t for cursor=%d at last_cursor=%d, expected %t", actual, cursor, lastCursor, expected)
+			t.Errorf("is_tail=%t for lag_seconds=%d, expected %t", actual, lagSeconds, expected)
 		}
 	}
-	stalled, released := history.PinTail(machine.StreamNotices), history.PinTail(machine.StreamNotices)
-	stalled.SetCursor(5)
-	requireInTailAfter(pinnedTailLimit.ageMS, 5, true)
-	requireInTailAfter(0, 4, false)
-	// A pin that has fallen behind the tail keeps nothing.
-	requireInTailAfter(200, lastCursor/2, false)
-
-	pinnedCursor := lastCursor
-	released.SetCursor(pinnedCursor)
-	requireInTailAfter(3000, pinnedCursor, true)
-	released.Release()
-	requireInTailAfter(10, pinnedCursor, false)
+	history.BeginEntry(lastCursor+1, 1_000_000, 0)
+	requireNoError(t, history.EndEntry())
+	if tail := history.streams[machine.StreamNotices].tail; cap(tail) > 1 {
+		t.Errorf("tail_capacity=%d once the stream is idle, expected at most 1", cap(tail))
+	}
 }
 
 func TestCheckpointDefersItsWritesAndExcludesLaterRecords(t *testing.T) {
