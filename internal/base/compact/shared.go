@@ -80,14 +80,27 @@ func (a *SharedArray[T]) logElement(index int32) {
 
 // Append adds element and returns its index.
 func (a *SharedArray[T]) Append(element T) int32 {
-	index := a.length
+	index, added := a.Extend()
+	*added = element
+	return index
+}
+
+// Extend adds an element, which is zero unless Truncate has removed one at its index, and returns it as Modify does.
+func (a *SharedArray[T]) Extend() (index int32, element *T) {
+	index = a.length
 	if int(index>>sharedChunkBits) == len(a.chunks) {
 		a.chunks = append(a.chunks, sharedChunk[T]{first: &make([]T, sharedChunkSize)[0]})
 		a.loggedSets = append(a.loggedSets, loggedSet{})
 	}
 	a.length = index + 1
-	*a.Modify(index) = element
-	return index
+	return index, a.Modify(index)
+}
+
+// PrefetchTail queues the element that Extend will add after skippedCount calls, unless that needs a new chunk.
+func (a *SharedArray[T]) PrefetchTail(prefetcher *Prefetcher, skippedCount int) {
+	if index := a.length + int32(skippedCount); int(index>>sharedChunkBits) < len(a.chunks) {
+		PrefetchBounds(prefetcher, a.Get(index))
+	}
 }
 
 // Truncate removes the elements from index length on, and keeps their memory for Append.
@@ -134,11 +147,11 @@ func (s *SharedSlab[T]) GetCount() int { return int(s.array.length) - len(s.free
 
 // Allocate adds a zero element, and returns it for writing, as Modify does.
 func (s *SharedSlab[T]) Allocate() (index int32, element *T) {
-	if last := len(s.freeIndexes) - 1; last >= 0 {
-		index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
-	} else {
-		index = s.array.Append(*new(T))
+	last := len(s.freeIndexes) - 1
+	if last < 0 {
+		return s.array.Extend()
 	}
+	index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
 	return index, s.array.Modify(index)
 }
 
@@ -156,10 +169,12 @@ func (s *SharedSlab[T]) PrefetchFree(prefetcher *Prefetcher, count int) {
 	}
 }
 
-// PrefetchReused queues the slot that Add will reuse after skippedCount calls.
+// PrefetchReused queues the slot that Add will take after skippedCount calls.
 func (s *SharedSlab[T]) PrefetchReused(prefetcher *Prefetcher, skippedCount int) {
 	if position := len(s.freeIndexes) - 1 - skippedCount; position >= 0 {
 		PrefetchBounds(prefetcher, s.array.Get(s.freeIndexes[position]))
+	} else {
+		s.array.PrefetchTail(prefetcher, -1-position)
 	}
 }
 

@@ -107,10 +107,14 @@ func (s *SharedText) allocateBlock(cellCount uint32) (cell uint32) {
 
 // PrefetchReused is SharedSlab.PrefetchReused for texts of length bytes, from 1 to MaxTextBytes.
 func (s *SharedText) PrefetchReused(prefetcher *Prefetcher, length, skippedCount int) {
-	if s.freeCells != nil {
-		if free := s.freeCells[newText(0, length).getCellCount()]; len(free) > skippedCount {
-			PrefetchEnds(prefetcher, s.Get(newText(free[len(free)-1-skippedCount], length)))
-		}
+	if s.freeCells == nil {
+		return
+	}
+	cellCount := newText(0, length).getCellCount()
+	if free := s.freeCells[cellCount]; len(free) > skippedCount {
+		PrefetchEnds(prefetcher, s.Get(newText(free[len(free)-1-skippedCount], length)))
+	} else if cell := s.nextCell + uint32(skippedCount)*cellCount; cell < uint32(len(s.chunks))*cellsPerChunk {
+		Prefetch(prefetcher, &s.Get(newText(cell, 1))[0])
 	}
 }
 

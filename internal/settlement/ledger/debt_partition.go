@@ -137,9 +137,8 @@ func (d *debtPartition) storeObligation(
 	copy(text[idOffset+len(id):], attributes)
 	added.idLength = uint8(len(id))
 	t.index.Insert(combineObligationHash(added.debtor, idHash), index)
-	t.order.Append(
-		orderEntry{sequence: added.sequence, index: index, hints: buildHints(added.debtor, added.creditor, idHash)},
-	)
+	_, entry := t.order.Extend()
+	entry.sequence, entry.index, entry.hints = added.sequence, index, buildHints(added.debtor, added.creditor, idHash)
 	t.openCount++
 	if added.hasFlag(flagNotDue) {
 		t.scheduleDueTime(index)

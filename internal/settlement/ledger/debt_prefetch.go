@@ -189,7 +189,10 @@ func (p *debtPipeline) advanceTreeNodes() {
 func (d *debtPartition) prefetchFreeSlots(idLength int) {
 	d.obligations.records.PrefetchReused(d.prefetcher, groupSize)
 	d.obligations.texts.PrefetchReused(d.prefetcher, idOffset+idLength, groupSize)
-	d.pairs.records.PrefetchReused(d.prefetcher, 1)
+	d.pairs.records.PrefetchReused(d.prefetcher, 2)
+	if order := &d.obligations.order; order.GetLength()%groupSize == 0 {
+		order.PrefetchTail(d.prefetcher, 2*groupSize)
+	}
 }
 
 // prefetchRemoval loads what removeClosedObligations will change for an obligation of owner.

@@ -69,7 +69,7 @@ func hashPair(parties [sideCount]int32) uint64 {
 // findIndex returns the index of a pair, or compact.None.
 func (t *pairTable) findIndex(debtor, creditor int32) int32 {
 	for index := range t.index.Find(hashPair([sideCount]int32{debtor, creditor})) {
-		if t.records.Get(index).accounts == [sideCount]int32{debtor, creditor} {
+		if found := &t.records.Get(index).accounts; found[sideDebtor] == debtor && found[sideCreditor] == creditor {
 			return index
 		}
 	}
@@ -84,13 +84,11 @@ func (d *debtPartition) openPair(debtor, creditor int32) int32 {
 	if index := d.pairs.findIndex(debtor, creditor); index != compact.None {
 		return index
 	}
-	index := d.pairs.records.Add(pair{
-		accounts:     [sideCount]int32{debtor, creditor},
-		nettableRoot: compact.None, otherRoot: compact.None, windowEnd: compact.None,
-	})
+	index, added := d.pairs.records.Allocate()
+	added.accounts[sideDebtor], added.accounts[sideCreditor] = debtor, creditor
+	added.nettableRoot, added.otherRoot, added.windowEnd = compact.None, compact.None, compact.None
 	d.pairs.index.Insert(hashPair([sideCount]int32{debtor, creditor}), index)
-	added := d.getPair(index)
-	for side, number := range added.accounts {
+	for side, number := range [sideCount]int32{debtor, creditor} {
 		list := d.getPairList(number, side)
 		added.links[side] = pairLinks{previous: compact.None, next: list.getFirst()}
 		if list.getFirst() != compact.None {
