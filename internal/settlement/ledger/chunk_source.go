@@ -9,10 +9,11 @@ import (
 	"github.com/cervane/cervane/internal/replication/machine"
 )
 
-// Workers prepare and probe this many chunks ahead of the current one. A chunk executes in about 0.1 ms.
+// Workers prepare and probe this many chunks ahead of the current one. A chunk executes in about 0.1 ms, and a
+// worker may be descheduled for a few milliseconds.
 const (
-	preparedChunkCount = 16
-	probedChunkCount   = 8
+	preparedChunkCount = 40
+	probedChunkCount   = 20
 )
 
 var chunkPool = sync.Pool{New: func() any { return &scheduledChunk{} }}
@@ -36,9 +37,8 @@ type chunkSource struct {
 	ahead           compact.Queue[*scheduledChunk]
 	probedCount     int
 	lastPreparation *tasks.Task
-	// current may be nil. retained has the earlier chunks to which deferred operations may refer.
-	current  *scheduledChunk
-	retained []*scheduledChunk
+	// current may be nil.
+	current *scheduledChunk
 
 	// With workers, the remaining fields belong to their tasks.
 	_        compact.CacheLinePad
@@ -55,15 +55,10 @@ func (s *chunkSource) startPreparing(pool *tasks.Pool, requests []machine.Reques
 
 // stopPreparing requires that every task is done.
 func (s *chunkSource) stopPreparing() {
-	s.replaceCurrent(nil)
 	for s.ahead.GetLength() > 0 {
-		s.retained = append(s.retained, s.ahead.Pop())
+		recycleChunk(s.ahead.Pop())
 	}
-	for _, chunk := range s.retained {
-		recycleChunk(chunk)
-	}
-	clear(s.retained)
-	s.retained, s.probedCount = s.retained[:0], 0
+	s.probedCount = 0
 	s.pool, s.history, s.requests, s.lastPreparation = nil, nil, nil, nil
 }
 
@@ -72,15 +67,18 @@ func recycleChunk(chunk *scheduledChunk) {
 	chunkPool.Put(chunk)
 }
 
-func (s *chunkSource) replaceCurrent(chunk *scheduledChunk) {
+// releaseCurrentChunk leaves a chunk of writes to the open block, because operations up to that block refer to it.
+func (l *Ledger) releaseCurrentChunk() {
+	released, block := l.chunks.current, l.records.block
+	l.chunks.current = nil
 	switch {
-	case s.current == nil:
-	case len(s.current.writes) > 0 && s.current.probes.isDeferrable:
-		s.retained = append(s.retained, s.current)
+	case released == nil:
+	case len(released.writes) > 0:
+		block.chunks = append(block.chunks, released)
+		l.submitFullBlock()
 	default:
-		recycleChunk(s.current)
+		recycleChunk(released)
 	}
-	s.current = chunk
 }
 
 func (s *chunkSource) schedulePreparations() {
@@ -115,7 +113,8 @@ func (l *Ledger) readChunk(reader *chunkReader) *preparedChunk {
 	for s.current == nil || s.current.position.compareTo(reader.position) < 0 {
 		l.pool.Await(s.ahead.Peek().preparation)
 		l.scheduleProbes()
-		s.replaceCurrent(s.ahead.Pop())
+		l.releaseCurrentChunk()
+		s.current = s.ahead.Pop()
 		s.probedCount--
 		s.schedulePreparations()
 		for _, task := range s.current.probeTasks {

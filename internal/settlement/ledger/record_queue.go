@@ -11,8 +11,10 @@ import (
 const (
 	// blockRecordCount amortizes a block's tasks, and bounds the work that remains when an entry ends.
 	blockRecordCount = 512
+	// blockChunkCount bounds the memory of a block whose writes add few records.
+	blockChunkCount = 8
 	// maxSubmittedBlocks bounds how far the applying goroutine runs ahead of the journal.
-	maxSubmittedBlocks = 16
+	maxSubmittedBlocks = 32
 	// prefetchLegCount records of legs are filled between two prefetches.
 	prefetchLegCount = 4
 )
@@ -41,6 +43,8 @@ type recordBlock struct {
 	calls []func(*journal.Writer)
 	// grants lists the pair legs whose allocations the batches choose.
 	grants []pendingGrant
+	// chunks are recycled with the block.
+	chunks []*scheduledChunk
 	// tasks has those of the batches, and then the one that writes the records. Each may be nil.
 	tasks [partitionCount + 1]*tasks.Task
 }

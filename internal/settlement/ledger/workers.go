@@ -61,6 +61,7 @@ func (l *Ledger) startWorkers(entry *machine.Entry) {
 
 // stopWorkers returns once every command of the entry has taken its whole effect.
 func (l *Ledger) stopWorkers() {
+	l.releaseCurrentChunk()
 	l.submitBlock()
 	for number := range l.debts.partitions {
 		l.addPartitionTask(number, l.debts.partitions[number].probing.finishEntry)
@@ -131,7 +132,7 @@ func (l *Ledger) drainJournal() *journal.Writer {
 // submitFullBlock may run between any two commands.
 func (l *Ledger) submitFullBlock() {
 	q := l.records
-	if q.block == nil || len(q.block.sources) < blockRecordCount {
+	if q.block == nil || len(q.block.sources) < blockRecordCount && len(q.block.chunks) < blockChunkCount {
 		return
 	}
 	l.submitBlock()
@@ -177,6 +178,11 @@ func (l *Ledger) recycleOldestBlock() {
 	}
 	l.completeGrants(block)
 	l.pool.Await(block.tasks[partitionCount])
+	for _, chunk := range block.chunks {
+		recycleChunk(chunk)
+	}
+	clear(block.chunks)
 	clear(block.tasks[:])
+	block.chunks = block.chunks[:0]
 	blockPool.Put(block)
 }

@@ -53,7 +53,7 @@ var staleProbeCases = map[string]func(d debtorName) (first, second [][]any){
 	},
 	"a post is repeated after its record has been freed": func(d debtorName) (_, _ [][]any) {
 		second := [][]any{{buildClaim(string(d) + "a")}}
-		second = slices.AppendSeq(second, slices.Chunk(d.buildPosts("other", 1200, 1), 50))
+		second = slices.AppendSeq(second, slices.Chunk(d.buildPosts("other", 1500, 1), 30))
 		return [][]any{{d.buildPost("x", 10)}, {d.buildLeg("a", "", 10)}}, append(second, []any{d.buildPost("x", 10)})
 	},
 	"the debt of a queued leg closes before its recheck": func(d debtorName) (_, _ [][]any) {
