@@ -95,7 +95,8 @@ func (m *market) listBacklog(count int) iter.Seq[[]any] {
 				continue
 			}
 			posts = append(posts, &pb.PostCommand{
-				Debtor: debt.Participant, Id: "b" + strconv.Itoa(count), Creditor: debt.Counterparty, Amount: debt.Amount,
+				Debtor: debt.Participant, Creditor: debt.Counterparty, Amount: debt.Amount,
+				Id: "b" + strconv.Itoa(count),
 			})
 			count--
 			if len(posts) == batchSize || count == 0 {

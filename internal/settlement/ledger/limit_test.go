@@ -4,12 +4,15 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/cervane/cervane/internal/settlement/ledger"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
-	const openDebtLimit, batchSize = 1_000_000, 10_000
+	const openDebtLimit, batchSize = 1_000_000, 9_000
 	f := newFixture(t)
+	// The limit is reached within an entry, while earlier posts are still deferred.
+	f.ledger = ledger.New(ledger.Config{ID: 1, LedgerCount: ledgerCount, GetWorkerCount: func(int) int { return 2 }})
 	for first := 0; first < openDebtLimit; first += batchSize {
 		posts := make([]any, batchSize)
 		for offset := range posts {
@@ -22,6 +25,9 @@ func TestOneDebtorCannotUseUpTheLedger(t *testing.T) {
 			}
 		}
 		f.applyEntry(buildRequest(posts))
+	}
+	if openCount := f.ledger.GetStatus().OpenObligationCount; openCount != openDebtLimit {
+		t.Errorf("open_obligation_count=%d, expected %d", openCount, openDebtLimit)
 	}
 	f.restartLedger()
 	f.expectCode(

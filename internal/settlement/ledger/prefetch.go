@@ -211,7 +211,8 @@ func (l *Ledger) startWrites(chunk *preparedChunk, first, end int) {
 		if write := &chunk.writes[index]; write.Command == nil && hasAccounts(write.parties) {
 			s.postKeys = append(s.postKeys, write.key)
 			compact.Prefetch(&l.prefetcher, l.accounts.records.Get(write.parties[sideDebtor]))
-			s.debts.startNewDebt(l.debts.getPartition(write.parties[sideDebtor]), write.parties, write.Post.ID, write.idHash)
+			debts := l.debts.getPartition(write.parties[sideDebtor])
+			s.debts.startNewDebt(debts, write.parties, write.Post.ID, write.idHash)
 		}
 	}
 	l.history.PrefetchIDs(s.postKeys)

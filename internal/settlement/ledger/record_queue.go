@@ -126,7 +126,8 @@ func (q *recordQueue) addCall(call func(*journal.Writer)) {
 		call(q.writer)
 		return
 	}
-	q.block.calls, q.block.sources = append(q.block.calls, call), append(q.block.sources, recordSource{kind: recordCall})
+	q.block.calls = append(q.block.calls, call)
+	q.block.sources = append(q.block.sources, recordSource{kind: recordCall})
 }
 
 // writeRecords removes the records from a block whose operations have been executed.

@@ -143,7 +143,8 @@ func TestWorkersChangeNoResultOfConflictingCommands(t *testing.T) {
 			expected := serial.applyEntry(t, entry, true)
 			for workerCount, other := range others {
 				if !bytes.Equal(other.applyEntry(t, entry, true), expected) {
-					t.Fatalf("worker_count=%d changes the result of seed=%d at index=%d", workerCount, seed, entry.Index)
+					t.Fatalf("worker_count=%d changes the result of seed=%d at index=%d",
+						workerCount, seed, entry.Index)
 				}
 			}
 		}
