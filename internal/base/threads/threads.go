@@ -15,6 +15,12 @@ import (
 const (
 	// threadsPerBusyCore leaves room for bursts, and triples the threads of a saturated process at each sample.
 	threadsPerBusyCore = 3
+	// On a contended machine a saturated thread gets only a part of a core, so the usage understates the need, and
+	// fewer threads would lower it further. A sample that is starvedLateness late shows contention. A process that
+	// uses less than minStarvedCores is left alone, because many such processes may be the contention.
+	starvedThreadsPerBusyCore = 12
+	starvedLateness           = 10 * time.Millisecond
+	minStarvedCores           = 0.2
 	// scaleDownDelay is the period for which a thread count outlasts the load that required it.
 	scaleDownDelay = 2 * time.Second
 )
@@ -59,11 +65,11 @@ func NewScaler(maxCount int) *Scaler {
 	return scaler
 }
 
-// Adjust samples the CPU usage since the previous call, and sets GOMAXPROCS.
-func (s *Scaler) Adjust() {
+// Adjust samples the CPU usage since the previous call, and sets GOMAXPROCS. The caller's timer expired at dueAt.
+func (s *Scaler) Adjust(dueAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime()))
+	runtime.GOMAXPROCS(s.computeCount(time.Now(), getCPUTime(), time.Since(dueAt)))
 }
 
 // AddAllThreads prepares for a sudden load, which Adjust would follow only over several samples.
@@ -74,10 +80,14 @@ func (s *Scaler) AddAllThreads() {
 	runtime.GOMAXPROCS(s.count)
 }
 
-func (s *Scaler) computeCount(now time.Time, cpuTime time.Duration) int {
+func (s *Scaler) computeCount(now time.Time, cpuTime, lateness time.Duration) int {
 	busyCores := float64(cpuTime-s.cpuTime) / float64(max(now.Sub(s.sampledAt), 1))
 	s.sampledAt, s.cpuTime = now, cpuTime
-	requiredCount := min(max(int(math.Ceil(busyCores*threadsPerBusyCore)), s.minCount), s.maxCount)
+	factor := float64(threadsPerBusyCore)
+	if lateness >= starvedLateness && busyCores >= minStarvedCores {
+		factor = starvedThreadsPerBusyCore
+	}
+	requiredCount := min(max(int(math.Ceil(busyCores*factor)), s.minCount), s.maxCount)
 	if requiredCount >= s.count || now.Sub(s.requiredAt) >= scaleDownDelay {
 		s.count, s.requiredAt = requiredCount, now
 	}

@@ -10,6 +10,7 @@ func TestThreadCountFollowsUsage(t *testing.T) {
 	samples := []struct {
 		name          string
 		busyCores     float64
+		lateness      time.Duration
 		expectedCount int
 	}{
 		{name: "idle within the delay", busyCores: 0.01, expectedCount: 16},
@@ -22,13 +23,16 @@ func TestThreadCountFollowsUsage(t *testing.T) {
 		{name: "load resumes", busyCores: 6, expectedCount: 16},
 		{name: "lower load within the delay", busyCores: 0.5, expectedCount: 16},
 		{name: "lower load after the delay", busyCores: 0.5, expectedCount: 2},
+		{name: "two starved threads", busyCores: 0.3, lateness: starvedLateness, expectedCount: 4},
+		{name: "contention ends", busyCores: 0.3, expectedCount: 4},
+		{name: "light load under contention", busyCores: 0.1, lateness: time.Second, expectedCount: 1},
 	}
 	now := time.Unix(0, 0)
 	scaler := &Scaler{minCount: 1, maxCount: 16, count: 16, requiredAt: now, sampledAt: now}
 	for _, sample := range samples {
 		now = now.Add(time.Second)
 		cpuTime := scaler.cpuTime + time.Duration(sample.busyCores*float64(time.Second))
-		if count := scaler.computeCount(now, cpuTime); count != sample.expectedCount {
+		if count := scaler.computeCount(now, cpuTime, sample.lateness); count != sample.expectedCount {
 			t.Errorf("%s: count=%d, expected %d", sample.name, count, sample.expectedCount)
 		}
 	}
@@ -51,7 +55,7 @@ func TestScalerRespectsConfiguredCounts(t *testing.T) {
 			defer limit.Store(0)
 			scaler := NewScaler(testCase.maxCount)
 			scaler.sampledAt, scaler.requiredAt = time.Time{}, time.Time{}
-			scaler.Adjust()
+			scaler.Adjust(time.Now())
 			if idle := runtime.GOMAXPROCS(0); GetLimit() != testCase.expectedLimit || idle != testCase.expectedIdle {
 				t.Errorf("limit=%d idle_count=%d, expected %d and %d",
 					GetLimit(), idle, testCase.expectedLimit, testCase.expectedIdle)
@@ -64,7 +68,8 @@ func TestAddedThreadsOutlastAnIdleSample(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	scaler := &Scaler{minCount: 1, maxCount: 4, count: 1, sampledAt: time.Now()}
 	scaler.AddAllThreads()
-	if count := scaler.computeCount(scaler.requiredAt.Add(time.Second), 0); count != 4 || runtime.GOMAXPROCS(0) != 4 {
+	count := scaler.computeCount(scaler.requiredAt.Add(time.Second), 0, 0)
+	if count != 4 || runtime.GOMAXPROCS(0) != 4 {
 		t.Errorf("count=%d and GOMAXPROCS=%d, expected 4", count, runtime.GOMAXPROCS(0))
 	}
 }

@@ -20,10 +20,13 @@ func (e *Environment) startRuntimeTuning() {
 	e.threadScaler = threads.NewScaler(e.file.MaxProcs)
 	pacer := heap.NewPacer()
 	e.Go("tune the runtime", func(ctx context.Context) error {
-		for wait.SleepUnlessDone(ctx, tuningInterval) {
-			e.threadScaler.Adjust()
+		for {
+			dueAt := time.Now().Add(tuningInterval)
+			if !wait.SleepUnlessDone(ctx, tuningInterval) {
+				return nil
+			}
+			e.threadScaler.Adjust(dueAt)
 			pacer.Adjust()
 		}
-		return nil
 	})
 }
