@@ -148,6 +148,9 @@ func (s *service) Exchange(stream pb.GroupService_ExchangeServer) error {
 			if err != nil {
 				return err
 			}
+			if err := core.ReadAhead(n.store, messages); err != nil {
+				n.cancel(err)
+			}
 			n.driveCore(func(now core.Instant) {
 				for _, message := range messages {
 					n.core.Receive(now, message)

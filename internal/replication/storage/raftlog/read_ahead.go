@@ -1,0 +1,50 @@
+package raftlog
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// ReadAhead caches about maxBytes of the entries after afterIndex, so that Entries reads no file for them. It evicts
+// those up to afterIndex that earlier calls have cached. Writers wait for one of its reads at a time.
+func (l *Log) ReadAhead(afterIndex uint64, maxBytes int64) error {
+	var reader entryReader
+	for index := afterIndex + 1; maxBytes > 0; index++ {
+		entry, located, err := l.readEarlierEntry(&reader, index)
+		if entry == nil {
+			return err
+		}
+		maxBytes -= located.endBytes - located.startBytes
+		if located.cached == nil {
+			l.cacheEarlierEntry(entry, located.batch, afterIndex)
+		}
+	}
+	return nil
+}
+
+// precedesCache reports whether the log has an entry at index that is older than the cache of the last entries.
+func (x *entryIndex) precedesCache(index uint64) bool {
+	return index > x.baseIndex && index <= x.baseIndex+uint64(x.uncachedCount)
+}
+
+// readEarlierEntry returns nil unless index precedes the cache.
+func (l *Log) readEarlierEntry(reader *entryReader, index uint64) (*raftpb.Entry, location, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if !l.index.precedesCache(index) {
+		return nil, location{}, nil
+	}
+	located := *l.index.getLocation(index)
+	entry, err := reader.readEntry(index, &located)
+	return entry, located, err
+}
+
+// cacheEarlierEntry drops an entry that has been compacted or replaced since it was read from batch.
+func (l *Log) cacheEarlierEntry(entry *raftpb.Entry, batch extent, lastEvictedIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	x := &l.index
+	if index := entry.GetIndex(); x.precedesCache(index) && x.getLocation(index).batch == batch {
+		x.getLocation(index).cached = entry
+	}
+	for index := lastEvictedIndex; x.precedesCache(index) && x.getLocation(index).cached != nil; index-- {
+		x.getLocation(index).cached = nil
+	}
+}
