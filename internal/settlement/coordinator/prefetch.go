@@ -10,13 +10,6 @@ import (
 // functions load the memory of prefetchCount cycles at once. See journal/coordinator-data-path.md.
 const prefetchCount = 32
 
-func prefetchRecord(prefetcher *compact.Prefetcher, record *Record) {
-	compact.Prefetch(prefetcher, &record.sequence)
-	compact.Prefetch(prefetcher, &record.terms.SubmissionID)
-	compact.Prefetch(prefetcher, &record.secret)
-	compact.Prefetch(prefetcher, &record.revealedAllocations)
-}
-
 func prefetchSubmission(prefetcher *compact.Prefetcher, record *Record) {
 	const maxPrefetchedBytes = 512
 	compact.PrefetchRange(prefetcher, record.submission, 0, maxPrefetchedBytes)
@@ -34,7 +27,7 @@ func (t *recordTable) prefetchDecided(sequences []uint64, factor uint64, isFinis
 	for _, sequence := range sequences {
 		if slot := t.bySequence.FindFirst(hashSequence(sequence / factor)); slot != compact.None {
 			records = append(records, t.slab.Get(slot))
-			prefetchRecord(prefetcher, t.slab.Get(slot))
+			t.slab.Prefetch(prefetcher, slot)
 		}
 	}
 	prefetcher.Flush()

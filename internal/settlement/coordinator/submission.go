@@ -43,16 +43,15 @@ func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
 func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.SubmissionResult) {
 	reader := wire.NewSubmissionReader(batch)
 	for index := 0; reader.ReadSubmission(&m.submission); index++ {
-		prefetchEnd := min(index+prefetchCount, len(m.idHashes))
+		if index == 0 {
+			m.prefetchSubmissions(0, 0)
+		}
 		if index%prefetchCount == 0 {
-			m.records.prefetchNew(m.idHashes[index:prefetchEnd], m.submittedCount)
+			m.prefetchSubmissions(index, prefetchCount)
 		}
 		var idKey *machine.IDKey
 		if caller != machine.RoleFinder {
 			idKey = &m.idKeys[index]
-			if index%prefetchCount == 0 {
-				m.history.PrefetchIDs(m.idKeys[index:prefetchEnd])
-			}
 		} else if index == 0 && m.policy != nil && !m.registerFinderBatch(m.submission.ID) {
 			return nil
 		}
@@ -62,6 +61,18 @@ func (m *Machine) applyBatch(batch []byte, caller machine.Role) (results []*pb.S
 		}
 	}
 	return results
+}
+
+// prefetchSubmissions loads the memory of the group that starts distance submissions after the one at index.
+func (m *Machine) prefetchSubmissions(index, distance int) {
+	first, end := index+distance, min(index+distance+prefetchCount, len(m.idHashes))
+	if first >= end {
+		return
+	}
+	m.records.prefetchNew(m.idHashes[first:end], m.submittedCount+uint64(distance))
+	if len(m.idKeys) > 0 {
+		m.history.PrefetchIDs(m.idKeys[first:end])
+	}
 }
 
 // applyRefusal logs a refusal that a gateway has reported without the shard, so that

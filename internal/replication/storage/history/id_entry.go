@@ -47,11 +47,10 @@ type idEntry struct {
 	detail, second   uint32
 }
 
-func newIDEntry(key idKey, record machine.IDRecord, timeMS int64) idEntry {
-	return idEntry{
-		key: key, digest: record.Digest, cursorAndVerdict: record.Cursor<<verdictBits | uint64(record.Verdict),
-		detail: record.Detail, second: machine.GetIDSecond(timeMS),
-	}
+// setFields writes in place. Copying a composite literal would wait for its narrow stores.
+func (e *idEntry) setFields(key idKey, record machine.IDRecord, timeMS int64) {
+	e.key, e.digest, e.cursorAndVerdict = key, record.Digest, record.Cursor<<verdictBits|uint64(record.Verdict)
+	e.detail, e.second = record.Detail, machine.GetIDSecond(timeMS)
 }
 
 func (e *idEntry) getRecord() machine.IDRecord {

@@ -80,7 +80,8 @@ func getLiveRecord(entry *idEntry, isFound bool, horizonMS int64) (machine.IDRec
 // PutID implements machine.History.
 func (h *History) PutID(key machine.IDKey, record machine.IDRecord) {
 	ids := &h.ids
-	ids.pending = append(ids.pending, newIDEntry(newIDKey(key), record, h.entry.timeMS))
+	ids.pending = append(ids.pending, idEntry{})
+	ids.pending[len(ids.pending)-1].setFields(newIDKey(key), record, h.entry.timeMS)
 	if len(ids.pending) >= min(maxPendingIDs, h.getIDMemtableCapacity()) {
 		h.insertPendingIDs()
 	}
