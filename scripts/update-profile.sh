@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Regenerates cmd/cervane/default.pgo, the CPU profile that guides the compiler, from two benchmarks.
-# Run it after a large change of the hot paths. It takes about 3 minutes, and needs 8 cores and curl.
+# Run it after a large change of the hot paths. It takes about 2 minutes, and needs 5 cores and curl.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -20,7 +20,7 @@ profile_benchmark() {
     sleep 0.2
   done
   sleep $warm_up_seconds
-  for address in $(grep -oE '127\.0\.0\.1:[0-9]+' "$cluster_directory/prometheus-targets.json"); do
+  for address in $(grep -h metrics_address "$cluster_directory"/*/cluster.toml | grep -oE '[0-9.]+:[0-9]+'); do
     curl --fail --silent --show-error --output "$work_directory/$name-${address#*:}.pprof" \
       "http://$address/debug/pprof/profile?seconds=$profile_seconds" &
   done
@@ -30,5 +30,5 @@ profile_benchmark() {
 }
 
 profile_benchmark settlement --set batch_window=50ms --concurrency 60000
-profile_benchmark tiered --rate 100000
+profile_benchmark tiered --rate 50000
 go tool pprof -proto -output cmd/cervane/default.pgo "$work_directory"/*.pprof
