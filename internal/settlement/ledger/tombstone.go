@@ -16,6 +16,8 @@ const (
 	tombstoneBytes = tombstoneKeyBytes + 1
 	// tombstoneBucketBits makes a bucket cover about a second of first timeouts.
 	tombstoneBucketBits = 10
+	// The last predictingBucketCount buckets size a new one. The ledgers' clocks differ, so the latest still grow.
+	predictingBucketCount = 6
 )
 
 // tombstoneKey is the start of the hashlock of a swap whose legs were claimed at once, or
@@ -64,16 +66,24 @@ func (s *tombstoneSet) openBucket(firstTimeoutMS, leaseUntilMS int64) *tombstone
 		for position > 0 && s.buckets[position-1].number > bucket.number {
 			position--
 		}
-		if position > 0 && position == len(s.buckets) {
-			// The previous second predicts the size.
-			previous := s.buckets[position-1].tombstones
-			bucket.tombstones = make([]byte, 0, len(previous)+len(previous)/2)
-			bucket.index.Reserve(len(previous) / tombstoneBytes)
+		if position == len(s.buckets) {
+			bucket.reserveLike(s.buckets[max(position-predictingBucketCount, 0):])
 		}
 		s.buckets = slices.Insert(s.buckets, position, bucket)
 	}
 	bucket.expiresAtMS = max(bucket.expiresAtMS, leaseUntilMS)
 	return bucket
+}
+
+// reserveLike prepares an empty bucket to grow as large as the largest of others.
+func (b *tombstoneBucket) reserveLike(others []*tombstoneBucket) {
+	size := 0
+	for _, other := range others {
+		size = max(size, len(other.tombstones))
+	}
+	size += size / 4
+	b.tombstones = make([]byte, 0, size)
+	b.index.Reserve(size / tombstoneBytes)
 }
 
 func (b *tombstoneBucket) addTombstone(key *tombstoneKey, claimedLegs uint8) {

@@ -29,8 +29,8 @@ func (t *Terms) Validate() *pb.Error {
 
 func validateLedgers[Ledger uint8 | uint32](ledgers []Ledger) *pb.Error {
 	for _, ledger := range ledgers {
-		if err := swap.ValidateLedger(uint32(ledger), MaxLedgers); err != nil {
-			return err
+		if ledger-1 >= MaxLedgers {
+			return swap.ValidateLedger(uint32(ledger), MaxLedgers)
 		}
 	}
 	return swap.ValidateHopCount(len(ledgers))
