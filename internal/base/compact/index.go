@@ -48,6 +48,9 @@ func (h *HashIndex) Reserve(count int) {
 	h.slots = make([]hashSlot, max(1<<bits.Len(uint(count+count/2)), minSlotCount))
 }
 
+// IsEmpty reports whether the index has no element.
+func (h *HashIndex) IsEmpty() bool { return h.count == 0 }
+
 // Insert adds an index that is not present.
 func (h *HashIndex) Insert(hash uint64, index int32) {
 	h.count++

@@ -235,12 +235,12 @@ func (l *Ledger) startReveals(reveals []wire.Reveal, first, end int) {
 func (s *tombstoneSet) prefetchRecentSlots(prefetcher *compact.Prefetcher, hashlock *wire.Hash) {
 	const recentBucketCount = 3
 	for _, bucket := range s.buckets[max(len(s.buckets)-recentBucketCount, 0):] {
-		bucket.index.Prefetch(prefetcher, hashHashlock(hashlock))
+		bucket.claimedIndex.Prefetch(prefetcher, hashHashlock(hashlock))
 	}
 }
 
 func (s *tombstoneSet) prefetchSlot(prefetcher *compact.Prefetcher, firstTimeoutMS int64, hashlock *wire.Hash) {
 	if bucket := s.findBucket(firstTimeoutMS); bucket != nil {
-		bucket.index.Prefetch(prefetcher, hashHashlock(hashlock))
+		bucket.claimedIndex.Prefetch(prefetcher, hashHashlock(hashlock))
 	}
 }

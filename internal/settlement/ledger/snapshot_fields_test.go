@@ -33,7 +33,7 @@ var unstoredFields = []string{
 	"account.hasQueue", "debtTable.counterpartyLists",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.legsByState", "swapState.knownLegs",
-	"swapState.deadlineMS", "swapState.isHeld", "tombstoneBucket.hasEndedKey", "NameTable.checksums",
+	"swapState.deadlineMS", "swapState.isHeld", "NameTable.checksums",
 	"totals.balance", "totals.escrow", "totals.reserved", "totals.overdueLegCount",
 	// Only the counts of claimed and refunded legs are read.
 	"totals.legCounts",

@@ -43,9 +43,8 @@ type tombstoneBucket struct {
 	number, expiresAtMS int64
 	// tombstones only grows, so a snapshot may share it.
 	tombstones []byte
-	index      compact.HashIndex
-	// hasEndedKey is true if a tombstone has no claimed leg.
-	hasEndedKey bool
+	// endedIndex has the tombstones without a claimed leg. They are few, so a probe seldom misses the cache.
+	claimedIndex, endedIndex compact.HashIndex
 }
 
 func (s *tombstoneSet) findBucket(firstTimeoutMS int64) *tombstoneBucket {
@@ -83,23 +82,39 @@ func (b *tombstoneBucket) reserveLike(others []*tombstoneBucket) {
 	}
 	size += size / 4
 	b.tombstones = make([]byte, 0, size)
-	b.index.Reserve(size / tombstoneBytes)
+	b.claimedIndex.Reserve(size / tombstoneBytes)
 }
 
 func (b *tombstoneBucket) addTombstone(key *tombstoneKey, claimedLegs uint8) {
-	b.index.Insert(key.getHash(), int32(len(b.tombstones)/tombstoneBytes))
+	index := &b.claimedIndex
+	if claimedLegs == 0 {
+		index = &b.endedIndex
+	}
+	index.Insert(key.getHash(), int32(len(b.tombstones)/tombstoneBytes))
 	b.tombstones = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b.tombstones, key.getHash()),
 		binary.LittleEndian.Uint64(key[7:])>>8|uint64(claimedLegs)<<56)
-	b.hasEndedKey = b.hasEndedKey || claimedLegs == 0
 }
 
-func (b *tombstoneBucket) findTombstone(key *tombstoneKey) (claimedLegs uint8, isFound bool) {
-	for index := range b.index.Find(key.getHash()) {
-		if tombstone := b.tombstones[int(index)*tombstoneBytes:]; tombstoneKey(tombstone) == *key {
-			return tombstone[tombstoneKeyBytes], true
+// findTombstone returns the tombstone of key in one of the bucket's indexes, or nil.
+func (b *tombstoneBucket) findTombstone(index *compact.HashIndex, key *tombstoneKey) []byte {
+	for position := range index.Find(key.getHash()) {
+		if tombstone := b.tombstones[int(position)*tombstoneBytes:]; tombstoneKey(tombstone) == *key {
+			return tombstone
 		}
 	}
-	return 0, false
+	return nil
+}
+
+// findClaimedLegs returns a bit for the index of each claimed leg of a swap, or 0 without a tombstone.
+func (b *tombstoneBucket) findClaimedLegs(hashlock *wire.Hash) uint8 {
+	if tombstone := b.findTombstone(&b.claimedIndex, (*tombstoneKey)(hashlock[:])); tombstone != nil {
+		return tombstone[tombstoneKeyBytes]
+	}
+	return 0
+}
+
+func (b *tombstoneBucket) hasEnded(submissionID string) bool {
+	return !b.endedIndex.IsEmpty() && b.findTombstone(&b.endedIndex, new(buildEndedKey(submissionID))) != nil
 }
 
 func (s *tombstoneSet) addClaimed(terms *swapTerms, claimedLegs uint8) {
@@ -111,9 +126,8 @@ func (s *tombstoneSet) addEnded(submissionID string, firstTimeoutMS, leaseUntilM
 	if !isFinderID(submissionID) {
 		return
 	}
-	bucket, key := s.openBucket(firstTimeoutMS, leaseUntilMS), buildEndedKey(submissionID)
-	if _, isFound := bucket.findTombstone(&key); !isFound {
-		bucket.addTombstone(&key, 0)
+	if bucket := s.openBucket(firstTimeoutMS, leaseUntilMS); !bucket.hasEnded(submissionID) {
+		bucket.addTombstone(new(buildEndedKey(submissionID)), 0)
 	}
 }
 
@@ -124,18 +138,14 @@ func (s *tombstoneSet) findSwap(terms *wire.Terms) (claimedLegs uint8, mayHaveEn
 	if bucket == nil {
 		return 0, false
 	}
-	claimedLegs, mayHaveEnded = bucket.findTombstone((*tombstoneKey)(terms.Hashlock[:]))
-	if !mayHaveEnded && bucket.hasEndedKey {
-		key := buildEndedKey(terms.SubmissionID)
-		_, mayHaveEnded = bucket.findTombstone(&key)
-	}
-	return claimedLegs, mayHaveEnded
+	claimedLegs = bucket.findClaimedLegs(&terms.Hashlock)
+	return claimedLegs, claimedLegs != 0 || bucket.hasEnded(terms.SubmissionID)
 }
 
 // findClaimedLegs is findSwap for a swap whose first timeout is unknown.
 func (s *tombstoneSet) findClaimedLegs(hashlock *wire.Hash) uint8 {
 	for _, bucket := range slices.Backward(s.buckets) {
-		if claimedLegs, isFound := bucket.findTombstone((*tombstoneKey)(hashlock[:])); isFound {
+		if claimedLegs := bucket.findClaimedLegs(hashlock); claimedLegs != 0 {
 			return claimedLegs
 		}
 	}
