@@ -19,9 +19,10 @@ type Change struct {
 
 // Sweep holds one sweep at a time, and keeps its memory for the next. The zero value is ready.
 type Sweep struct {
-	// Snapshot and Changes are the input of Prepare.
+	// Snapshot, Changes and IsCoarse are the input of Prepare. IsCoarse suits a graph whose passes are costly.
 	Snapshot pairgraph.Snapshot
 	Changes  []Change
+	IsCoarse bool
 	// MutualPairs holds one pair of each fundable cycle of two hops, which no pass finds.
 	MutualPairs []pairgraph.Pair
 	// Passes are in the order that finds short cycles first, but may run in any.
@@ -39,12 +40,22 @@ type Sweep struct {
 
 // Pass is the search for the cycles through one participant.
 type Pass struct {
-	network  *network
-	pivot    int32
-	hopLimit int
+	network *network
+	pivot   int32
+	hopRange
 	// changes is nil for a hub, all of whose cycles are searched.
 	changes []Change
 }
+
+// hopRange makes a pass clear its cycles of up to firstHopLimit hops, then those of one more, and so on to hopLimit.
+type hopRange struct{ firstHopLimit, hopLimit int }
+
+// Every hub clears one range before any clears the next, which saves a sixth of the legs. The lengths
+// of one range share their breadth-first trees, so coarseRanges take a third less work and 5% more legs.
+var (
+	fineRanges   = []hopRange{{3, 3}, {4, 4}, {5, 5}, {6, 6}, {7, 7}, {maxHopCount, maxHopCount}}
+	coarseRanges = []hopRange{{3, 3}, {4, 4}, {5, 5}, {6, maxHopCount}}
+)
 
 // edge holds both arcs between two participants. ledgers[i] belongs to the arc whose debtor is ends[i].
 type edge struct {
@@ -68,21 +79,24 @@ func (s *Sweep) Prepare(setOff bool, minHubDegree int32) {
 	s.setOff, s.MutualPairs, s.Passes = setOff, s.MutualPairs[:0], s.Passes[:0]
 	s.joinArcs()
 	s.listMutualPairs()
-	s.trimEdges()
+	hubRanges, trimShare := fineRanges, minTrimShare
+	if s.IsCoarse {
+		hubRanges, trimShare = coarseRanges, minCoarseTrimShare
+	}
+	s.trimEdges(trimShare)
 	hubCount := s.buildNetwork(&s.core, minHubDegree)
 	s.removeHubs(hubCount)
-	s.trimEdges()
+	s.trimEdges(minTrimShare)
 	s.buildNetwork(&s.periphery, neverHub)
 	changePasses := s.listChangePasses()
-	// Every hub clears its short cycles before any clears longer ones, which saves a sixth of the legs.
-	for hopLimit := 3; hopLimit <= maxHopCount; hopLimit++ {
+	for _, hops := range hubRanges {
 		for pivot := range hubCount {
-			s.Passes = append(s.Passes, Pass{network: &s.core, pivot: pivot, hopLimit: hopLimit})
+			s.Passes = append(s.Passes, Pass{network: &s.core, pivot: pivot, hopRange: hops})
 		}
 	}
 	for _, hopLimit := range [...]int{5, maxHopCount} {
 		for _, pass := range changePasses {
-			pass.hopLimit = hopLimit
+			pass.hopRange = hopRange{hopLimit, hopLimit}
 			s.Passes = append(s.Passes, pass)
 		}
 	}

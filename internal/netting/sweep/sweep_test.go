@@ -112,6 +112,7 @@ func (m *market) runSweep(s *sweep.Sweep, worker *sweep.Worker, hubDegree int32)
 	m.RemoveEmptyPairs()
 	m.TakeSnapshot(&s.Snapshot, allLedgers)
 	s.Changes, m.changes = m.changes, nil
+	s.IsCoarse = m.random.IntN(2) == 0
 	s.Prepare(m.setOff, hubDegree)
 	for _, pair := range s.MutualPairs {
 		path := pair.GetMutualPath()

@@ -5,8 +5,9 @@ import (
 	"github.com/cervane/cervane/internal/netting/pairgraph"
 )
 
-// Trimming stops once a round removes less than 1/minTrimShare of the edges.
-const minTrimShare = 8
+// Trimming stops once a round removes less than 1/minTrimShare of the edges. Where passes cost
+// far more than trimming, further rounds save a fifth of their work.
+const minTrimShare, minCoarseTrimShare = 8, 64
 
 // summary describes the arcs of one participant in each direction.
 type summary struct {
@@ -49,11 +50,11 @@ func (s *Sweep) getSetOffLedgers() graph.LedgerSet {
 }
 
 // trimEdges removes each ledger of an arc that has no payable predecessor or successor, other than its reverse.
-func (s *Sweep) trimEdges() {
+func (s *Sweep) trimEdges(minShare int) {
 	if len(s.summaries) < len(s.Snapshot.Constraints) {
 		s.summaries = resize(s.summaries, len(s.Snapshot.Constraints))
 	}
-	for previousCount := 2 * len(s.edges); minTrimShare*(previousCount-len(s.edges)) > previousCount; {
+	for previousCount := 2 * len(s.edges); minShare*(previousCount-len(s.edges)) > previousCount; {
 		previousCount = len(s.edges)
 		s.summarizeEdges()
 		s.filterEdges()

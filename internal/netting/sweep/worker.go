@@ -39,7 +39,7 @@ type Worker struct {
 	// endLedgers holds the ledgers of the first hop for Forward, and those of the last hop for Backward.
 	endLedgers [2]graph.LedgerSet
 	firstArcs  []firstArc
-	hopLimit   int
+	hopRange
 
 	labels       []label
 	trees        [2]tree
@@ -73,7 +73,7 @@ type memo [maxHopCount]struct {
 // interrupted it, and must then be repeated.
 func (w *Worker) RunPass(s *Sweep, pass *Pass, ledgers graph.LedgerSet, committer Committer) (isFinished bool) {
 	w.network, w.pivot, w.firstNode, w.committer = pass.network, pass.pivot, 0, committer
-	w.ledgers, w.setOffLedgers, w.hopLimit, w.isInterrupted = ledgers, s.getSetOffLedgers(), pass.hopLimit, false
+	w.ledgers, w.setOffLedgers, w.hopRange, w.isInterrupted = ledgers, s.getSetOffLedgers(), pass.hopRange, false
 	w.scanLimit = w.ScanCount + graph.MaxScanLimit
 	if pass.changes == nil {
 		w.firstNode = pass.pivot
@@ -132,8 +132,10 @@ func (w *Worker) clearCycles(firstLedgers, lastLedgers graph.LedgerSet) {
 			w.expandWithin(pairgraph.Backward)
 		}
 		w.path[0] = w.pivot
-		for _, first := range w.firstArcs {
-			w.followArc(0, first.index, w.hopLimit-1, w.getPayable(0))
+		for hopLimit := w.firstHopLimit; hopLimit <= w.hopLimit; hopLimit++ {
+			for _, first := range w.firstArcs {
+				w.followArc(0, first.index, hopLimit-1, w.getPayable(0))
+			}
 		}
 	}
 	w.clearTrees()
@@ -162,7 +164,12 @@ func (w *Worker) followArc(depth int, arcIndex int32, leftCount int, payable gra
 	received := payable & next.getLedgers()
 	w.pathArcs[depth] = arcIndex
 	if next.neighbor == w.pivot {
-		if received&w.endLedgers[pairgraph.Backward] != 0 && depth > 1 {
+		switch {
+		case received&w.endLedgers[pairgraph.Backward] == 0:
+		case depth == 1:
+			// A pass has no cycle of two hops, but a longer path may end with this arc.
+			return 0
+		default:
 			w.commitPath(depth + 1)
 		}
 		return unblocked
