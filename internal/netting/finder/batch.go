@@ -137,8 +137,8 @@ func (f *Finder) startJobIfDue() {
 		batch.exclusiveUntilMS += maxPlanWaitMS
 	}
 	batch.job, batch.backlogCount, batch.needsCover = job, 0, false
-	// No sweep starts beside this job, so new debts need their own searches.
-	f.sweeps.isEnabled = false
+	// No sweep starts beside this job. Unless it is a cover, which is short, new debts need their own searches.
+	f.sweeps.isEnabled = f.sweeps.isEnabled && job.isCover
 }
 
 func (f *Finder) queueUnchecked() {

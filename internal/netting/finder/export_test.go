@@ -9,3 +9,6 @@ func (f *Finder) UseEveryWorker() {
 func (f *Finder) ForceSweeps(hubDegree int32) {
 	f.sweeps.isForced, f.sweeps.hubDegree = true, hubDegree
 }
+
+// AreSweepsEnabled reports whether the searches at hubs are left to sweeps.
+func (f *Finder) AreSweepsEnabled() bool { return f.sweeps.isEnabled }

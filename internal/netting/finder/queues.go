@@ -179,6 +179,7 @@ func (f *Finder) repeatIncompleteSearches() {
 
 // maintainStandbyQueue queues the recent searches after a takeover, and leaves the older ones to a cover.
 func (f *Finder) maintainStandbyQueue() {
+	f.enableSweepsAtTakeover()
 	for standby := &f.schedule.standby; standby.GetLength() > 0; standby.Pop() {
 		switch oldest := standby.Get(0); {
 		case f.isActive:

@@ -11,6 +11,10 @@ import (
 const (
 	// sweepIntervalMS is the least time from one sweep's snapshot to the next.
 	sweepIntervalMS = 200
+	// A sweep's work grows with the graph. Once it exceeds both sweepScansPerMS, which is half a core, and
+	// sweepScansPerChange, the next waits until it does not, or for maxSweepIntervalMS. See journal/sweep-cost.md.
+	sweepScansPerMS, sweepScansPerChange = 135_000, 24_000
+	maxSweepIntervalMS                   = 600
 	// sweepScanLimit replaces firstScanLimit while sweeps run.
 	sweepScanLimit = 200
 	// sampleCount searches of each sweep also run alone, which tells what they would all cost without it.
@@ -49,6 +53,9 @@ type sweepState struct {
 	preparationScanCount, scanCount int
 	costRatio                       float64
 
+	// wasPostponed is true if the next sweep has waited because of the cost of the last one.
+	wasPostponed bool
+
 	hubDegree int32
 	// isForced lets tests leave every search to sweeps.
 	isForced bool
@@ -64,6 +71,26 @@ func (s *sweepState) hasWork() bool { return s.isRunning || len(s.changes) > 0 }
 
 func (s *sweepState) addChange(changed search) {
 	s.changes = append(s.changes, sweep.Change{Pair: changed.Pair, Ledger: changed.ledger})
+}
+
+// isOverBudget reports whether the last sweep, intervalMS ago, cost too much to be repeated for searchCount searches.
+func (s *sweepState) isOverBudget(intervalMS int64, searchCount int) bool {
+	budget := max(int(intervalMS)*sweepScansPerMS, searchCount*sweepScansPerChange)
+	return intervalMS < maxSweepIntervalMS && s.scanCount > budget
+}
+
+// isCheaperThanSearches reports whether a sweep costs less than it saves for searchCount searches.
+func (s *sweepState) isCheaperThanSearches(searchCount, preparationScanCount int) bool {
+	costRatio := s.costRatio
+	if s.isRequired {
+		// The sweep runs anyway, and its passes through hubs cost the same for any number of searches.
+		costRatio = min(costRatio, firstCostRatio)
+	}
+	if s.isEnabled {
+		// The estimates are rough, so only a clear saving ends the sweeps.
+		costRatio /= 2
+	}
+	return searchCount*s.meanHubScanCount > int(costRatio*float64(preparationScanCount))
 }
 
 // getScanLimit returns the limit of a first search.
@@ -84,14 +111,15 @@ func (f *Finder) chooseSweep() *Job {
 		return nil
 	}
 	searchCount := max(state.deferredCount, schedule.deferred.GetLength()) + len(state.changes)
+	if state.isEnabled && state.isOverBudget(f.nowMS-state.nextAtMS+sweepIntervalMS, searchCount) {
+		state.wasPostponed = true
+		return nil
+	}
+	state.current.IsCoarse, state.wasPostponed = state.wasPostponed, false
 	state.nextAtMS, state.deferredCount = f.nowMS+sweepIntervalMS, 0
 	preparationScanCount := sweep.EstimatePreparation(f.graph.GetPairCount(), f.graph.GetParticipantCount())
-	sweepScanCount := int(state.costRatio * float64(preparationScanCount))
-	if state.isEnabled {
-		// The estimates are rough, so only a clear saving ends the sweeps.
-		sweepScanCount /= 2
-	}
-	state.isEnabled = searchCount*state.meanHubScanCount > sweepScanCount || state.isForced
+	state.isEnabled = state.isCheaperThanSearches(searchCount, preparationScanCount) || state.isForced ||
+		f.takeover.needsSweeps()
 	if !state.isEnabled && !state.isRequired || searchCount == 0 {
 		state.costRatio += (firstCostRatio - state.costRatio) / costDecayCount
 		f.deferChanges(len(state.changes))

@@ -1,6 +1,10 @@
 package finder
 
-import "time"
+import (
+	"time"
+
+	"github.com/cervane/cervane/internal/base/compact"
+)
 
 // A standby's netting window is longer by its lag, so that it still holds the postings that a lost finder has not
 // netted. After a takeover the lag shrinks gradually. Those postings then start oldest first and a little faster than
@@ -12,12 +16,16 @@ const (
 	lagRecoveryMS = 2
 	// Fewer than minPacedCount postings start at once.
 	minPacedCount = 5_000
+	// A takeover starts with sweeps if over 1/hubShareDivisor of the standby's searches are at hubs.
+	hubShareDivisor = 4
 )
 
 type takeoverState struct {
 	lagMS int64
 	// The lag is up to date until updatedAtMS.
 	updatedAtMS int64
+	// isAtHubs enables sweeps until the lag is gone. By then their own estimates have samples.
+	isAtHubs bool
 }
 
 // updateLag lets the lag grow in a standby, and shrink in an active finder.
@@ -32,6 +40,24 @@ func (f *Finder) updateLag() {
 		state.lagMS, state.updatedAtMS = min(state.lagMS+elapsedMS, maxLagMS), f.nowMS
 	}
 }
+
+// enableSweepsAtTakeover spares the first steps the long searches that would otherwise show the need for sweeps.
+func (f *Finder) enableSweepsAtTakeover() {
+	searches, hubCount := &f.schedule.standby, 0
+	if !f.isActive || f.takeover.lagMS == 0 || searches.GetLength() == 0 {
+		return
+	}
+	for index := range searches.GetLength() {
+		pair := searches.Get(index).Pair
+		if pair.Creditor != compact.None && f.graph.GetDegree(pair) >= f.sweeps.hubDegree {
+			hubCount++
+		}
+	}
+	f.takeover.isAtHubs = hubShareDivisor*hubCount > searches.GetLength()
+	f.sweeps.isEnabled = f.takeover.isAtHubs
+}
+
+func (t *takeoverState) needsSweeps() bool { return t.isAtHubs && t.lagMS > 0 }
 
 // estimateWaitingCount returns the number of postings that would wait for the netting window without the lag.
 func (f *Finder) estimateWaitingCount() int {

@@ -52,3 +52,25 @@ func TestTakeoverStartsALargeBacklogGraduallyAndOldestFirst(t *testing.T) {
 			len(steps), slices.IsSorted(steps), expected)
 	}
 }
+
+func TestTakeoverStartsWithSweepsOnlyAtHubs(t *testing.T) {
+	for creditorCount, isExpected := range map[int]bool{10: true, 100_000: false} {
+		config := newConfig()
+		config.NettingWindow = 300 * time.Millisecond
+		f := newFixture(t, config)
+		f.finder.SetActive(false)
+		for step := range 20 {
+			for index := step * 1000; index < (step+1)*1000; index++ {
+				f.postObligation(1, fmt.Sprint("debtor", index), fmt.Sprint("creditor", index%creditorCount),
+					int64(1+index))
+			}
+			f.runStep()
+		}
+		f.finder.SetActive(true)
+		f.runStep()
+		if actual := f.finder.AreSweepsEnabled(); actual != isExpected {
+			t.Errorf("sweeps enabled=%t with %d creditors, expected %t", actual, creditorCount, isExpected)
+		}
+		f.expectCleared(0)
+	}
+}

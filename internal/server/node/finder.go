@@ -89,6 +89,10 @@ func (r *finderRole) renewLease(ctx context.Context) error {
 				continue
 			}
 		}
+		if holdsLease && !r.holdsLease.Load() {
+			// A standby has few threads, and takes over with a backlog.
+			r.environment.threadScaler.AddAllThreads()
+		}
 		if r.holdsLease.Swap(holdsLease) != holdsLease {
 			r.environment.Logger.Info("finder changed its state", "active", holdsLease)
 			r.view.Load().wakePlanner()
