@@ -9,7 +9,7 @@ import (
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-// laneConstants is read by hashLanes.
+// laneConstants is read by hashWithAVX512.
 type laneConstants struct {
 	// initialState and rounds are H(0) and K of FIPS 180-4.
 	initialState [8]uint32
@@ -48,6 +48,7 @@ func buildConstants() (c laneConstants) {
 }
 
 // hashLanes replaces the start of each block with its digest.
-//
+func hashLanes(blocks *laneBlocks) { hashWithAVX512(blocks, &constants) }
+
 //go:noescape
-func hashLanes(blocks *laneBlocks)
+func hashWithAVX512(blocks *laneBlocks, constants *laneConstants)

@@ -59,12 +59,12 @@
 	VPSHUFB     Z15, word, word;                                      \
 	VMOVDQU32   word, (64*index)(SI)
 
-// func hashLanes(blocks *laneBlocks)
+// func hashWithAVX512(blocks *laneBlocks, constants *laneConstants)
 //
 // The frame holds the 64 vectors of W, aligned, at SI.
-TEXT ·hashLanes(SB), 0, $4160-8
+TEXT ·hashWithAVX512(SB), 0, $4160-16
 	MOVQ      blocks+0(FP), DI
-	LEAQ      ·constants(SB), DX
+	MOVQ      constants+8(FP), DX
 	LEAQ      63(SP), SI
 	ANDQ      $-64, SI
 	LEAQ      1024(SI), R8
