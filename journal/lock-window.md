@@ -38,6 +38,7 @@ scheduled absences and of a killed gateway.
 | Before | Interrupted at second 145; at second 361 in the first report, after a mandate | 467,852 in that report |
 | The window by mean delay | Second 154 | 8,878 |
 | With the reduction, 5 ms of coalescing on the stream, and deferred claims | Second 121 | 5,277 |
+| The same on a later commit, at a load average of 90 to 110 | Second 181; the backlog began to drain at second 109 | 2,122 |
 
 Coalescing alone raised the four agents' successful locks, on their one connection, from about 3,700 to about 5,000 a second.
 
