@@ -109,5 +109,9 @@ History was left. Two fifths of the ledgers' records are secrets, and a third of
   that keep the offset in a register, hashes their secrets together and prefetches their locks. The stored bytes are the same. On ledger 1's
   records, side by side, ns a byte went from 4.25, 4.31, 5.13 to 3.19, 3.37, 4.53; over four streams the median gain was 20%. I had guessed 35%:
   mispredictions fell to 10, but instructions by only 7%. The profile is flat again.
+- **The heap profile** sampled every large allocation, for 0.86% of `settlement`. It is now off without `--enable-pprof`.
+- **Memtables of used IDs** were sized by their predecessor, which a checkpoint cuts short, and then grew by copying: 0.35% of `settlement`.
+  They now take the larger of the last two sizes.
+- **Page faults** were 13% of `settlement` from second 7 to 16, and 1.1% from second 24 to 33. A short run mostly measures the heaps' growth.
 - **`O_DIRECT` for segments** was not built. A test program took 0.55 ns a byte through the cache and 0.17 without, in writes of 1 MB, but
   0.88 against 1.1 in writes of 60 KB. That is at most 1.5% of `settlement`, and recent history would no longer be cached for readers.

@@ -25,8 +25,11 @@ const (
 func (h *History) startIDFlush(checkpoint *Checkpoint) *worker {
 	ids := &h.ids
 	frozen, horizonMS := h.getActiveIDMemtable(), h.entry.idHorizonMS
-	replacement := &idMemtable{entries: make([]idEntry, 0, len(frozen.entries)+maxPendingIDs)}
-	replacement.index.Reserve(len(frozen.entries))
+	// A checkpoint cuts one memtable short, which says little about the next.
+	expectedCount := max(len(frozen.entries), ids.lastFlushedCount)
+	ids.lastFlushedCount = len(frozen.entries)
+	replacement := &idMemtable{entries: make([]idEntry, 0, expectedCount+maxPendingIDs)}
+	replacement.index.Reserve(expectedCount)
 	h.mutex.Lock()
 	ids.memtables = append(ids.memtables, replacement)
 	h.mutex.Unlock()

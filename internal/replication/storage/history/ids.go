@@ -16,11 +16,13 @@ const maxPendingIDs = 64
 // idStore holds the used IDs, which outlive the keys and the records. It is a
 // second log-structured merge tree, with fixed-width entries (journal/used-ids.md).
 type idStore struct {
-	// These three fields belong to the applying goroutine. History.mutex guards the others.
+	// These four fields belong to the applying goroutine. History.mutex guards the others.
 	lastFlush  *worker
 	prefetcher compact.Prefetcher
 	// pending holds the latest puts, which are inserted together so that their cache misses overlap.
 	pending []idEntry
+	// lastFlushedCount is the size of the last memtable that was replaced.
+	lastFlushedCount int
 	// memtables and runs are ordered from the oldest to the newest. The last
 	// memtable takes the writes; the others are being flushed.
 	memtables []*idMemtable
