@@ -123,8 +123,17 @@ func (r *run) observeAuditedOutcome(cycle *pb.Cycle, receivedAtMS int64) {
 }
 
 func (r *run) recordOutcome(cycle *pb.Cycle) {
-	r.recorder.recordOutcome(cycle, r.day.getCycleScheduledMS(cycle, r.recorder.startMS.Load()))
+	r.recorder.recordOutcomes(r.sampleOutcome(cycle, time.Now()))
+}
+
+// sampleOutcome passes cycle to Options.OnOutcome, and returns its sample for the recorder.
+func (r *run) sampleOutcome(cycle *pb.Cycle, receivedAt time.Time) outcomeSample {
 	if r.options.OnOutcome != nil {
 		r.options.OnOutcome(cycle)
+	}
+	return outcomeSample{
+		status: cycle.Status, reason: cycle.Reason, supersededCount: len(cycle.SupersededCycleIds),
+		scheduledMS:   r.day.getCycleScheduledMS(cycle, r.recorder.startMS.Load()),
+		submittedAtMS: cycle.SubmittedAtMs, receivedAt: receivedAt,
 	}
 }

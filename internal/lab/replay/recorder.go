@@ -162,35 +162,54 @@ func (r *recorder) addCountsLocked(second *Second, atMS int64, ledger uint32, ad
 	}
 }
 
-// recordOutcome counts the outcome of a cycle that became possible at scheduledMS.
-func (r *recorder) recordOutcome(cycle *pb.Cycle, scheduledMS int64) {
-	r.updateSecond(func(second *Second, nowMS int64) {
-		r.outcomes[formatStatus(cycle.Status)]++
-		r.supersededCount += int64(len(cycle.SupersededCycleIds))
-		switch cycle.Status {
-		case pb.CycleStatus_CYCLE_STATUS_SETTLED:
-			second.CyclesSettled++
-			r.activeUntilMS = nowMS
-			r.latency.addDuration(nowMS - scheduledMS)
-			r.secondLatency.addDuration(nowMS - scheduledMS)
-			// An outcome that a gateway derived from the ledgers has no time of submission.
-			if cycle.SubmittedAtMs != 0 {
-				submittedMS := cycle.SubmittedAtMs - r.startMS.Load()
-				r.findingLatency.addDuration(submittedMS - scheduledMS)
-				r.settlingLatency.addDuration(nowMS - submittedMS)
-			}
-			// Selecting by scheduled time keeps the cycles that finish after the steady state.
-			if scheduledMS >= int64(r.steadyFromSecond)*1000 && scheduledMS < int64(r.steadyUntilSecond)*1000 {
-				r.steadyLatency.addDuration(nowMS - scheduledMS)
-			}
-		case pb.CycleStatus_CYCLE_STATUS_REFUSED:
-			second.CyclesRefused++
-			r.refusals[formatReason(cycle.Reason)]++
-			r.refusalLatency.addDuration(nowMS - scheduledMS)
-		case pb.CycleStatus_CYCLE_STATUS_REFUNDED:
-			second.CyclesRefunded++
+// outcomeSample is what the recorder needs of one outcome.
+type outcomeSample struct {
+	status          pb.CycleStatus
+	reason          pb.RefusalReason
+	supersededCount int
+	// scheduledMS is the at_ms at which the cycle became possible, and submittedAtMS a Unix time.
+	scheduledMS, submittedAtMS int64
+	receivedAt                 time.Time
+}
+
+// recordOutcomes counts each sample in the second of its receipt.
+func (r *recorder) recordOutcomes(samples ...outcomeSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, sample := range samples {
+		if !r.startTime.IsZero() && !sample.receivedAt.Before(r.startTime) {
+			r.addOutcomeLocked(sample, sample.receivedAt.Sub(r.startTime).Milliseconds())
 		}
-	})
+	}
+}
+
+func (r *recorder) addOutcomeLocked(sample outcomeSample, atMS int64) {
+	second, latencyMS := r.extendSeriesLocked(atMS), atMS-sample.scheduledMS
+	r.outcomes[formatStatus(sample.status)]++
+	r.supersededCount += int64(sample.supersededCount)
+	switch sample.status {
+	case pb.CycleStatus_CYCLE_STATUS_SETTLED:
+		second.CyclesSettled++
+		r.activeUntilMS = max(r.activeUntilMS, atMS)
+		r.latency.addDuration(latencyMS)
+		r.secondLatency.addDuration(latencyMS)
+		// An outcome that a gateway derived from the ledgers has no time of submission.
+		if sample.submittedAtMS != 0 {
+			submittedMS := sample.submittedAtMS - r.startMS.Load()
+			r.findingLatency.addDuration(submittedMS - sample.scheduledMS)
+			r.settlingLatency.addDuration(atMS - submittedMS)
+		}
+		// Selecting by scheduled time keeps the cycles that finish after the steady state.
+		if sample.scheduledMS >= int64(r.steadyFromSecond)*1000 && sample.scheduledMS < int64(r.steadyUntilSecond)*1000 {
+			r.steadyLatency.addDuration(latencyMS)
+		}
+	case pb.CycleStatus_CYCLE_STATUS_REFUSED:
+		second.CyclesRefused++
+		r.refusals[formatReason(sample.reason)]++
+		r.refusalLatency.addDuration(latencyMS)
+	case pb.CycleStatus_CYCLE_STATUS_REFUNDED:
+		second.CyclesRefunded++
+	}
 }
 
 func (r *recorder) recordFundedLatency(latencyMS int64) {

@@ -39,6 +39,9 @@ type submitter struct {
 	replyFile *os.File
 	// replyWriter keeps its first error until it is flushed.
 	replyWriter *bufio.Writer
+	// samples await the recorder, which last got some at recordedAt.
+	samples    []outcomeSample
+	recordedAt time.Time
 }
 
 func (r *run) startSubmitter(api *client.Client) (*submitter, error) {
@@ -87,14 +90,15 @@ func (s *submitter) sendSubmission(ctx context.Context, sequence int, atMS int64
 func (s *submitter) observeResult(
 	result *client.EncodedSubmitResult, submissionID string, sequence int, atMS int64,
 ) error {
-	r, nowMS := s.run, time.Now().UnixMilli()
+	r, now := s.run, time.Now()
+	nowMS := now.UnixMilli()
 	if s.replyFile != nil {
 		// The recorder needs no legs, and the audit decodes them later.
 		if err := s.decodeCycle(result.EncodedCycle, r.options.OnOutcome != nil); err != nil {
 			return err
 		}
 		if s.cycle.Status.IsFinal() && s.cycle.SubmissionId == submissionID {
-			r.recordOutcome(&s.cycle)
+			s.addSample(r.sampleOutcome(&s.cycle, now))
 			s.addReply(result.EncodedCycle, nowMS)
 			return nil
 		}
@@ -139,6 +143,15 @@ func (s *submitter) decodeCycle(encoded []byte, includesLegs bool) error {
 	return s.cycle.UnmarshalVTUnsafe(encoded)
 }
 
+// addSample takes the recorder's mutex once a millisecond at most, because all submitters share it.
+func (s *submitter) addSample(sample outcomeSample) {
+	s.samples = append(s.samples, sample)
+	if sample.receivedAt.Sub(s.recordedAt) >= time.Millisecond {
+		s.run.recorder.recordOutcomes(s.samples...)
+		s.samples, s.recordedAt = s.samples[:0], time.Now()
+	}
+}
+
 func (s *submitter) addReply(encodedCycle []byte, receivedAtMS int64) {
 	header := binary.LittleEndian.AppendUint64(s.replyWriter.AvailableBuffer(), uint64(receivedAtMS))
 	_, _ = s.replyWriter.Write(binary.LittleEndian.AppendUint32(header, uint32(len(encodedCycle))))
@@ -147,6 +160,7 @@ func (s *submitter) addReply(encodedCycle []byte, receivedAtMS int64) {
 
 // auditDeferredReplies follows the last result.
 func (s *submitter) auditDeferredReplies() error {
+	s.run.recorder.recordOutcomes(s.samples...)
 	if err := s.replyWriter.Flush(); err != nil {
 		return err
 	}
