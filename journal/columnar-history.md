@@ -94,4 +94,4 @@ With every debt settled, 15 minutes of `peak` stayed between 4.0 and 4.4 GiB, an
 - The posting order looked like a leak, at 15 MB for 313,000 debts. It is compacted at twice the open count.
 - Block indexes and filters of history grow by about 2 KB a second in the whole cluster, computed from their unit sizes.
 - A gateway went from 91 to 177 MB in one stall and stayed there, with 75 MB held by Go and 88 MB in huge pages. The kernel
-  collapses ranges that the runtime has partly released. The heap's highest size bounds this, and it was left.
+  collapses ranges that the runtime has partly released. [long-runs.md](long-runs.md) has the fix for small heaps.

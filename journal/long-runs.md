@@ -1,0 +1,55 @@
+# An hour at the peak, an idle cluster and half an hour of scarce cash
+
+Short runs cannot show growth. Each run here had a whole local cluster on its own virtual machine, whose host had other tenants.
+Memory is the sum of the nodes' resident sizes, of which 1.4 GiB counts the one executable 48 times.
+
+## `bench tiered-peak`, one hour, 8 cores, 39c3041
+
+Default settings; every audit passed, and no cycle was refused. About 1,660 cycles/s settled.
+
+| Seed | Cores | p99; max, ms | GiB at minutes 6, 30, 60 | Mean steal time, cores |
+|---|---|---|---|---|
+| 7100 | 2.35 | 1,043; 1,217 | 4.1, 5.2, 6.3 | 0.2 |
+| 7101 | 2.63 | **1,105**; 1,633 | 4.1, 5.3, 6.3 | 0.8 |
+| 7102 | 3.04 | 1,047; 1,273 | 4.1, 5.3, 6.2 | 0.3 |
+
+The second run's host withheld 2.7 to 4.0 cores for eight minutes. In those, the median of the seconds' p99 was 1,082 to 1,206 ms, and in its other
+minutes 1,036 to 1,059. The margin is only a few milliseconds, because [batch windows](batch-windows.md) spend 40 ms on saving CPU.
+
+**Memory is not flat.** The traffic leaves 2.75 million debts open in the hour. In the second half it grew by 1.0 GiB, which is about 250 bytes for each new
+open debt on each of three replicas, finders and the collector's headroom included. A heap profile at minute 22 was led by the tables of open debts.
+History took 745 bytes for each posting on three replicas.
+
+## `bench idle`, 10 minutes, 2 cores
+
+| Commit | Cores | MiB gained from minute 1 to 10 | From minute 7 to 10 |
+|---|---|---|---|
+| 39c3041 | 0.54, 0.63, 0.57 | 380, 410, 363 | 141, 166, 104 |
+| 5d347a5 with the change below | 0.55, 0.63, 0.55 | 254, 242, 205 | 35, 32, 27 |
+| f22cf3f, which has it | 0.60, 0.70, 0.68 | 236, 219, 231 | 30, 49, 41 |
+
+The kernel's `khugepaged` had collapsed 210 to 236 ranges in each of the first runs: it fills memory that the runtime has released, until each process is
+back at its peak size. Now a heap whose target is at most 64 MiB asks for huge pages only up to that target. The runtime allocates from the lowest
+address, so the pages in use keep them. Dropping huge pages for small heaps was not tried, because they [save about 8%](cluster-throughput.md) at the peak.
+The change's cost under load was not measured alone.
+
+The guess that this was all of the growth was wrong. In one pair of 30-minute runs the old version reached 2,965 MiB and the new one 2,838, and both
+still gained 6 MiB a minute after minute 12. The cause of that rest is not established; the index of the log's idle entries explains about 1 MiB.
+
+**0.5 cores is missed on these machines.** The profile is flat, and a third of it is system calls. The last row ran while 38 other machines were busy, and
+an idle cluster's use rose by 0.1 to 0.2 cores when they started. Without the benchmark, which asks each node for its status every second and adds 40,000 members,
+`cluster up` used 0.41 to 0.60 cores in each of its minutes 2 to 20, and 0.48 on average.
+
+## `bench scarce`, funded at 2-5%, 30,000 postings/s, 8 cores
+
+Retentions were 5 minutes. Three replicas, two finders and the audit grew by 1 GiB a minute, and were stopped after 9 minutes. These runs have one replica and one finder.
+
+| Minute | 2 | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|
+| Finder's cores, 39c3041, seed 7107 | 0.74 | 1.82 | 2.66 | 3.01 | 2.99 | 3.26 | 3.82 |
+| Its MiB | 576 | 725 | 900 | 1,004 | 1,067 | 1,101 | 1,137 |
+| Finder's cores, f22cf3f, seed 7108, stopped without an audit | 0.77 | 1.78 | 2.73 | 3.18 | 3.32 | 3.40 | |
+
+**The cost of a posting is not flat**, although that of the ledgers and the shard is. At minute 9 of the run with three replicas, sweeps were 88% of the active finder's
+time, and the standby stayed at 0.17 cores. The complete run passed its audit, with 20,194 discharges/s and 17.8 million debts open at the end. From the
+funding event, its p99 was 4.2 s against a target of 2 s, and its maximum 1,427 s, which is unexplained.
