@@ -1,5 +1,7 @@
 # A ledger's apply loop as a pipeline
 
+[ledger-partitions.md](ledger-partitions.md) has since replaced the workers, and partitioned the debts.
+
 ## Problem
 
 On separate machines the cluster stopped at 175,000 discharges a second, with ledger 1's apply loop 95% busy. For 500,000 that
