@@ -12,3 +12,6 @@ func (f *Finder) ForceSweeps(hubDegree int32) {
 
 // AreSweepsEnabled reports whether the searches at hubs are left to sweeps.
 func (f *Finder) AreSweepsEnabled() bool { return f.sweeps.isEnabled }
+
+// GetPairCount returns the number of pairs in the graph.
+func (f *Finder) GetPairCount() int { return f.graph.GetPairCount() }

@@ -93,6 +93,7 @@ type Finder struct {
 	cycles       cycleTable
 
 	pending   []pendingChanges
+	hold      holdState
 	takeover  takeoverState
 	window    windowState
 	linkTasks [linkTaskCount]linkTask

@@ -62,5 +62,5 @@ func (t *takeoverState) needsSweeps() bool { return t.isAtHubs && t.lagMS > 0 }
 // estimateWaitingCount returns the number of postings that would wait for the netting window without the lag.
 func (f *Finder) estimateWaitingCount() int {
 	count, windowMS := f.window.postings.GetCount(), max(f.config.NettingWindow.Milliseconds(), 1)
-	return int(int64(count) * windowMS / (windowMS + f.takeover.lagMS))
+	return int(int64(count) * windowMS / (windowMS + f.getWindowLagMS()))
 }

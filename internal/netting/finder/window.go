@@ -124,9 +124,10 @@ func (f *Finder) closeWindow() {
 		}
 	}
 	f.updateLag()
-	waitingCount, cutoffMS := f.estimateWaitingCount(), f.nowMS-f.takeover.lagMS-min(windowMS, chainSpanMS)
+	f.updateHold()
+	waitingCount, cutoffMS := f.estimateWaitingCount(), f.nowMS-f.getWindowLagMS()-min(windowMS, chainSpanMS)
 	isBurst := waitingCount >= burstDensity*f.graph.GetParticipantCount() && f.isBatchSized(waitingCount)
-	isDue := oldestMS <= f.nowMS-f.takeover.lagMS-windowMS
+	isDue := oldestMS <= f.nowMS-f.getWindowLagMS()-windowMS
 	if isDue && isBurst {
 		isDue = f.nowMS >= min(window.lastArrivalMS+burstGapMS, oldestMS+windowMS+min(2*windowMS, maxBurstWaitMS))
 		cutoffMS = f.nowMS

@@ -1,0 +1,33 @@
+package finder
+
+// A debt that waits for its search makes the graph denser, and so every other search dearer. An overloaded finder
+// therefore leaves new postings in the netting window, where they cost nothing. Only the quiet queue counts,
+// so that one participant's import holds nobody back. See journal/search-backlog.md.
+const (
+	// maxQuietBacklogCount searches take about a fifth of a second.
+	maxQuietBacklogCount = 20_000
+	// Each step below that count releases the postings of holdReleaseMS.
+	holdReleaseMS = 100
+)
+
+// holdState lengthens the netting window by durationMS.
+type holdState struct {
+	durationMS, updatedAtMS int64
+}
+
+// updateHold stops the netting window's end while the searches are behind.
+func (f *Finder) updateHold() {
+	state := &f.hold
+	switch {
+	case !f.isActive || f.window.postings.GetCount() == 0:
+		state.durationMS = 0
+	case f.schedule.quiet.GetLength() > maxQuietBacklogCount:
+		state.durationMS += f.nowMS - state.updatedAtMS
+	default:
+		state.durationMS = max(state.durationMS-holdReleaseMS, 0)
+	}
+	state.updatedAtMS = f.nowMS
+}
+
+// getWindowLagMS returns the time that postings wait beyond the netting window.
+func (f *Finder) getWindowLagMS() int64 { return f.takeover.lagMS + f.hold.durationMS }
