@@ -55,6 +55,15 @@ the background writes and both changes of compaction.
 | Ledgers' cores; the cluster's memory | 3.1; 7.7 GiB | 2.6; 6.4 GiB |
 | Ledgers' logs | 1,086 MB | 613 MB |
 
+Readers pay for it. `BenchmarkCapture` has 3 million debts and keeps each view open for a second of traffic. "After" also has the partitions.
+
+| ms of CPU, before / after | Snapshot | Finder's graph | A hub's positions | A list's page |
+|---|---|---|---|---|
+| Added to that second's entries | 280 / 58 | 201 / 86 | 368 / 94 | 192 / 25 |
+| The read | 428 / 600 | 260 / 467 | 125 / 238 | 14 / 34 |
+
+The finder's graph now looks for held and future debts in memory order instead of posting order: 409 ms against 580, side by side.
+
 ## Smaller pauses
 
 - A checkpoint encoded and wrote the queued records on the applying goroutine: the 8 to 33 ms of a capture. Writes now form a chain

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
@@ -124,14 +127,29 @@ func addNettablePairs(encoder *journal.Encoder, pairs *compact.View[pair]) {
 	}
 }
 
-// addIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts.
+// addIneligibleObligations adds those that are held or not yet due, by which a finder explains other debts. They are
+// usually few, so it scans the records in memory order and sorts the matches by sequence.
 func (s *openState) addIneligibleObligations(encoder *journal.Encoder) {
-	for source := range s.obligations.listFrom(0, hintFilter{}) {
-		if !source.isEligible() {
-			change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
-			source.fillRecord(&change.Obligation, s.getText(source))
-			encoder.AddObligation(&change)
+	type match struct {
+		sequence         uint64
+		partition, index int32
+	}
+	var matches []match
+	for number, partition := range s.obligations {
+		// A free slot is zero, and therefore eligible.
+		for index, source := range partition.records.ListElements() {
+			if !source.isEligible() {
+				matches = append(matches, match{sequence: source.sequence, partition: int32(number), index: index})
+			}
 		}
+	}
+	slices.SortFunc(matches, func(left, right match) int { return cmp.Compare(left.sequence, right.sequence) })
+	var buffer [1]obligation
+	for _, next := range matches {
+		source := &s.obligations[next.partition].records.LoadRun(next.index, buffer[:])[0]
+		change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
+		source.fillRecord(&change.Obligation, s.getText(source))
+		encoder.AddObligation(&change)
 	}
 }
 
