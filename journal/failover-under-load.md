@@ -9,7 +9,7 @@ A trace of a shard's new leader at 45,000 cycles/s:
 
 | Step | Time | Change |
 |---|---|---|
-| Detecting a pause or a power loss | 600-800 ms | None. A shorter timeout would depose leaders on a busy machine |
+| Detecting a pause or a power loss | 600-800 ms | None at first; see [silent-leader.md](silent-leader.md) |
 | Election to the driver's first useful step | 250-290 ms | The idle wait had left one thread; threads are now added at the election |
 | Of that, the first answer from a ledger | 196 ms | It was 42 TLS handshakes; a shard's followers now stay connected |
 | The burst on ledger 1 | Lag of 320 ms, then refusals | A lag of 1 s is admitted for 3 s, and 250 ms after that |

@@ -34,6 +34,24 @@ They were measured only together, and against a commit 13 minutes older that als
 So a pause now adds 1.1 s, most of it the election. No takeover helps a cluster without spare CPU: at a load average of 55, with a
 p99 of 2.3 s before the fault, the new code took 9 and 15 s.
 
+## The answers that the old leader took with it
+
+A kill, with an election of 50 ms, still added 0.4 s. A trace showed the driver running 20 ms after the election. The rest was
+its repeated commands: a duplicate waits the ledger's whole commit delay, up to 250 ms, and a revealed cycle waited for two.
+
+| Option | Verdict |
+|---|---|
+| Send an inherited cycle's reveal to all its ledgers | Not built. It weakens S3, and saves only the faster ledger's round |
+| A follower starts a driver before it is elected | Not built. Each false suspicion would double a slow cluster's load |
+| The existing query by submission ID | Not built. It costs a ledger more than a command, and reads history for a claimed swap |
+| **A query by hashlock, answered with notices, beside the repeated commands** | Chosen. It reads only memory, the driver already accepts notices in any order, and a lost answer costs nothing |
+
+One read is not enough after a kill, because the old commands are still waiting out their delay. So it is repeated every 70 ms, on
+the ledgers whose delay exceeds the time that has passed. In virtual time, with delays of 400 ms, a takeover cost up to 830 ms and
+now costs at most 200. Alone, in one run each of `bench takeover --rate 35000 --duration 24s`, the longest latency fell from 1,690
+to 1,514 ms after a kill and from 1,960 to 1,666 ms after a pause (1,318 and 1,379 without a fault).
+[silent-leader.md](silent-leader.md) has three runs of both changes.
+
 ## CPU for each cycle
 
 | Change alone | Gain |

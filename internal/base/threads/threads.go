@@ -18,6 +18,7 @@ const (
 	// On a contended machine a saturated thread gets only a part of a core, so the usage understates the need, and
 	// fewer threads would lower it further. A sample that is starvedLateness late shows contention. A process that
 	// uses less than minStarvedCores is left alone, because many such processes may be the contention.
+	// See journal/competing-load.md.
 	starvedThreadsPerBusyCore = 12
 	starvedLateness           = 10 * time.Millisecond
 	minStarvedCores           = 0.2

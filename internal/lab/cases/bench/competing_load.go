@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -45,10 +44,10 @@ func executeCompetingLoad(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	before, after := getSeconds(report, replay.RampUpSeconds, startSecond), getSeconds(report, endSecond, math.MaxInt)
+	before, after := getSeconds(report, replay.RampUpSeconds, startSecond), getSeconds(report, endSecond, runSeconds)
 	s.AddFigure("before: worst p99 of one second", float64(getWorstLatency(before).P99), "ms")
 	s.AddFigure("from then on: worst p99 of one second",
-		float64(getWorstLatency(getSeconds(report, startSecond, math.MaxInt)).P99), "ms")
+		float64(getWorstLatency(getSeconds(report, startSecond, runSeconds)).P99), "ms")
 	s.AddFigure("p99 back within 1.5 s after", float64(countSecondsUntilTimely(after)), "s")
 	return nil
 }
