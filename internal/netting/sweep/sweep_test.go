@@ -112,7 +112,6 @@ func (m *market) runSweep(s *sweep.Sweep, worker *sweep.Worker, hubDegree int32)
 	m.RemoveEmptyPairs()
 	m.TakeSnapshot(&s.Snapshot, allLedgers)
 	s.Changes, m.changes = m.changes, nil
-	s.IsCoarse = m.random.IntN(2) == 0
 	s.Prepare(m.setOff, hubDegree)
 	for _, pair := range s.MutualPairs {
 		path := pair.GetMutualPath()
@@ -127,8 +126,13 @@ func (m *market) runSweep(s *sweep.Sweep, worker *sweep.Worker, hubDegree int32)
 	}
 }
 
-func TestSweepLeavesNoFundableCycle(t *testing.T) {
-	var s sweep.Sweep
+func TestSweepLeavesNoFundableCycle(t *testing.T) { checkSweeps(t, false) }
+
+func TestCoarseSweepLeavesNoFundableCycle(t *testing.T) { checkSweeps(t, true) }
+
+func checkSweeps(t *testing.T, isCoarse bool) {
+	t.Parallel()
+	s := sweep.Sweep{IsCoarse: isCoarse}
 	var worker sweep.Worker
 	var cycleCounts [swap.MaxHops + 1]int
 	for seed := range uint64(1500) {
