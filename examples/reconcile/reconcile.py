@@ -169,7 +169,8 @@ def follow_until_closed(member: str, closed_date: str, cursors: dict[int, int]) 
         if cursor < FIRST_PARTIAL_CURSOR:  # Only the last part of a large batch has its real cursor.
             for booking, business_date in pending.pop(ledger, []):
                 payments.append(Payment(booking, cursor, business_date))
-                print(f"ledger {ledger}: {booking.change:+} with {booking.counterparty} for {booking.obligation_id}")
+                purpose = booking.obligation_id or booking.source
+                print(f"ledger {ledger}: {booking.change:+} with {booking.counterparty} for {purpose}")
         if day is None and time.monotonic() >= next_poll_time:
             next_poll_time = time.monotonic() + 1
             days = call_method("ListDays", {"fromDate": closed_date, "limit": 1})["days"]

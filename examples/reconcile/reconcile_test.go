@@ -77,6 +77,7 @@ func TestExampleReconcilesAcrossReconnect(t *testing.T) {
 	}
 	first := startExample(ctx, t, cluster, "2026-03-02")
 	first.waitForLine("imported 3 debts of acme")
+	first.waitForLine("ledger 1: +100000 with $issuer for wire")
 	postCounterDebt(ctx, t, api, "before", 10_000, 10_000)
 	first.waitForLine("ledger 1: -10000 with birch for invoice-1")
 	_, restart := cluster.InjectFault(fault.Fault{Action: fault.ActionKill, Target: "gateway"})
