@@ -34,7 +34,7 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout,
 		"how long to wait for a ledger that does not answer")
 	command.Flags().StringArrayVar(&outageTexts, "outage", nil,
-		"a known outage of a whole ledger that may explain OVERDUE escrows, "+
+		"a known outage of a whole ledger, or of all, that may explain OVERDUE escrows and late outcomes, "+
 			"as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")
 	command.RunE = connection.withSession(func(s *session) error {
 		sinceMS, err := parseSinceFlag(s, sinceText)
@@ -104,13 +104,16 @@ func parseSinceFlag(s *session, text string) (int64, error) {
 func parseOutage(s *session, text string) (outage audit.Outage, err error) {
 	fields := append(strings.Split(text, ","), "")
 	ledger, err := strconv.ParseUint(fields[0], 10, 32)
-	if err != nil || len(fields) < 3 || len(fields) > 4 || fields[1] == "" {
-		return outage, fmt.Errorf("--outage %q: expected LEDGER,START[,END]", text)
+	affectsAll := fields[0] == "all"
+	if err != nil && !affectsAll || len(fields) < 3 || len(fields) > 4 || fields[1] == "" {
+		return outage, fmt.Errorf("--outage %q: expected LEDGER,START[,END] or all,START[,END]", text)
 	}
-	outage = audit.Outage{Kind: audit.OutageLedger, Ledger: uint32(ledger), Description: "outage " + text}
-	_, err = s.getLedger(outage.Ledger)
-	if err != nil {
-		return outage, fmt.Errorf("--outage %q: %w", text, err)
+	outage = audit.Outage{Kind: audit.OutageLedger, Description: "outage " + text}
+	if !affectsAll {
+		outage.Ledger = uint32(ledger)
+		if _, err := s.getLedger(outage.Ledger); err != nil {
+			return outage, fmt.Errorf("--outage %q: %w", text, err)
+		}
 	}
 	outage.StartMS, err = parseTimeFlag("outage", fields[1])
 	if err != nil {
