@@ -1,10 +1,6 @@
 package machine
 
-import (
-	"crypto/sha256"
-
-	"github.com/cervane/cervane/internal/base/digest"
-)
+import "crypto/sha256"
 
 // IDKey is the fingerprint of a client's ID within its scope. Finding an ID with
 // the key of another owner's takes 2^128 hashes, divided by the number of stored IDs.
@@ -14,18 +10,8 @@ type IDKey [16]byte
 // write. owner contains no NUL byte.
 func NewIDKey(kind byte, owner, id string) IDKey {
 	var buffer [320]byte
-	sum := sha256.Sum256(appendScopedID(buffer[:0], kind, owner, id))
+	sum := sha256.Sum256(append(append(append(append(buffer[:0], kind), owner...), 0), id...))
 	return IDKey(sum[:len(IDKey{})])
-}
-
-// QueueIDKey sets key to the result of NewIDKey by the end of the next batch.Flush, which is cheaper for many.
-func QueueIDKey(batch *digest.Batch, key *IDKey, kind byte, owner, id string) {
-	var buffer [64]byte
-	batch.AddMessage(key[:], appendScopedID(buffer[:0], kind, owner, id))
-}
-
-func appendScopedID(buffer []byte, kind byte, owner, id string) []byte {
-	return append(append(append(append(buffer, kind), owner...), 0), id...)
 }
 
 // IDRecord is what is remembered about a used ID. The state machine defines the

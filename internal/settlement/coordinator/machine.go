@@ -11,7 +11,6 @@
 package coordinator
 
 import (
-	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -60,16 +59,13 @@ type applyContext struct {
 	// events and notices are the entry's records under construction.
 	events, notices []byte
 	// arena is the block to which the submissions of new records are appended.
-	arena        []byte
-	submission   wire.Submission
-	outcome      wire.Outcome
-	renderer     wire.Renderer
-	idKeys       []machine.IDKey
-	idHashes     []uint32
-	digests      digest.Batch
-	firstSecrets secretBlock
-	usedIDs      usedIDWriter
-	repeats      repeatReader
+	arena      []byte
+	submission wire.Submission
+	outcome    wire.Outcome
+	renderer   wire.Renderer
+	idKeys     []machine.IDKey
+	idHashes   []uint32
+	repeats    repeatReader
 }
 
 // NewMachine returns the genesis state of shard, which is numbered from 1.
@@ -90,7 +86,7 @@ func (m *Machine) Apply(entry *machine.Entry, history machine.History) [][]byte 
 		}
 	}
 	m.appendOutcomes()
-	m.entry, m.history, m.repeats, m.firstSecrets.firstSequence = nil, nil, repeatReader{}, 0
+	m.entry, m.history, m.repeats = nil, nil, repeatReader{}
 	return responses
 }
 

@@ -48,7 +48,7 @@ func (m *Machine) indexOutcome(outcome *wire.Outcome, history machine.History, c
 	if isFinderID(outcome.ID) {
 		m.index.addKey(getSubmissionKey(outcome.ID))
 	} else {
-		m.usedIDs.addOutcome(history, outcome, cursor, offset)
+		storeUsedID(history, outcome, cursor, offset)
 	}
 	m.index.addKey(getHashlockKey(outcome.Hashlock[:]))
 	for hashlock := range slices.Chunk(outcome.SupersededHashlocks, swap.SecretSize) {
@@ -65,7 +65,6 @@ func (m *Machine) appendOutcomes() {
 		return
 	}
 	m.eventCursor = m.cursor
-	m.usedIDs.flushIDs(m.history)
 	m.index.flushKeys(m.cursor, m.history)
 	m.history.Append(machine.StreamEvents, slices.Clone(m.events))
 	if m.notices != nil {
@@ -84,7 +83,6 @@ func (m *Machine) ImportOutcomes(history machine.History, cursor uint64, outcome
 		m.indexOutcome(&outcomes[index], history, cursor, wire.GetNextOutcomeOffset(record))
 		record = wire.AppendOutcome(record, &outcomes[index])
 	}
-	m.usedIDs.flushIDs(history)
 	m.index.flushKeys(cursor, history)
 	return record
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -64,39 +63,15 @@ func computeDigest(submission *wire.Submission) uint64 {
 	return xxhash.Sum64(fields)
 }
 
-// usedIDWriter stores used IDs in groups, whose keys are hashed together.
-type usedIDWriter struct {
-	// keys has an element for each of records, which is set once digests is flushed.
-	keys    [prefetchCount]machine.IDKey
-	digests digest.Batch
-	records []machine.IDRecord
-}
-
-// addOutcome makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
-func (w *usedIDWriter) addOutcome(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
+// storeUsedID makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
+func storeUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
 	verdict := uint16(outcome.Status)<<reasonBits | uint16(outcome.Reason)
 	if outcome.NoWait {
 		verdict |= verdictNoWait
 	}
 	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
-	machine.QueueIDKey(&w.digests, &w.keys[len(w.records)], idSubmission, "", outcome.ID)
-	w.records = append(w.records, record)
-	if len(w.records) == prefetchCount {
-		w.flushIDs(history)
-	}
-}
-
-// flushIDs precedes every read of a used ID, and the end of an entry.
-func (w *usedIDWriter) flushIDs(history machine.History) {
-	if len(w.records) == 0 {
-		return
-	}
-	w.digests.Flush()
-	for index, record := range w.records {
-		history.PutID(w.keys[index], record)
-	}
-	w.records = w.records[:0]
+	history.PutID(getIDKey(outcome.ID), record)
 }
 
 // checkRepetition reports a conflict unless submission repeats the first use of its ID.

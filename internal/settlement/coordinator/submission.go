@@ -18,9 +18,7 @@ const (
 
 // inspectBatch rejects a malformed batch before any of it is applied, and sets idHashes and a gateway's idKeys.
 func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
-	defer m.digests.Flush()
-	// The keys must not move until that flush.
-	m.idKeys, m.idHashes = slices.Grow(m.idKeys[:0], MaxSubmissions), m.idHashes[:0]
+	m.idKeys, m.idHashes = m.idKeys[:0], m.idHashes[:0]
 	reader, submissionCount := wire.NewSubmissionReader(batch), 0
 	for ; reader.ReadSubmission(&m.submission); submissionCount++ {
 		if submissionCount == MaxSubmissions {
@@ -29,8 +27,7 @@ func (m *Machine) inspectBatch(batch []byte, caller machine.Role) *pb.Error {
 		}
 		m.idHashes = append(m.idHashes, hashSubmissionID(m.submission.ID))
 		if caller != machine.RoleFinder {
-			m.idKeys = m.idKeys[:submissionCount+1]
-			machine.QueueIDKey(&m.digests, &m.idKeys[submissionCount], idSubmission, "", m.submission.ID)
+			m.idKeys = append(m.idKeys, getIDKey(m.submission.ID))
 		}
 	}
 	if err := reader.GetError(); err != nil {
@@ -99,7 +96,6 @@ func (m *Machine) applySubmission(
 		return m.answerRepetitionInFlight(submission, record)
 	}
 	if idKey != nil {
-		m.usedIDs.flushIDs(m.history)
 		if used, isUsed := m.history.GetID(*idKey); isUsed {
 			return m.answerFinishedRepetition(submission, used)
 		}
@@ -190,6 +186,6 @@ func (m *Machine) beginCycle(submission *wire.Submission, record *Record) timing
 	}
 	used := record.setSubmission(submission, m.arena)
 	m.arena = used[len(used):]
-	m.drawFirstSecret(record)
+	m.drawSecret(record)
 	return timing
 }

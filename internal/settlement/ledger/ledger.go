@@ -12,7 +12,6 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -82,8 +81,6 @@ type Ledger struct {
 	records                           *recordQueue
 	prefetcher                        compact.Prefetcher
 	prefetching                       prefetchPipeline
-	digests                           digest.Batch
-	idKeys                            []machine.IDKey
 	key, value                        []byte
 	workerState
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/base/flat"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -63,9 +62,8 @@ func (d *Loader) storeObligations() {
 	for number, list := range d.unstored {
 		if len(list) > 0 {
 			storing.Go(func() {
-				var digests digest.Batch
 				for chunk := range slices.Chunk(list, chunkSize) {
-					d.loaded.debts.partitions[number].storeLoaded(chunk, &d.loaded.accounts, &digests)
+					d.loaded.debts.partitions[number].storeLoaded(chunk, &d.loaded.accounts)
 				}
 			})
 		}
@@ -75,7 +73,7 @@ func (d *Loader) storeObligations() {
 	d.unstoredCount = 0
 }
 
-func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *accountTable, digests *digest.Batch) {
+func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *accountTable) {
 	for index := range obligations {
 		loaded := &obligations[index]
 		loaded.debtorName, loaded.creditorName = accounts.getName(loaded.debtor), accounts.getName(loaded.creditor)
@@ -86,12 +84,11 @@ func (d *debtPartition) storeLoaded(obligations []loadedObligation, accounts *ac
 	d.taskPrefetcher.Flush()
 	for index := range obligations {
 		loaded := &obligations[index]
-		machine.QueueIDKey(digests, &loaded.key, idObligation, loaded.debtorName, loaded.id)
+		loaded.key = machine.NewIDKey(idObligation, loaded.debtorName, loaded.id)
 		posted := wire.DecodePostedAttributes(loaded.attributes)
 		loaded.debtDigest = computeDebtDigest(loaded.creditorName, loaded.postedAmount, posted)
 		loaded.idHash = compact.HashString(loaded.id)
 	}
-	digests.Flush()
 	startGroup := func(first, end int) {
 		for index := first; index < end; index++ {
 			loaded := &obligations[index]

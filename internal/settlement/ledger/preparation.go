@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/digest"
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -90,7 +90,6 @@ type preparer struct {
 	ledgerID   uint32
 	accounts   *accountNames
 	prefetcher compact.Prefetcher
-	digests    digest.Batch
 	// names lists the parties of the current chunk, and numbers their accounts.
 	names   []string
 	numbers [sideCount * chunkSize]int32
@@ -150,11 +149,10 @@ func (p *preparer) prepareCommands(reader *wire.CommandReader, chunk *preparedCh
 				validTerms = &command.Terms
 			}
 		case wire.CommandClaim:
-			p.digests.AddMessage(command.Terms.Hashlock[:], command.Secret[:])
+			command.Terms.Hashlock = sha256.Sum256(command.Secret[:])
 		default:
 		}
 	}
-	p.digests.Flush()
 	numbers := p.resolveNames()
 	for index := range chunk.commands {
 		if command := &chunk.commands[index]; command.Kind == wire.CommandReserve {
@@ -194,11 +192,10 @@ func (p *preparer) prepareWrites(reader *wire.WriteReader, chunk *preparedChunk)
 		}
 		if write.Command == nil {
 			write.preparePost()
-			machine.QueueIDKey(&p.digests, &write.key, idObligation, write.Post.Debtor, write.Post.ID)
+			write.key = machine.NewIDKey(idObligation, write.Post.Debtor, write.Post.ID)
 			p.names = append(p.names, write.Post.Debtor, write.Post.Creditor)
 		}
 	}
-	p.digests.Flush()
 	numbers := p.resolveNames()
 	for index := range chunk.writes {
 		if write := &chunk.writes[index]; write.Command == nil {

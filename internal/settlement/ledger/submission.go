@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/compact"
@@ -97,24 +96,14 @@ func (l *Ledger) markForArchiving(target *submission) {
 
 // archiveSubmissions moves each touched submission with no open leg to history.
 func (l *Ledger) archiveSubmissions() {
-	// Most of these end with a claim, and a client's then needs the key of its used ID.
-	l.idKeys = slices.Grow(l.idKeys[:0], len(l.touchedSubmissions))[:len(l.touchedSubmissions)]
-	for position, index := range l.touchedSubmissions {
-		if first := l.swaps.records.Get(index); first.isClaimedAtOnce {
-			if id := l.swaps.getSubmissionID(first); !isFinderID(id) {
-				machine.QueueIDKey(&l.digests, &l.idKeys[position], idSubmission, "", id)
-			}
-		}
-	}
-	l.digests.Flush()
-	for position, index := range l.touchedSubmissions {
+	for _, index := range l.touchedSubmissions {
 		first := l.swaps.records.Modify(index)
 		first.owner.isTouched = false
 		if first.owner.openLegCount > 0 {
 			continue
 		}
 		if first.owner.isChanged {
-			l.endSubmission(first, &l.idKeys[position])
+			l.endSubmission(first)
 		}
 		l.swaps.removeSubmission(first)
 	}
@@ -122,15 +111,14 @@ func (l *Ledger) archiveSubmissions() {
 }
 
 // endSubmission writes the submission that first holds to history, and leaves a tombstone. It has no open leg.
-// idKey is that of a client's submission if first.isClaimedAtOnce.
-func (l *Ledger) endSubmission(first *swapState, idKey *machine.IDKey) {
+func (l *Ledger) endSubmission(first *swapState) {
 	id := l.swaps.getSubmissionID(first)
 	if first.isClaimedAtOnce && first.next == compact.None && first.lockedLegs == 0 &&
 		first.owner.refusal == noRefusal {
 		// The journal holds the legs, and indexes a finder's submissions itself.
 		l.tombstones.addClaimed(&first.swapTerms, first.legsByState[pb.LegClaimed])
 		if !isFinderID(id) {
-			l.history.PutID(*idKey, machine.IDRecord{Cursor: l.cursor})
+			l.history.PutID(machine.NewIDKey(idSubmission, "", id), machine.IDRecord{Cursor: l.cursor})
 		}
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cervane/cervane/internal/base/compact"
-	"github.com/cervane/cervane/internal/base/digest"
 )
 
 const (
@@ -69,7 +68,6 @@ type Encoder struct {
 	parser         parser
 	// hashlocks is parallel to parser.records.
 	hashlocks  [windowSize]hash
-	digests    digest.Batch
 	prefetcher compact.Prefetcher
 }
 
@@ -150,9 +148,8 @@ func (e *Encoder) prepareClaims() {
 			continue
 		}
 		claim.hashlock, claims[count], count = &e.hashlocks[index], claim, count+1
-		e.digests.AddMessage(claim.hashlock[:], claim.hash[:])
+		*claim.hashlock = sha256.Sum256(claim.hash[:])
 	}
-	e.digests.Flush()
 	for _, claim := range claims[:count] {
 		if owner, firstIndex := e.findSwap(claim); owner != nil {
 			compact.PrefetchRange(&e.prefetcher, owner.locks, firstIndex, firstIndex+2)

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package digest
-
-const hasLanes = false
-
-func hashLanes(*laneBlocks) {}
