@@ -57,9 +57,9 @@ func (b *allocationBuffer) addPart(index int32, id string, amount int64) {
 func (b *allocationBuffer) encodeText(text []byte) allocationParts {
 	encoded := text[:len(b.parts)*partBytes]
 	for position := range b.parts {
-		part := &b.parts[position]
-		binary.LittleEndian.PutUint32(text[position*partBytes:], uint32(part.index))
-		binary.LittleEndian.PutUint64(text[position*partBytes+4:], uint64(part.amount))
+		part, fields := &b.parts[position], (*[partBytes]byte)(text[position*partBytes:])
+		binary.LittleEndian.PutUint32(fields[:], uint32(part.index))
+		binary.LittleEndian.PutUint64(fields[4:], uint64(part.amount))
 		encoded, part.id = wire.AppendAllocation(encoded, part.id, part.amount), ""
 	}
 	return text[:len(b.parts)*partBytes]
@@ -200,7 +200,7 @@ func (d *debtPartition) moveParts(pairIndex int32, parts allocationParts, move a
 		}
 		allocation := extendList(&d.output.allocations)
 		allocation.Amount = amount
-		d.fillJournalObligation(&allocation.Obligation, target)
+		d.fillJournalObligation(&allocation.Obligation, target, target.hasFlag(flagClosed))
 		if move == moveSettle {
 			target.lastPaymentCursor = cursor
 		}

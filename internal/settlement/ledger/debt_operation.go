@@ -101,15 +101,15 @@ func (d *debtPartition) addChange(source *obligation, change obligationChange) {
 	record := extendList(&d.output.changes)
 	record.Debtor, record.Creditor, record.Action = uint32(source.debtor), uint32(source.creditor), change.action
 	record.NettableChange, record.Operator, record.Paid = change.nettableChange, change.operator, change.paid
-	d.fillJournalObligation(&record.Obligation, source)
+	d.fillJournalObligation(&record.Obligation, source, true)
 }
 
-// fillJournalObligation overwrites target, which is part of the output.
-func (d *debtPartition) fillJournalObligation(target *journal.Obligation, source *obligation) {
-	source.fillRecord(target, d.obligations.texts.Get(source.text))
+// fillJournalObligation is obligation.fillRecord for a target that is part of the output.
+func (d *debtPartition) fillJournalObligation(target *journal.Obligation, source *obligation, isComplete bool) {
+	source.fillRecord(target, d.obligations.texts.Get(source.text), isComplete)
 	if output := d.output; output.copiesStrings {
 		target.ID = copyString(&output.text, target.ID)
-		if len(target.Reference)+len(target.CounterpartyID) > 0 {
+		if isComplete && len(target.Reference)+len(target.CounterpartyID) > 0 {
 			target.Reference = copyString(&output.text, target.Reference)
 			target.CounterpartyID = copyString(&output.text, target.CounterpartyID)
 		}

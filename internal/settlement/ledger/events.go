@@ -32,17 +32,20 @@ func (l *Ledger) setActor(actor wire.Actor) {
 	l.records.addCall(func(writer *journal.Writer) { writer.SetActor(actor) })
 }
 
-// fillRecord overwrites target, whose strings then alias text.
-func (o *obligation) fillRecord(target *journal.Obligation, text []byte) {
-	target.ID, target.Attributes = o.getID(text), (wire.Attributes{})
+// fillRecord overwrites target, whose strings then alias text. Unless isComplete, it leaves out the fields that a leg's
+// record stores only for a closed obligation.
+func (o *obligation) fillRecord(target *journal.Obligation, text []byte, isComplete bool) {
+	target.ID, target.PreviousPaymentCursor, target.IsClosed = o.getID(text), o.lastPaymentCursor, o.hasFlag(flagClosed)
+	target.Amount, target.Pending, target.Settled = o.amount, o.pending, o.settled
+	if !isComplete {
+		return
+	}
+	target.Attributes = wire.Attributes{}
 	if len(text) > idOffset+int(o.idLength) {
 		target.Attributes = o.getAttributes(text)
 	}
 	target.IsHeldByDebtor, target.IsHeldByCreditor = o.hasFlag(flagHeldByDebtor), o.hasFlag(flagHeldByCreditor)
-	target.PreviousPaymentCursor = o.lastPaymentCursor
-	target.Amount, target.Pending, target.Settled = o.amount, o.pending, o.settled
-	target.IsClosed, target.CancelRequested = o.hasFlag(flagClosed), o.hasFlag(flagCancelRequested)
-	target.Sequence, target.Cancelled = o.sequence, o.cancelled
+	target.Sequence, target.Cancelled, target.CancelRequested = o.sequence, o.cancelled, o.hasFlag(flagCancelRequested)
 	target.PostedAmount, target.PostedAtMS = o.postedAmount, o.postedAtMS
 }
 

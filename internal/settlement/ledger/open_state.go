@@ -148,7 +148,7 @@ func (s *openState) addIneligibleObligations(encoder *journal.Encoder) {
 	for _, next := range matches {
 		source := &s.obligations[next.partition].records.LoadRun(next.index, buffer[:])[0]
 		change := journal.ObligationChange{Debtor: uint32(source.debtor), Creditor: uint32(source.creditor)}
-		source.fillRecord(&change.Obligation, s.getText(source))
+		source.fillRecord(&change.Obligation, s.getText(source), true)
 		encoder.AddObligation(&change)
 	}
 }
