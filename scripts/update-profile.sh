@@ -20,10 +20,10 @@ profile_benchmark() {
     sleep 0.2
   done
   sleep $warm_up_seconds
-  for address in $(grep -h metrics_address "$cluster_directory"/*/cluster.toml | grep -oE '[0-9.]+:[0-9]+'); do
+  while read -r address; do
     curl --fail --silent --show-error --output "$work_directory/$name-${address#*:}.pprof" \
       "http://$address/debug/pprof/profile?seconds=$profile_seconds" &
-  done
+  done < <(grep -h metrics_address "$cluster_directory"/*/cluster.toml | grep -oE '[0-9.]+:[0-9]+')
   wait $benchmark_id || { cat "$output" >&2; return 1; }
   wait
   rm -rf "$cluster_directory"
