@@ -32,6 +32,7 @@ took 2,500 instructions. So 100 instructions cost 14 ns, and only removing work 
 | A heap whose collection is costly may grow by six times what is scanned | Marking fell from 4.2 to 2.3 points |
 | The shard prefetches a record without the compiler's nil check, which was a blocking load | 0.9 points |
 | The load generator skips a reply's legs while the audit is deferred | About 0.6 points; not isolated |
+| A leg copies only the fields of an open obligation that its record stores | 1 to 4% of a leg |
 | Used IDs are sorted by position | 5% of `BenchmarkUsedIDs` |
 
 A cycle needs 36 SHA-256 sums of one block each over all replicas. `base/digest` hashes 16 at once with AVX-512, in 34 ns each against
@@ -54,6 +55,3 @@ The old and the new ledger gave the same results, snapshots, journal batches and
 | Indexing tombstones only when a repetition may have arrived | The test would rest on first timeouts that ascend, which skewed clocks break. |
 | `O_DIRECT` for history | The page cache takes about 3 points. Direct writes gain only from about 1 MB each, and make `Apply` depend on the device's latency. |
 | No used ID on a ledger for a client's cycle | 4 points, but it keeps a settled cycle from being abandoned after its history has expired. |
-
-## Result
-
