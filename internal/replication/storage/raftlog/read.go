@@ -49,7 +49,7 @@ func (l *Log) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry, err e
 	var reader entryReader
 	var totalSize uint64
 	for index := low; index < high; index++ {
-		entry, err := reader.readEntry(index, l.index.getLocation(index))
+		entry, err := reader.readEntry(&l.index, index)
 		if err != nil {
 			return nil, err
 		}
@@ -66,11 +66,7 @@ func (l *Log) Entries(low, high, maxSize uint64) (entries []*raftpb.Entry, err e
 func (l *Log) GetBytesAfter(index uint64) int64 {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	index = max(index, l.index.baseIndex)
-	if index >= l.index.getLastIndex() {
-		return 0
-	}
-	return l.index.getEndBytes() - l.index.getLocation(index+1).startBytes
+	return l.index.getBytesAfter(min(max(index, l.index.baseIndex), l.index.getLastIndex()))
 }
 
 // entryReader reads a batch once for consecutive entries.
@@ -79,16 +75,16 @@ type entryReader struct {
 	batch  *pb.StoredLogBatch
 }
 
-func (r *entryReader) readEntry(index uint64, located *location) (*raftpb.Entry, error) {
-	if located.cached != nil {
-		return located.cached, nil
+func (r *entryReader) readEntry(x *entryIndex, index uint64) (*raftpb.Entry, error) {
+	if cached := x.cached[index]; cached != nil {
+		return cached, nil
 	}
-	if located.batch != r.extent {
-		batch, err := located.batch.readBatch()
+	if located := x.getBatch(index); located != r.extent {
+		batch, err := located.readBatch()
 		if err != nil {
 			return nil, err
 		}
-		r.extent, r.batch = located.batch, batch
+		r.extent, r.batch = located, batch
 	}
 	position := index - r.batch.FirstIndex
 	if position >= uint64(len(r.batch.Entries)) {

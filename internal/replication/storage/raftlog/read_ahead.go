@@ -7,13 +7,13 @@ import "go.etcd.io/raft/v3/raftpb"
 func (l *Log) ReadAhead(afterIndex uint64, maxBytes int64) error {
 	var reader entryReader
 	for index := afterIndex + 1; maxBytes > 0; index++ {
-		entry, located, err := l.readEarlierEntry(&reader, index)
+		entry, batch, err := l.readEarlierEntry(&reader, index)
 		if entry == nil {
 			return err
 		}
-		maxBytes -= located.endBytes - located.startBytes
-		if located.cached == nil {
-			l.cacheEarlierEntry(entry, located.batch, afterIndex)
+		maxBytes -= getChargedBytes(entry.Data)
+		if batch.segment != nil {
+			l.cacheEarlierEntry(entry, batch, afterIndex)
 		}
 	}
 	return nil
@@ -24,16 +24,18 @@ func (x *entryIndex) precedesCache(index uint64) bool {
 	return index > x.baseIndex && index <= x.baseIndex+uint64(x.uncachedCount)
 }
 
-// readEarlierEntry returns nil unless index precedes the cache.
-func (l *Log) readEarlierEntry(reader *entryReader, index uint64) (*raftpb.Entry, location, error) {
+// readEarlierEntry returns nil unless index precedes the cache, and the zero extent for an entry that is cached.
+func (l *Log) readEarlierEntry(reader *entryReader, index uint64) (*raftpb.Entry, extent, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	if !l.index.precedesCache(index) {
-		return nil, location{}, nil
+		return nil, extent{}, nil
 	}
-	located := *l.index.getLocation(index)
-	entry, err := reader.readEntry(index, &located)
-	return entry, located, err
+	if cached := l.index.cached[index]; cached != nil {
+		return cached, extent{}, nil
+	}
+	entry, err := reader.readEntry(&l.index, index)
+	return entry, l.index.getBatch(index), err
 }
 
 // cacheEarlierEntry drops an entry that has been compacted or replaced since it was read from batch.
@@ -41,10 +43,10 @@ func (l *Log) cacheEarlierEntry(entry *raftpb.Entry, batch extent, lastEvictedIn
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	x := &l.index
-	if index := entry.GetIndex(); x.precedesCache(index) && x.getLocation(index).batch == batch {
-		x.getLocation(index).cached = entry
+	if index := entry.GetIndex(); x.precedesCache(index) && x.getBatch(index) == batch {
+		x.cacheEntry(entry)
 	}
-	for index := lastEvictedIndex; x.precedesCache(index) && x.getLocation(index).cached != nil; index-- {
-		x.getLocation(index).cached = nil
+	for index := lastEvictedIndex; x.precedesCache(index) && x.cached[index] != nil; index-- {
+		delete(x.cached, index)
 	}
 }

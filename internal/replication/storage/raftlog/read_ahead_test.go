@@ -28,8 +28,8 @@ func TestReadAheadCachesOnlyItsWindow(t *testing.T) {
 	for _, step := range steps {
 		requireNoError(t, log.ReadAhead(step.afterIndex, 3*entryBytes))
 		var cachedIndexes []int
-		for position, located := range log.index.locations[:log.index.uncachedCount] {
-			if located.cached != nil {
+		for position := range log.index.uncachedCount {
+			if log.index.cached[uint64(position+1)] != nil {
 				cachedIndexes = append(cachedIndexes, position+1)
 			}
 		}

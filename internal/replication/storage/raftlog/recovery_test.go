@@ -27,7 +27,7 @@ func TestEveryFlippedByteIsDetected(t *testing.T) {
 	source := createDirectory(t)
 	log := openLog(t, source, 0, 0)
 	saveEntries(t, log, 1, entryCount)
-	lastBatch := log.index.getLocation(entryCount).batch
+	lastBatch := log.index.getBatch(entryCount)
 	contents := make(map[*segment][]byte)
 	for _, written := range log.segments {
 		contents[written], _ = disk.ReadAt(written.file, nil, 0, written.size+20)

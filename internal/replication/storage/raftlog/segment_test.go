@@ -14,9 +14,7 @@ import (
 
 func requireStoredData(t *testing.T, log *Log, firstIndex uint64, saved []*raftpb.Entry) {
 	t.Helper()
-	for position := range log.index.locations {
-		log.index.locations[position].cached = nil
-	}
+	clear(log.index.cached)
 	entries, err := log.Entries(firstIndex, uint64(len(saved))+1, math.MaxUint64)
 	requireNoError(t, err)
 	for position, expected := range saved[firstIndex-1:] {
