@@ -52,6 +52,20 @@ now costs at most 200. Alone, in one run each of `bench takeover --rate 35000 --
 to 1,514 ms after a kill and from 1,960 to 1,666 ms after a pause (1,318 and 1,379 without a fault).
 [silent-leader.md](silent-leader.md) has three runs of both changes.
 
+## Page faults
+
+At 120,000 postings/s a pause still gave 2,182 and 2,281 ms. Building the driver took 46 to 212 ms, and a profile showed why: the first
+write to each slot, and the regrowth of the buffers of changes. A follower now keeps that memory mapped for twice its cycles in flight,
+at most 70 MiB. Alternating runs of `bench takeover --duration 24s --defer-audit`, at a load average of 70 to 90:
+
+| | Build, ms | Longest latency: no fault | Killed | Paused |
+|---|---|---|---|---|
+| With it | 35, 47 | 1,749 | 1,953 | 2,185 |
+| Without | 89, 61 | 1,500 | 2,030 | 3,195 |
+| With it | 37, 33 | 1,423 | 1,647 | 1,815 |
+
+The latencies mostly follow the machine's other load. An idle machine gave 1,476, 1,885 and 2,572 ms before any of these changes.
+
 ## CPU for each cycle
 
 | Change alone | Gain |

@@ -136,7 +136,13 @@ func (r *coordinatorRole) runDriver(changes coordinator.Changes) {
 }
 
 func (r *coordinatorRole) getStateMachine() machine.StateMachine { return r.state }
-func (r *coordinatorRole) onApplied()                            { r.wakeDriver() }
+
+func (r *coordinatorRole) onApplied() {
+	if r.driver == nil {
+		r.state.PrepareTakeover()
+	}
+	r.wakeDriver()
+}
 
 func (r *coordinatorRole) onLeadership(isLeader bool) {
 	if !isLeader {

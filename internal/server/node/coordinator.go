@@ -60,7 +60,9 @@ func (r *coordinatorRole) wakeDriver() {
 
 // observeEntry runs under the state lock.
 func (r *coordinatorRole) observeEntry(*machine.Entry) {
-	if r.term != nil {
+	if r.term == nil {
+		r.state.PrepareTakeover()
+	} else {
 		r.wakeDriver()
 	}
 }

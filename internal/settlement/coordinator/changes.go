@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/cervane/cervane/internal/base/compact"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -16,6 +18,8 @@ type Changes struct {
 	Admission *pb.AdmissionConditions
 	// Records holds each new version of a record, in commit order. It is valid until the next TakeChanges.
 	Records []Record
+	// slots is zeroed memory for the Driver. Only BeginChanges sets it.
+	slots compact.Table[cycle]
 }
 
 // BeginChanges starts collecting changes for a new Driver, and returns the
@@ -29,11 +33,13 @@ func (m *Machine) BeginChanges(inspect func(cycle *pb.Cycle)) Changes {
 	view := m.records.captureView()
 	defer view.Release()
 	m.isFollowed, m.inspect = true, inspect
-	m.changes, m.takenChanges = make([]Record, 0, m.records.slab.GetCount()), nil
+	m.changes, m.takenChanges = slices.Grow(m.standby.changes[0], m.records.slab.GetCount()), m.standby.changes[1]
 	for record := range view.iterateBySequence() {
 		m.publishChange(record)
 	}
-	return m.TakeChanges()
+	initial := m.TakeChanges()
+	initial.slots, m.standby = m.standby.slots, standbyMemory{}
+	return initial
 }
 
 // TakeChanges returns what was committed since the previous call.

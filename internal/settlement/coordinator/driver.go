@@ -83,6 +83,7 @@ func NewDriver(config Config, initial Changes, nowMS int64) *Driver {
 		config:          config,
 		policy:          config.buildPolicy(),
 		nowMS:           nowMS,
+		slots:           initial.slots,
 		admission:       initial.Admission,
 		settingsRetryMS: nowMS,
 		nextRetainMS:    nowMS,

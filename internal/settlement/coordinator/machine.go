@@ -29,6 +29,7 @@ type Machine struct {
 	// changes collects new versions of records between BeginChanges and EndChanges.
 	// takenChanges is the previous result of TakeChanges, whose memory is reused.
 	changes, takenChanges []Record
+	standby               standbyMemory
 	isFollowed            bool
 	inspect               func(cycle *pb.Cycle)
 	applyContext

@@ -13,6 +13,8 @@ import (
 var unstoredFields = []string{
 	// Configuration, and the leader's subscription to changes.
 	"Machine.shard", "Machine.inspect", "Machine.changes", "Machine.takenChanges", "Machine.isFollowed",
+	// Zeroed memory for a future leader.
+	"Machine.standby",
 	// Scratch space of one entry.
 	"Machine.applyContext", "outcomeIndex.pendingKeys",
 	// Stored together as a record's legs.
