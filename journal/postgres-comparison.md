@@ -72,3 +72,5 @@ Three alternating runs of 60 s at c5c21ae, on 8 cores of an idle machine, with 8
 That is 1.20 times by medians, and 87 to 101 us a cycle, of which the ledgers take 61 to 70. On 32 cores, with 160,000 in flight, single
 runs of 10 s gave 160,972 cycles/s on one shard and 180,120 on four, where the run used 26 cores and the ledgers 18. The run on two
 shards gave 82,234, while the host withheld CPU time.
+
+[leg-cost.md](leg-cost.md) has the changes since, and their short runs.
