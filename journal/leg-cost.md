@@ -73,6 +73,6 @@ One run each on the same 8 cores, in this order, at a load average of 40 to 55. 
 
 That is 1.65 to 1.77 times PostgreSQL, and short of twice. Other runs, with the batched SHA-256, took from 62 to 84 us. In runs this short,
 4 to 16% of the time goes to the first touch of 11 GiB of heap; after 25 s it was 1%. Windows of 80 and 120 ms lowered the share of
-the kernel's system calls from 11.5 to 11.1 and 10.3%, but need more cycles in flight, and no run with them was faster.
+the kernel's system calls from 11.5 to 11.1 and 10.3%, but need more cycles in flight, and no run with them took less CPU time for a cycle.
 
 The profile is still flat. The ledgers' `Apply` is about 40% of it, the shard 21%, and the gateway and the load generator 11%.
