@@ -17,6 +17,7 @@ import (
 const (
 	competingSeconds = 8
 	targetP99MS      = 1500
+	drainSeconds     = 2
 	// busyLoop also ends if this process is killed. Goroutines would delay the load generator more than the nodes.
 	busyLoop = "while kill -0 $PPID; do :; done"
 )
@@ -48,7 +49,12 @@ func executeCompetingLoad(ctx context.Context, s *session) error {
 	s.AddFigure("before: worst p99 of one second", float64(getWorstLatency(before).P99), "ms")
 	s.AddFigure("from then on: worst p99 of one second",
 		float64(getWorstLatency(getSeconds(report, startSecond, runSeconds)).P99), "ms")
-	s.AddFigure("p99 back within 1.5 s after", float64(countSecondsUntilTimely(after)), "s")
+	recoverySeconds := countSecondsUntilTimely(after)
+	// The first seconds after the traffic hold only its slowest cycles. Any later cycle has waited for its end.
+	if getWorstLatency(getSeconds(report, runSeconds+drainSeconds, len(report.Series))).Max > 0 {
+		recoverySeconds = countSecondsUntilTimely(getSeconds(report, endSecond, len(report.Series)))
+	}
+	s.AddFigure("p99 back within 1.5 s after", float64(recoverySeconds), "s")
 	return nil
 }
 
