@@ -20,7 +20,7 @@ const (
 	headroomPerScannedByte, maxScannedHeadroomBytes = 6, 384 << 20
 	// peakDecay applies at each sample. A target that followed every dip of the rate
 	// would return memory to the kernel and fault it in again.
-	peakDecay = 0.95
+	peakDecay = 0.96
 	// minBaseBytes is Go's minimum heap size, which it also scales by the percentage.
 	minBaseBytes = 4 << 20
 )

@@ -43,6 +43,10 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 
 	// A timer that fires too early is harmless, and cheaper than a reset for each message.
 	if deadline := n.core.GetDeadline(); deadline < n.timerDeadline || n.timerDeadline <= now.Monotonic {
+		// A follower's distant deadline is usually postponed, so it is checked when the process wakes anyway.
+		if aligned := now.AlignDeadline(deadline, wait.SharedPeriod); aligned-now.Monotonic > wait.SharedPeriod/2 {
+			deadline = aligned
+		}
 		n.timerDeadline = deadline
 		n.timer.Reset(deadline - now.Monotonic)
 	}

@@ -31,7 +31,7 @@ func (d *memberDirectory) pollMembers(ctx context.Context) {
 		if err := d.refreshCache(ctx, &position); err != nil && isFirstPoll {
 			d.cacheAccountNames(ctx)
 		}
-		if !wait.SleepUnlessDone(ctx, memberPollInterval) {
+		if !wait.SleepUntilMultiple(ctx, memberPollInterval) {
 			return
 		}
 	}

@@ -194,7 +194,7 @@ func (g *Gateway) pollRevocations(ctx context.Context) {
 				}
 			}
 		}
-		if !wait.SleepUnlessDone(ctx, revocationPollInterval) {
+		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
 			return
 		}
 	}

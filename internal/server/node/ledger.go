@@ -72,7 +72,7 @@ func (r *ledgerRole) runWatcher(ctx context.Context) error {
 	isPolling := make([]atomic.Bool, config.MaxLedgerCount+1)
 	for {
 		interval := watcher.GetPollInterval(r.environment.GetSettings().Stagger)
-		if !wait.SleepUnlessDone(ctx, time.Until(time.Now().Truncate(interval).Add(interval))) {
+		if !wait.SleepUntilMultiple(ctx, interval) {
 			return nil
 		}
 		for source := uint32(1); int(source) <= r.environment.GetSettings().LedgerCount && r.isLeader.Load(); source++ {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/config"
 )
 
@@ -20,16 +21,9 @@ var digitPattern = regexp.MustCompile(`[0-9]`)
 // reloadPeriodically follows changes to the certificates, and to the addresses
 // and generations in the cluster file. Its settings are only compared with the stored ones.
 func (e *Environment) reloadPeriodically(ctx context.Context) error {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
 	// The first pass always reloads, in case a file changed during the start.
 	var previousFingerprint, previousFailure string
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
+	for wait.SleepUntilMultiple(ctx, reloadInterval) {
 		fingerprint := e.getFileFingerprint()
 		// A failure is retried, because its cure may be a change of owner or the passing of time.
 		if fingerprint == previousFingerprint && previousFailure == "" {
@@ -48,6 +42,7 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 		e.network.CloseRetiredConnections()
 		previousFingerprint = fingerprint
 	}
+	return nil
 }
 
 // getFileFingerprint changes when a file is modified, created or removed.

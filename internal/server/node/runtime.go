@@ -11,7 +11,7 @@ import (
 )
 
 // tuningInterval bounds the delay with which a node adds threads for a rising load.
-const tuningInterval = 250 * time.Millisecond
+const tuningInterval = wait.SharedPeriod
 
 // startRuntimeTuning adapts the thread count and the collector to the load. It
 // must run before the heap grows.
@@ -26,8 +26,9 @@ func (e *Environment) startRuntimeTuning() {
 	pacer := heap.NewPacer()
 	e.Go("tune the runtime", func(ctx context.Context) error {
 		for {
-			dueAt := time.Now().Add(tuningInterval)
-			if !wait.SleepUnlessDone(ctx, tuningInterval) {
+			// A sample that follows a late one at once would overstate the rates.
+			dueAt := wait.GetNextMultiple(time.Now().Add(tuningInterval/4), tuningInterval)
+			if !wait.SleepUnlessDone(ctx, time.Until(dueAt)) {
 				return nil
 			}
 			e.threadScaler.Adjust(dueAt)

@@ -147,7 +147,8 @@ func (c *Core) getBatchDeadline() time.Duration {
 	case !c.canPropose():
 		return never
 	case len(b.unproposed) == 0:
-		return b.lastSealedAt + idleInterval
+		// A period of the whole interval would add entries right after commands.
+		return c.now.AlignDeadline(b.lastSealedAt+idleInterval, idleInterval/2)
 	default:
 		// The other half of the delay is left for the Raft round.
 		return b.unproposed[0].sealedAt + min(c.getCommitDelay()/2, maxProposalWait)

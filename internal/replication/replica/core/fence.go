@@ -95,7 +95,7 @@ func (c *Core) askPeers() {
 	c.fence.lastQuestionAt = c.now.Monotonic
 	question := &pb.MemberReport{AskerIncarnation: c.fence.incarnation, AskedAtNs: int64(c.now.Monotonic)}
 	question.RequestsThrottling = c.backlog.requestsThrottling
-	c.fence.nextQuestionAt = c.now.Monotonic + unfencedQuestionInterval
+	c.fence.nextQuestionAt = c.now.AlignDeadline(c.now.Monotonic+unfencedQuestionInterval, idleInterval)
 	if !c.fence.isLifted {
 		question.RequiredTerm = c.fence.requiredTerm
 		c.fence.nextQuestionAt = c.now.Monotonic + fencedQuestionInterval

@@ -28,3 +28,29 @@ func TestIdleEntriesReplaceHeartbeats(t *testing.T) {
 			messageCount, longestGap, expectedCount, idleInterval)
 	}
 }
+
+func TestIdleLogIsCompacted(t *testing.T) {
+	const entriesPerSnapshot, maxEntryCount = 20, 3 * 20
+	for _, hasPausedMember := range []bool{false, true} {
+		g := startGroup(t, Config{})
+		leader, followers := g.getRoles()
+		followers[0].isPaused = hasPausedMember
+		for range 5 * maxEntryCount {
+			g.runFor(idleInterval)
+			for _, m := range []*testMember{leader, followers[1]} {
+				m.applier.config.SnapshotBytes = entriesPerSnapshot * entryOverheadBytes
+				if m.applier.IsSnapshotDue() {
+					previousIndex := m.store.GetSnapshotMetadata().GetIndex()
+					g.requireNoError(m.applier.BeginSnapshot()())
+					g.requireNoError(m.store.Log.Compact(m.core.GetCompactionIndex(g.getInstant(), previousIndex)))
+				}
+				firstIndex, err := m.store.Log.FirstIndex()
+				g.requireNoError(err)
+				if entryCount := m.core.last.index + 1 - firstIndex; entryCount > maxEntryCount {
+					t.Fatalf("has_paused_member=%t: entry_count=%d, expected at most %d",
+						hasPausedMember, entryCount, maxEntryCount)
+				}
+			}
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (c *Core) runLeaderTimer() {
 		return
 	}
 	// A paused leader ticks once, so that it hears its peers before it counts them.
-	l.nextTickAt = c.now.Monotonic + c.getTickInterval()
+	l.nextTickAt = c.now.AlignDeadline(c.now.Monotonic+c.getTickInterval(), c.getTickInterval())
 	c.callRaft(c.raft.Tick)
 
 	// An entry is applied only once it is on the leader's own disk, so a slow disk

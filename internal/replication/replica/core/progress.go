@@ -82,11 +82,12 @@ func (c *Core) updateProgress() {
 	})
 }
 
-// needsProgressMark reports whether the member must ask its leader before the next periodic question.
+// needsProgressMark reports whether the member must ask its leader before the next periodic question. It allows
+// fencedQuestionInterval for the answer to the last one, which would otherwise be repeated each time.
 func (c *Core) needsProgressMark() bool {
 	p := &c.progress
 	return c.state.Lead != raft.None && len(p.marks) == 0 &&
-		p.currentAt < max(p.resumedAt, c.now.Monotonic-unfencedQuestionInterval)
+		p.currentAt < max(p.resumedAt, c.now.Monotonic-unfencedQuestionInterval-fencedQuestionInterval)
 }
 
 // CheckProgress returns nil if the member has recently applied all that its group had committed, and has not been
