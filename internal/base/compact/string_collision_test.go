@@ -14,7 +14,8 @@ func TestStringSetDistinguishesEqualHashes(t *testing.T) {
 		numbers := make([]int32, 1)
 		set.FindStrings(&Prefetcher{}, []string{value}, numbers)
 		if actual := set.FindString(value); actual != expected || numbers[0] != expected {
-			t.Fatalf("FindString has number=%d and FindStrings has number=%d, expected %d", actual, numbers[0], expected)
+			t.Fatalf("FindString has number=%d and FindStrings has number=%d, expected %d",
+				actual, numbers[0], expected)
 		}
 	}
 	requireNumber(None)

@@ -200,7 +200,8 @@ func (r *recorder) addOutcomeLocked(sample outcomeSample, atMS int64) {
 			r.settlingLatency.addDuration(atMS - submittedMS)
 		}
 		// Selecting by scheduled time keeps the cycles that finish after the steady state.
-		if sample.scheduledMS >= int64(r.steadyFromSecond)*1000 && sample.scheduledMS < int64(r.steadyUntilSecond)*1000 {
+		if sample.scheduledMS >= int64(r.steadyFromSecond)*1000 &&
+			sample.scheduledMS < int64(r.steadyUntilSecond)*1000 {
 			r.steadyLatency.addDuration(latencyMS)
 		}
 	case pb.CycleStatus_CYCLE_STATUS_REFUSED:

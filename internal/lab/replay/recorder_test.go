@@ -19,7 +19,8 @@ func TestBatchedOutcomesAreTimedByTheirReceipt(t *testing.T) {
 		}
 	}
 	recorder.recordOutcomes(
-		createSample(2000, 2700*time.Millisecond), createSample(100, 400*time.Millisecond), createSample(0, -time.Second))
+		createSample(2000, 2700*time.Millisecond), createSample(100, 400*time.Millisecond),
+		createSample(0, -time.Second))
 	report := recorder.createReport()
 	if expected := (Latency{P50: 300, P99: 700, Max: 700}); report.Latency != expected {
 		t.Errorf("latency is %+v, expected %+v", report.Latency, expected)

@@ -95,7 +95,8 @@ func (t *linkTask) startMutualCycle(route Route, _ ledgerChoices) (isStarted, is
 	f := t.finder
 	record := f.newCycleRecord(&route)
 	for hopIndex := range record.cashHops.listHops() {
-		if payer := f.getAccount(route.getDebt(hopIndex).getPayer()); payer.hasLimits || !payer.coversDebts(payer.free) {
+		payer := f.getAccount(route.getDebt(hopIndex).getPayer())
+		if payer.hasLimits || !payer.coversDebts(payer.free) {
 			return false, true
 		}
 	}

@@ -53,7 +53,9 @@ func (d *Driver) appendProgressCalls(calls []*Call) []*Call {
 	hashlocks, callCount := d.collectHashlocks(t.nextReadMS-t.startMS), len(calls)
 	for _, target := range d.configuredLinks {
 		for chunk := range slices.Chunk(hashlocks[target.ledger], maxProgressHashlocks*swap.SecretSize) {
-			query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_LegProgress{LegProgress: &pb.LegProgressQuery{Hashlocks: chunk}}}
+			query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_LegProgress{
+				LegProgress: &pb.LegProgressQuery{Hashlocks: chunk},
+			}}
 			calls = append(calls,
 				&Call{Ledger: target.ledger, Kind: CallQuery, Payload: pb.Encode(query), readsProgress: true})
 		}

@@ -136,7 +136,9 @@ func (t *Tracker) submitToShard(waiters []*waiter, isFirstAttempt bool) {
 		}
 		chunk := waiters[:count]
 		waiters = waiters[count:]
-		request := &pb.CoordinatorRequest{SubmissionBatch: batch, Actor: chunk[0].actor, Refusals: t.listRefusals(chunk)}
+		request := &pb.CoordinatorRequest{
+			SubmissionBatch: batch, Actor: chunk[0].actor, Refusals: t.listRefusals(chunk),
+		}
 		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
 			t.submitForwarded(t.handleReply(chunk, response.Results, response.Error, isFirstAttempt))
 		})

@@ -112,7 +112,8 @@ func listRecoveryCases(tiered Load) []Benchmark {
 		},
 		{
 			Name: "competing-load", Summary: "A busy process for each core, for 8 s of the tiered case",
-			Target: "p99 <= 1.5 s in each second from 3 s after the load", Load: competing, execute: executeCompetingLoad,
+			Target: "p99 <= 1.5 s in each second from 3 s after the load",
+			Load:   competing, execute: executeCompetingLoad,
 		},
 	}
 }

@@ -121,7 +121,8 @@ func (h *History) maintainStream(streamID machine.Stream, hasExpiredSegment bool
 	}
 	writer.lastWrite.waitUntilDone()
 	if hasExpiredSegment || writer.queuedBytes >= blockBytes {
-		h.startRecordWrite(writer, &h.streams[streamID], recordWrite{horizonMS: streamID.GetHorizonMS(h.entry.horizonMS)})
+		h.startRecordWrite(writer, &h.streams[streamID],
+			recordWrite{horizonMS: streamID.GetHorizonMS(h.entry.horizonMS)})
 	}
 }
 
