@@ -34,8 +34,8 @@ func (p Parameters) getPostingPeriod(maxSpreadMS int64) (startMS, endMS int64) {
 	return 0, p.Duration.Milliseconds()
 }
 
-// scheduleDebts yields each millisecond of the day with its debts. The slice is valid until the next one.
-func (g *Generator) scheduleDebts() iter.Seq2[int64, []debt] {
+// drawSchedule yields each millisecond of the day with its debts. The slice is valid until the next one.
+func (g *Generator) drawSchedule() iter.Seq2[int64, []debt] {
 	return func(yield func(int64, []debt) bool) {
 		draws := g.newSampler(streamChains)
 		maxSpreadMS := g.parameters.getExtremeValues(selectLarger).Spread.Milliseconds()
