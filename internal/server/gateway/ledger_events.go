@@ -31,8 +31,7 @@ func (g *Gateway) StreamLedgerEvents(
 	}()
 	for batch := range batches {
 		message := &pb.LedgerEventBatch{Ledger: ledger.number, Cursor: batch.cursor, TimeMs: batch.timeMS}
-		if err := sendRecord(stream, message, &message.Cursor, &message.Events, batch.position,
-			batch.fields); err != nil {
+		if err := sendRecord(stream, message, &message.Cursor, eventsField, batch.position, batch.fields); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -33,32 +32,8 @@ func (g *Gateway) StreamCycles(
 			if err != nil {
 				return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", cursor, err)
 			}
-			return sendRecord(stream, batch, &batch.Cursor, &batch.Cycles, position, fields)
+			return sendRecord(stream, batch, &batch.Cursor, cyclesField, position, fields)
 		})
-}
-
-// sendRecord adds the fields of record to message and sends what follows
-// position, in parts if it is large. cursor and items point into message.
-func sendRecord[T any, Item pb.Sizer, Message interface {
-	*T
-	proto.Message
-	UnmarshalVT([]byte) error
-}](
-	stream *connect.ServerStream[T], message Message,
-	cursor *uint64, items *[]Item, position pb.StreamPosition, record []byte,
-) error {
-	if len(record) <= pb.MaxStreamItemBytes && position.GetSentCount(*cursor) == 0 {
-		return stream.Send(attachEncodedFields(message, record))
-	}
-	if err := message.UnmarshalVT(record); err != nil {
-		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
-	}
-	for batchCursor, allItems := *cursor, *items; ; position = pb.DecodeCursor(*cursor) {
-		*items, *cursor = pb.CutBatch(position, batchCursor, allItems)
-		if err := stream.Send(message); err != nil || *cursor == batchCursor {
-			return err
-		}
-	}
 }
 
 type streamStart interface {

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// The repeated fields of StreamCyclesResponse and LedgerEventBatch.
+const (
+	cyclesField protowire.Number = 1
+	eventsField protowire.Number = 5
+)
+
+// sendRecord adds the fields of record to message and sends what follows position, in parts if it is large.
+// cursor points into message. The elements of itemField stay encoded: every batch of a busy ledger is large.
+func sendRecord[T any, Message interface {
+	*T
+	proto.Message
+	UnmarshalVT([]byte) error
+}](
+	stream *connect.ServerStream[T], message Message,
+	cursor *uint64, itemField protowire.Number, position pb.StreamPosition, record []byte,
+) error {
+	if len(record) <= pb.MaxStreamItemBytes && position.GetSentCount(*cursor) == 0 {
+		return stream.Send(attachEncodedFields(message, record))
+	}
+	items, otherFields, err := splitItems(record, itemField)
+	if err == nil {
+		err = message.UnmarshalVT(otherFields)
+	}
+	if err != nil {
+		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
+	}
+	fields := make([]byte, 0, min(len(record), pb.MaxStreamItemBytes))
+	for batchCursor := *cursor; ; position = pb.DecodeCursor(*cursor) {
+		var part []encodedItem
+		part, *cursor = pb.CutBatch(position, batchCursor, items)
+		fields = fields[:0]
+		for _, item := range part {
+			fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
+		}
+		if err := stream.Send(attachEncodedFields(message, fields)); err != nil || *cursor == batchCursor {
+			return err
+		}
+	}
+}
+
+// encodedItem is a message without its tag and length.
+type encodedItem []byte
+
+// SizeVT implements pb.Sizer.
+func (i encodedItem) SizeVT() int { return len(i) }
+
+// splitItems returns the elements of itemField, which point into record, and a copy of its other fields.
+func splitItems(record []byte, itemField protowire.Number) (items []encodedItem, otherFields []byte, err error) {
+	const typicalItemBytes = 128
+	items = make([]encodedItem, 0, len(record)/typicalItemBytes)
+	for len(record) > 0 {
+		field, wireType, size := protowire.ConsumeField(record)
+		if size < 0 {
+			return nil, nil, protowire.ParseError(size)
+		}
+		if field == itemField && wireType == protowire.BytesType {
+			item, _ := protowire.ConsumeBytes(record[protowire.SizeTag(field):size])
+			items = append(items, item)
+		} else {
+			otherFields = append(otherFields, record[:size]...)
+		}
+		record = record[size:]
+	}
+	return items, otherFields, nil
+}
