@@ -1,6 +1,9 @@
 package audit
 
 import (
+	"bytes"
+	"crypto/sha256"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -20,7 +23,9 @@ const (
 // decodedEvent is a reusable LedgerEvent. Its strings point into the encoded batch, so a check copies what it keeps.
 type decodedEvent struct {
 	// field selects the valid one of the messages below, or is 0.
-	field           protowire.Number
+	field protowire.Number
+	// err is why the event could not be decoded.
+	err             error
 	leg             legEvent
 	obligationEvent pb.ObligationEvent
 	obligation      pb.Obligation
@@ -38,6 +43,10 @@ type legEvent struct {
 
 	// key stands for the hashlock and the leg index.
 	key, payer, payee, hashlock fingerprint
+	// digest covers the leg and its terms.
+	submissionKey, termsDigest, digest fingerprint
+	// isClaimedWithSecret is true if the leg is claimed with the preimage of its hashlock.
+	isClaimedWithSecret bool
 	// obligationKeys has one entry for each allocation.
 	obligationKeys []fingerprint
 }
@@ -99,14 +108,23 @@ func (e *legEvent) decodeEvent(encoded []byte) error {
 	for _, allocation := range e.leg.Allocations {
 		e.obligationKeys = append(e.obligationKeys, e.payer.addText(allocation.ObligationId))
 	}
+	e.submissionKey = hashText(e.terms.SubmissionId)
+	e.termsDigest = e.hashTerms()
+	e.digest = e.termsDigest.addNumber(uint64(e.hashLeg()))
+	e.isClaimedWithSecret = e.status.State == pb.LegState_LEG_STATE_CLAIMED && isPreimage(e.Secret, e.terms.Hashlock)
 	return err
+}
+
+func isPreimage(secret, hashlock []byte) bool {
+	digest := sha256.Sum256(secret)
+	return bytes.Equal(digest[:], hashlock)
 }
 
 // hashTerms returns a digest of every field of the event's terms.
 func (e *legEvent) hashTerms() fingerprint {
 	terms := e.Terms
-	digest := e.hashlock.addText(terms.SubmissionId).addNumber(uint64(terms.Attempt)).addNumber(uint64(terms.Amount)).
-		addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
+	digest := e.hashlock.addNumber(uint64(e.submissionKey)).addNumber(uint64(terms.Attempt)).
+		addNumber(uint64(terms.Amount)).addNumber(uint64(terms.FirstTimeoutMs)).addNumber(uint64(terms.StaggerMs)).
 		addNumber(uint64(terms.LeaseUntilMs)).addFlag(terms.RefundGuard).addNumber(uint64(terms.BusinessDate))
 	for _, ledger := range terms.Ledgers {
 		digest = digest.addNumber(uint64(ledger))
@@ -121,25 +139,4 @@ func (e *legEvent) hashLeg() fingerprint {
 		digest = digest.addNumber(uint64(e.obligationKeys[index])).addNumber(uint64(allocation.Amount))
 	}
 	return digest
-}
-
-// decodeChunk decodes at most chunkSize events, and prefetches the state that they name.
-func (l *ledgerAudit) decodeChunk(encodedEvents [][]byte) []decodedEvent {
-	if len(l.chunk) < len(encodedEvents) {
-		l.chunk = make([]decodedEvent, min(2*len(encodedEvents), chunkSize))
-	}
-	keys := &l.chunkKeys
-	*keys = chunkKeys{keys.accounts[:0], keys.obligations[:0], keys.legs[:0], keys.writes[:0]}
-	for index, encoded := range encodedEvents {
-		if err := l.chunk[index].decodeEvent(encoded, keys); err != nil {
-			l.addViolation(checkStream, "an event cannot be decoded: %v", err)
-			l.chunk[index].field = 0
-		}
-	}
-	l.accounts.prefetchKeys(keys.accounts)
-	l.obligations.prefetchKeys(keys.obligations)
-	l.openLegs.prefetchKeys(keys.legs)
-	l.openLegs.prefetchFreeBuffers(len(keys.legs))
-	l.writes.prefetchKeys(keys.writes)
-	return l.chunk[:len(encodedEvents)]
 }

@@ -17,17 +17,17 @@ type legQueue struct {
 }
 
 // queueLegUpdate takes an event without a defect.
-func (l *ledgerAudit) queueLegUpdate(event *legEvent, termsDigest fingerprint) {
+func (l *ledgerAudit) queueLegUpdate(event *legEvent) {
 	terms := event.Terms
 	if l.config.beginsBeforeAudit(terms.FirstTimeoutMs) {
 		return
 	}
 	update := legUpdate{
 		terms: attemptTerms{
-			hashlock: [sha256.Size]byte(terms.Hashlock), digest: termsDigest, hopCount: len(terms.Ledgers),
+			hashlock: [sha256.Size]byte(terms.Hashlock), digest: event.termsDigest, hopCount: len(terms.Ledgers),
 			amount: terms.Amount, leaseUntilMS: terms.LeaseUntilMs,
 		},
-		submissionID: terms.SubmissionId, submissionKey: hashText(terms.SubmissionId),
+		submissionID: terms.SubmissionId, submissionKey: event.submissionKey,
 		payer: event.payer, payee: event.payee, index: int(event.Status.LegIndex), state: event.Status.State,
 		firstTimeoutMS: terms.FirstTimeoutMs, finalTimeoutMS: getFinalTimeoutMS(terms),
 	}

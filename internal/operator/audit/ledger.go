@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -30,7 +29,7 @@ type ledgerAudit struct {
 	// names holds the owner of each account, after its length.
 	names       []byte
 	escrowTotal int64
-	obligations table[obligation]
+	obligations largeTable[obligation]
 	openLegs    openLegTable
 	// highestNamedLedger is the highest ledger in the terms of any leg.
 	highestNamedLedger uint32
@@ -48,9 +47,8 @@ type ledgerAudit struct {
 	batchCounts Counts
 
 	// These are reused by each batch.
-	chunk     []decodedEvent
-	chunkKeys chunkKeys
-	queue     legQueue
+	decoder batchDecoder
+	queue   legQueue
 }
 
 func newLedgerAudit(ledger uint32, config *Config, findings *findings, cycles *cycleAudit) *ledgerAudit {
@@ -86,9 +84,10 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	l.history.first.addBatch(batch, events)
 
 	l.batchCounts = Counts{Events: int64(len(events))}
-	for chunk := range slices.Chunk(events, chunkSize) {
-		l.observeEvents(l.decodeChunk(chunk))
-	}
+	l.decoder.visitChunks(events, func(chunk *decodedChunk) {
+		l.prefetchState(&chunk.keys)
+		l.observeEvents(chunk.events)
+	})
 	l.joinQueuedLegs()
 	l.checkSetOffPairs()
 	l.requireNoOpenPayment()
@@ -102,9 +101,22 @@ func (l *ledgerAudit) observeBatch(batch *pb.LedgerEventBatch, events [][]byte) 
 	}
 }
 
+func (l *ledgerAudit) prefetchState(keys *chunkKeys) {
+	l.accounts.prefetchKeys(keys.accounts)
+	l.obligations.prefetchKeys(keys.obligations)
+	l.openLegs.prefetchKeys(keys.legs)
+	l.openLegs.prefetchFreeBuffers(len(keys.legs))
+	l.writes.prefetchKeys(keys.writes)
+}
+
 func (l *ledgerAudit) observeEvents(events []decodedEvent) {
 	for index := range events {
-		switch event := &events[index]; event.field {
+		event := &events[index]
+		if event.err != nil {
+			l.addViolation(checkStream, "an event cannot be decoded: %v", event.err)
+			continue
+		}
+		switch event.field {
 		case fieldObligation:
 			l.observeObligation(&event.obligationEvent)
 		case fieldTransfer:

@@ -104,13 +104,11 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 			describeLeg(event), next, event.PreviousState, previous)
 		return
 	}
-	termsDigest := event.hashTerms()
-	digest := termsDigest.addNumber(uint64(event.hashLeg()))
-	if isOpen && digest != open.digest {
+	if isOpen && event.digest != open.digest {
 		l.addViolation(checkLegTransition, "%s changed its terms or its leg on the way to %s", describeLeg(event), next)
 	}
 	if isOpenState(next) {
-		l.openLegs.storeLeg(event, digest)
+		l.openLegs.storeLeg(event)
 	} else {
 		l.openLegs.removeLeg(event.key, open)
 	}
@@ -120,7 +118,7 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 	l.checkLegTime(event, timeMS)
 	l.applyLegFunds(event)
 	l.applyAllocations(event, previous)
-	l.queueLegUpdate(event, termsDigest)
+	l.queueLegUpdate(event)
 
 	switch next {
 	case pb.LegState_LEG_STATE_LOCKED:
@@ -128,7 +126,7 @@ func (l *ledgerAudit) observeLeg(event *legEvent, timeMS int64) {
 	case pb.LegState_LEG_STATE_CLAIMED:
 		l.batchCounts.ClaimedLegs++
 		l.batchCounts.ValueCleared = addSaturating(l.batchCounts.ValueCleared, event.Terms.Amount)
-		if sha256.Sum256(event.Secret) != [sha256.Size]byte(event.Terms.Hashlock) {
+		if !event.isClaimedWithSecret {
 			l.addViolation(checkSecret, "%s is claimed with a secret that does not match its hashlock",
 				describeLeg(event))
 		}

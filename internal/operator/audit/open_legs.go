@@ -24,7 +24,7 @@ type openLegTable struct {
 	freeBufferNumbers []int32
 }
 
-func (t *openLegTable) storeLeg(event *legEvent, digest fingerprint) {
+func (t *openLegTable) storeLeg(event *legEvent) {
 	open, isNew := t.findOrAddValue(event.key)
 	if last := len(t.freeBufferNumbers) - 1; isNew && last >= 0 {
 		open.bufferNumber, t.freeBufferNumbers = t.freeBufferNumbers[last], t.freeBufferNumbers[:last]
@@ -32,7 +32,7 @@ func (t *openLegTable) storeLeg(event *legEvent, digest fingerprint) {
 		t.buffers = append(t.buffers, nil)
 		open.bufferNumber = int32(len(t.buffers))
 	}
-	open.digest, open.state = digest, event.Status.State
+	open.digest, open.state = event.digest, event.Status.State
 	buffer := &t.buffers[open.bufferNumber-1]
 	*buffer = append((*buffer)[:0], event.encoded...)
 }

@@ -121,16 +121,19 @@ func (t *table[Value]) iterateEntries() iter.Seq2[fingerprint, *Value] {
 
 // prefetchKeys loads the home slot of each key and its neighbours. No load depends on another.
 func (t *table[Value]) prefetchKeys(keys []fingerprint) {
-	if len(t.slots) == 0 {
-		return
-	}
 	var sum fingerprint
-	mask := len(t.slots) - 1
 	for _, key := range keys {
-		index := t.getHomeIndex(key)
-		sum += t.slots[(index-1)&mask].key + t.slots[index].key + t.slots[(index+1)&mask].key
+		sum += t.loadSlots(key)
 	}
 	t.prefetchSum = sum
+}
+
+func (t *table[Value]) loadSlots(key fingerprint) (sum fingerprint) {
+	if len(t.slots) == 0 {
+		return 0
+	}
+	index, mask := t.getHomeIndex(key), len(t.slots)-1
+	return t.slots[(index-1)&mask].key + t.slots[index].key + t.slots[(index+1)&mask].key
 }
 
 // recentMap remembers between capacity and 2 x capacity of the latest entries.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"math"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -31,4 +32,38 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeTableDoublesItsPartsAtDifferentCounts(t *testing.T) {
+	const keyCount, stepCount = 400_000, 100
+	var actual largeTable[int]
+	getKey := func(index int) fingerprint { return hashText(strconv.Itoa(index)) }
+	previousSlotCount := 0
+	for index := range keyCount {
+		actual.putValue(getKey(index), index)
+		if index%(keyCount/stepCount) != 0 {
+			continue
+		}
+		slotCount := 0
+		for _, part := range actual.parts {
+			slotCount += len(part.slots)
+		}
+		if index > keyCount/4 && 4*slotCount > 5*previousSlotCount {
+			t.Fatalf("slotCount=%d at index=%d, expected under 25%% above %d", slotCount, index, previousSlotCount)
+		}
+		previousSlotCount = slotCount
+	}
+	for index := 0; index < 2*keyCount; index += 2 {
+		actual.removeKey(getKey(index))
+	}
+	visitedCount := 0
+	for key, value := range actual.iterateEntries() {
+		if stored, _ := actual.getValue(key); key != getKey(stored) || stored != *value || stored%2 == 0 {
+			t.Fatalf("key=%d has value=%d, expected its own odd index", key, stored)
+		}
+		visitedCount++
+	}
+	if visitedCount != keyCount/2 || actual.count != keyCount/2 {
+		t.Errorf("visitedCount=%d and count=%d, expected %d", visitedCount, actual.count, keyCount/2)
+	}
 }

@@ -57,7 +57,7 @@ type writeMatcher struct {
 	// mutex is not the ledger's, so that an acknowledgement does not wait for a whole batch.
 	mutex          sync.Mutex
 	unacknowledged table[int32]
-	unapplied      table[unappliedWrite]
+	unapplied      largeTable[unappliedWrite]
 	// applied holds recent writes other than amendments, which may repeat.
 	applied recentMap[struct{}]
 }
