@@ -154,11 +154,16 @@ func (f *Finder) startMutualCycle(route Route, choices ledgerChoices) (isStarted
 	return f.startWidestCycle(&route, &choices), false
 }
 
+// netsAheadOfQueue is false while capacity is short, so that the queue gives the turns to the right debts.
+// A long queue alone is no reason: its searches cost more than netting at once, and would keep it long.
+func (f *Finder) netsAheadOfQueue() bool {
+	return !f.schedule.isImporting && f.hasCapacity(shareBackground)
+}
+
 // netMutualDebts starts the cycles of two hops through a debt that is not yet in the graph. Many debts are
 // used up by those, and so never enter it. isNetted is false if such a cycle may remain.
 func (f *Finder) netMutualDebts(owed debt, starter mutualStarter) (isNetted, isUsedUp bool) {
-	// A queue gives the turns to the right debts while capacity is short.
-	if f.schedule.isImporting || f.schedule.getLimitedCount() > f.getCapacity(shareBackground) {
+	if !f.netsAheadOfQueue() {
 		return false, false
 	}
 	for range maxTaskRoundCount {

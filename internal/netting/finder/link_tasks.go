@@ -75,7 +75,7 @@ func (t *linkTask) linkDebts(w *worker) {
 			if amount == 0 {
 				continue
 			}
-			if !due.isNetted && f.isActive {
+			if !due.isNetted && f.netsAheadOfQueue() {
 				t.declined = append(t.declined, due)
 				continue
 			}
