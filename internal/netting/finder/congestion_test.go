@@ -1,8 +1,11 @@
 package finder_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func TestInFlightLimitFollowsRecentSettlements(t *testing.T) {
@@ -37,4 +40,29 @@ func TestInFlightLimitFollowsRecentSettlements(t *testing.T) {
 	expectQueued(8)
 	f.runUntilIdle()
 	f.expectCleared(200 * 2 * 10)
+}
+
+func TestLongQueueDoesNotDelayMutualDebtsWhileCapacityIsFree(t *testing.T) {
+	config := newConfig()
+	config.MaxInFlight = 80
+	f := newFixture(t, config)
+	// In a graph of fewer debts, the next ones would be planned together instead of queued.
+	for range 2_100 {
+		f.postObligation(1, f.newID(), f.newID(), 10)
+	}
+	f.postObligation(1, "early", "late", 5)
+	f.runUntilIdle()
+	for index := range int64(400) {
+		first, second := f.newID(), f.newID()
+		f.postObligation(1, first, second, 100+2*index)
+		f.postObligation(1, second, first, 101+2*index)
+	}
+	f.runStep()
+	f.settleQueued()
+	// The queue would yield the newest and smallest debt last.
+	f.postObligation(1, "late", "early", 1)
+	f.runStep()
+	if !slices.ContainsFunc(f.queued, func(cycle *pb.CycleSubmission) bool { return cycle.Amount == 1 }) {
+		t.Fatalf("none of the %d cycles in flight has amount=1, expected the newest mutual debts", len(f.queued))
+	}
 }
