@@ -101,3 +101,34 @@ passed. The cells give the longest cycle; without a fault that is 1.5 s.
 | 860da2b | 272,000 | 2.6 s | 3.1 s | 3.4 s |
 
 So a cycle took up to 1.9 s longer than the slowest one without a fault. A silent loss, with no reset, was not tested.
+
+## With ledgers and finders on several cores
+
+17 machines of 8 cores (3 for ledger 1, 9 for the other ledgers, 3 for 4 shards, 2 finders), 6 or 7 for gateways, and 4 or 5
+runners. At 690,000 postings/s ledger 1's apply loop is now 42-52% busy, also after minutes, and the finder's planner 72%.
+Four other limits appeared. Each figure is from one run, on machines whose speed varies by a factor of 2.
+
+| Limit | Change | Seen |
+|---|---|---|
+| One goroutine drew the whole day and sent it: 85% busy | Draw on another | The sender is 20% busy at 580,000/s |
+| The gateway decoded and encoded every batch above 4 MiB, which ledger 1's reach near the target | Cut the encoded events | Not measured alone |
+| Ledger 1's audit did about 150,000 postings/s, and doubling a table blocked the postings' results for 2.8 s | Decode on other goroutines; tables of 64 unequal parts | With the gateway's change, 290,000/s at best, but 150,000 on a slow machine. `BenchmarkAuditor` showed no gain: decoded events cross cores, which doubled the decoding's CPU time |
+| The in-flight limit starts at 52,500, so a step to 690,000/s queues searches. A long queue turned off immediate mutual netting, and so stayed long: a p99 of up to 2.4-6.9 s, for 4 to over 12 s | Only short capacity turns it off | Up to 2.0-2.4 s, for 3 s |
+
+### At b27ac65
+
+| Machines | Postings/s | Seed | Discharges/s | p99; max | Note |
+|---|---|---|---|---|---|
+| 24 | 690,000 | 9101 | | | Ledger 1's audit fell about 130 s behind; stopped after the traffic, unfinished |
+| 24 | 680,000 | 9102 | | | The same, and a p99 of up to 4.1 s while ledger 2's leader lost a core to steal time; stopped at 265 s |
+| 24 | 500,000 | 9103 | 371,900 | 1.62; 11.6 s | Steal time of 1.2-2.3 cores on two machines with leaders |
+| 23 | 440,000 | 9104 | 327,700 | **1.25**; 1.8 s | |
+| 23, 22 | 440,000 | 9105, 9107 | | | A runner's machine was lost after 100 and 160 s. Nearly all sampled seconds had 1.2-1.4 s |
+
+Runs with figures lasted 5 minutes and passed their audits. Before the four changes, 706a63d reached 344,900/s at 1.46 s in one run.
+
+**The target of 500,000/s is still missed.** The cluster holds a p99 of about 1.3 s at 690,000 postings/s for a minute or two, but
+ledger 1's audit does not keep up on a typical machine. Its unmatched acknowledgements hold pointers, so a lag slows the runner
+further through the collector. Pointer-free records, and dividing that ledger's checks by debtor, are the next steps. Besides, a
+p99 of 1.3 s leaves little for hosts that take a core from a leader. Machines with such steal time were replaced between runs.
+From 500,000 postings/s on, a few cycles are submitted 8 to 13 s late; the cause is not established.
