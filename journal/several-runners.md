@@ -124,8 +124,13 @@ Four other limits appeared. Each figure is from one run, on machines whose speed
 | 24 | 500,000 | 9103 | 371,900 | 1.62; 11.6 s | Steal time of 1.2-2.3 cores on two machines with leaders |
 | 23 | 440,000 | 9104 | 327,700 | **1.25**; 1.8 s | |
 | 23, 22 | 440,000 | 9105, 9107 | | | A runner's machine was lost after 100 and 160 s. Nearly all sampled seconds had 1.2-1.4 s |
+| 10 | 285,000 | 9109 | 212,200 | 3.86; 12.7 s | 50,508 cycles refused as overload |
+| 10 | 285,000 | 9110 | 211,300 | 1.55; 2.7 s | At the same time as 9109 |
 
-Runs with figures lasted 5 minutes and passed their audits. Before the four changes, 706a63d reached 344,900/s at 1.46 s in one run.
+No rate has three runs within 1.5 s. Runs with figures lasted 5 minutes and passed their audits. Before the four changes, 706a63d reached 344,900/s at 1.46 s in one run.
+
+In one run at 352,000 postings/s, the longest cycle took 1.95 s after a power loss of ledger 1's leader, and 2.05 s after that of
+two shards' leaders, against about 1.55 s in its other seconds. The audit passed. The finder's loss was not measured again.
 
 **The target of 500,000/s is still missed.** The cluster holds a p99 of about 1.3 s at 690,000 postings/s for a minute or two, but
 ledger 1's audit does not keep up on a typical machine. Its unmatched acknowledgements hold pointers, so a lag slows the runner
