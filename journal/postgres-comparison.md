@@ -74,3 +74,16 @@ runs of 10 s gave 160,972 cycles/s on one shard and 180,120 on four, where the r
 shards gave 82,234, while the host withheld CPU time.
 
 [leg-cost.md](leg-cost.md) has the changes since, and their short runs.
+
+## After the cheaper legs
+
+Three alternating runs of 60 s at 7ea7392, on 8 cores, with the commands of docs/performance.md. Every audit and verification passed.
+
+| | Cycles/s | p99, ms |
+|---|---|---|
+| Cervane | 84,053, 86,262, 94,243 | 1,748, 1,827, 1,897 |
+| PostgreSQL, 100,000 in flight | 45,756, 46,295, 47,399 | 3,207, 3,189, 3,219 |
+
+That is 1.86 times by medians. PostgreSQL was a quarter slower than in the runs above, so its concurrency was suspected, but one run with the earlier
+80,000 gave only 48,320 (1.79 times). The machine was probably slower. Whether that slows both sides equally is not known: against the earlier
+PostgreSQL figures, the ratio would be 1.36.
