@@ -91,6 +91,10 @@ back from the history, rendered twice, compressed and replicated. It is 16 to 25
 400,000 firms too. Allocating and collecting entries took a third of the gateway's profile, yet encoding them from one reused message saved
 only 10% (8.8 s to 7.9 s, side by side). Compression takes a quarter.
 
+At 210,000 postings/s for 5 minutes (893378f, one run), a close at second 30 took 198 s and about 1.3 cores of the gateway. The run discharged 155,280
+obligations/s at a p99 of 1,269 ms; two runs without a close gave 155,368 and 155,435 at 1,316 and 1,281 ms, on a busier host. A saturated
+machine was not tried.
+
 ## What the tests found
 
 - A restore repeated all lost writes in one log entry. A cut-off is the end of an entry, so two days' payments fell into the first.
