@@ -34,7 +34,7 @@ type pendingChanges struct {
 
 func (f *Finder) queueChange(changed debt, cause *event, change figureChange) {
 	pending := &f.pending[changed.ledger]
-	pending.ledger, pending.changes = changed.ledger, append(pending.changes, pendingChange{cause, change})
+	pending.changes = append(pending.changes, pendingChange{cause, change})
 }
 
 // changeLedgerFigures applies pending.changes, and lists their follow-ups. It writes only to one ledger's tables.

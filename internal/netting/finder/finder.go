@@ -131,6 +131,7 @@ func New(config Config) *Finder {
 		f.workers = append(f.workers, &worker{finder: f, searcher: pairgraph.NewSearcher(f.graph)})
 	}
 	for index, ledger := range config.Ledgers {
+		f.pending[index].ledger = graph.Ledger(index)
 		for otherIndex, other := range config.Ledgers {
 			if other.Currency == ledger.Currency {
 				f.ledgers[index].sameCurrency |= graph.Ledger(otherIndex).AsSet()

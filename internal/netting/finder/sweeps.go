@@ -252,9 +252,10 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 	}
 	w.prefetcher.Flush()
 	w.sweeper.ScanCount += legScanCount / passScanCost * int(path.HopCount)
+	defer f.updateHops(path, hops)
 	// A failure is final only if no other worker has removed one of its choices since they were listed.
 	for failed := (ledgerChoices{}); ; {
-		choices, isComplete := f.updateHops(path, ledgers, hops)
+		choices, isComplete := f.listChoices(path, ledgers)
 		if !isComplete || choices == failed {
 			return true
 		}
@@ -271,19 +272,11 @@ func (w *worker) CommitPath(path *pairgraph.Path, ledgers graph.LedgerSet, hops 
 	}
 }
 
-// updateHops removes from hops, which may be nil, what the graph no longer has. It returns what listChoices does.
-func (f *Finder) updateHops(
-	path *pairgraph.Path, ledgers graph.LedgerSet, hops []sweep.Hop,
-) (choices ledgerChoices, isComplete bool) {
-	isComplete = true
-	for hopIndex := range int(path.HopCount) {
+// updateHops removes from hops what the graph no longer has.
+func (f *Finder) updateHops(path *pairgraph.Path, hops []sweep.Hop) {
+	for hopIndex := range hops {
 		pair := path.GetPair(hopIndex)
-		usable := f.getUsableLedgers(pair)
-		choices[hopIndex], isComplete = usable&ledgers, isComplete && usable&ledgers != 0
-		if hops != nil {
-			hops[hopIndex].Ledgers &= usable
-			hops[hopIndex].Funded &^= f.graph.GetConstraints(pair.Debtor).Unfunded
-		}
+		hops[hopIndex].Ledgers &= f.getUsableLedgers(pair)
+		hops[hopIndex].Funded &^= f.graph.GetConstraints(pair.Debtor).Unfunded
 	}
-	return choices, isComplete
 }
