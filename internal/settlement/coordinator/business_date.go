@@ -5,9 +5,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// businessDateVersion is the first version with business dates. Until its group has left that version,
+// a member writes snapshots that the members of that version can restore.
+const businessDateVersion = 3
+
 // raiseBusinessDate sets the business date of later cycles. It never moves back.
 func (m *Machine) raiseBusinessDate(date uint32, caller machine.Role) {
-	if caller == machine.RoleGateway && m.entry.Version >= 3 {
+	if caller == machine.RoleGateway && m.entry.Version >= businessDateVersion {
 		m.businessDate = max(m.businessDate, date)
 	}
 }

@@ -37,7 +37,7 @@ func (m *Machine) Snapshot() func(writer io.Writer) error {
 		BusinessDate:           m.businessDate,
 	}
 	if m.businessDate != 0 {
-		header.FormatVersion = machine.NewestVersion
+		header.FormatVersion = businessDateVersion
 	}
 	return func(writer io.Writer) error {
 		defer records.Release()
