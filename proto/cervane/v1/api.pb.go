@@ -1008,8 +1008,11 @@ type WriteResult struct {
 	TimeMs int64  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Set by amend, cancel and a duplicate post, also after the obligation has expired from history.
 	ObligationState ObligationState `protobuf:"varint,8,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with duplicate if the gateway or the SDK has resent the write after an attempt without an answer.
+	// The earlier write may then be that attempt, so the caller's request may be the one that took effect.
+	Resent        bool `protobuf:"varint,9,opt,name=resent,proto3" json:"resent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
@@ -1096,6 +1099,13 @@ func (x *WriteResult) GetObligationState() ObligationState {
 		return x.ObligationState
 	}
 	return ObligationState_OBLIGATION_STATE_UNSPECIFIED
+}
+
+func (x *WriteResult) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 type WriteBatchRequest struct {
@@ -1239,7 +1249,9 @@ type SubmitResult struct {
 	// The outcome, or IN_DOUBT.
 	Cycle *Cycle `protobuf:"bytes,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// True if the shard already had a submission with this ID and content.
-	Duplicate     bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As WriteResult.resent.
+	Resent        bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1310,13 @@ func (x *SubmitResult) GetCycle() *Cycle {
 func (x *SubmitResult) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
+	}
+	return false
+}
+
+func (x *SubmitResult) GetResent() bool {
+	if x != nil {
+		return x.Resent
 	}
 	return false
 }
@@ -2527,8 +2546,10 @@ func (x *CloseDayRequest) GetPayDue() bool {
 }
 
 type SetCloseScheduleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Duplicate     bool                   `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Duplicate bool                   `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As WriteResult.resent.
+	Resent        bool `protobuf:"varint,2,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2566,6 +2587,13 @@ func (*SetCloseScheduleResponse) Descriptor() ([]byte, []int) {
 func (x *SetCloseScheduleResponse) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
+	}
+	return false
+}
+
+func (x *SetCloseScheduleResponse) GetResent() bool {
+	if x != nil {
+		return x.Resent
 	}
 	return false
 }
@@ -5022,8 +5050,10 @@ type ConfigureParticipantResponse struct {
 	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// The ledgers on which an earlier request with the same ID produced the account in this response.
 	DuplicateLedgers []uint32 `protobuf:"varint,5,rep,packed,name=duplicate_ledgers,json=duplicateLedgers,proto3" json:"duplicate_ledgers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As WriteResult.resent, for any of duplicate_ledgers.
+	Resent        bool `protobuf:"varint,6,opt,name=resent,proto3" json:"resent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureParticipantResponse) Reset() {
@@ -5068,6 +5098,13 @@ func (x *ConfigureParticipantResponse) GetDuplicateLedgers() []uint32 {
 		return x.DuplicateLedgers
 	}
 	return nil
+}
+
+func (x *ConfigureParticipantResponse) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 type PauseLedgerRequest struct {
@@ -5152,7 +5189,9 @@ func (x *PauseLedgerRequest) GetResumePayments() bool {
 type PauseLedgerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if an earlier request had the same ID, so that this one changed nothing.
-	Duplicate     bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// As WriteResult.resent.
+	Resent        bool `protobuf:"varint,2,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5190,6 +5229,13 @@ func (*PauseLedgerResponse) Descriptor() ([]byte, []int) {
 func (x *PauseLedgerResponse) GetDuplicate() bool {
 	if x != nil {
 		return x.Duplicate
+	}
+	return false
+}
+
+func (x *PauseLedgerResponse) GetResent() bool {
+	if x != nil {
+		return x.Resent
 	}
 	return false
 }
@@ -5835,7 +5881,7 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\bwithdraw\x18\x06 \x01(\v2\x18.cervane.v1.FundsRequestH\x00R\bwithdraw\x124\n" +
 	"\x03pay\x18\a \x01(\v2 .cervane.v1.PayObligationRequestH\x00R\x03pay\x127\n" +
 	"\x04hold\x18\b \x01(\v2!.cervane.v1.HoldObligationRequestH\x00R\x04holdB\x06\n" +
-	"\x04kind\"\xca\x02\n" +
+	"\x04kind\"\xe2\x02\n" +
 	"\vWriteResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
@@ -5846,18 +5892,20 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\aaccount\x18\x05 \x01(\v2\x13.cervane.v1.AccountR\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12F\n" +
-	"\x10obligation_state\x18\b \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\">\n" +
+	"\x10obligation_state\x18\b \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12\x16\n" +
+	"\x06resent\x18\t \x01(\bR\x06resent\">\n" +
 	"\x11WriteBatchRequest\x12)\n" +
 	"\x06writes\x18\x01 \x03(\v2\x11.cervane.v1.WriteR\x06writes\"G\n" +
 	"\x12WriteBatchResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.cervane.v1.WriteResultR\aresults\"T\n" +
 	"\x13SubmitCyclesRequest\x12=\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\"\x94\x01\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\x1b.cervane.v1.CycleSubmissionR\vsubmissions\"\xac\x01\n" +
 	"\fSubmitResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12'\n" +
 	"\x05cycle\x18\x03 \x01(\v2\x11.cervane.v1.CycleR\x05cycle\x12\x1c\n" +
-	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"J\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\x05 \x01(\bR\x06resent\"J\n" +
 	"\x14SubmitCyclesResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.cervane.v1.SubmitResultR\aresults\"Q\n" +
 	"\x0fGetCycleRequest\x12#\n" +
@@ -5953,9 +6001,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\">\n" +
 	"\x0fCloseDayRequest\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x17\n" +
-	"\apay_due\x18\x02 \x01(\bR\x06payDue\"8\n" +
+	"\apay_due\x18\x02 \x01(\bR\x06payDue\"P\n" +
 	"\x18SetCloseScheduleResponse\x12\x1c\n" +
-	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"D\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\x02 \x01(\bR\x06resent\"D\n" +
 	"\x0fListDaysRequest\x12\x1b\n" +
 	"\tfrom_date\x18\x01 \x01(\tR\bfromDate\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9c\x01\n" +
@@ -6136,10 +6185,11 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\r_self_lockingB\f\n" +
 	"\n" +
 	"_suspendedB\r\n" +
-	"\v_escrow_cap\"|\n" +
+	"\v_escrow_cap\"\x94\x01\n" +
 	"\x1cConfigureParticipantResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
-	"\x11duplicate_ledgers\x18\x05 \x03(\rR\x10duplicateLedgers\"\xb9\x01\n" +
+	"\x11duplicate_ledgers\x18\x05 \x03(\rR\x10duplicateLedgers\x12\x16\n" +
+	"\x06resent\x18\x06 \x01(\bR\x06resent\"\xb9\x01\n" +
 	"\x12PauseLedgerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -6147,9 +6197,10 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
 	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
-	"\t_lease_ms\"3\n" +
+	"\t_lease_ms\"K\n" +
 	"\x13PauseLedgerResponse\x12\x1c\n" +
-	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"\xb2\x01\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +
+	"\x06resent\x18\x02 \x01(\bR\x06resent\"\xb2\x01\n" +
 	"\x11IssueTokenRequest\x12)\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x15.cervane.v1.TokenRoleR\x04role\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
