@@ -34,11 +34,11 @@ func listStoredFiles(manifest *pb.StoredManifest) []*pb.StoredFile {
 func (s *snapshot) loadFiles(openFile func(stored *pb.StoredFile) (*disk.File, error)) (*history.Checkpoint, error) {
 	s.metadata = new(raftpb.SnapshotMetadata)
 	if err := proto.Unmarshal(s.manifest.RaftMetadata, s.metadata); err != nil {
-		return nil, disk.NewCorruptionError("decode snapshot metadata: %v", err)
+		return nil, disk.NewDecodingError("decode snapshot metadata: %v", err)
 	}
 	for _, stored := range listStoredFiles(s.manifest) {
 		if stored.GetSize() <= 0 {
-			return nil, disk.NewCorruptionError("manifest lists a file with size=%d", stored.GetSize())
+			return nil, disk.NewDecodingError("manifest lists a file with size=%d", stored.GetSize())
 		}
 		file, err := openFile(stored)
 		if err != nil {

@@ -28,6 +28,8 @@ var (
 	ErrCorrupt = disk.ErrCorrupt
 	// ErrFileSystemDamaged is the ErrCorrupt that the file system has reported. It always concerns the store.
 	ErrFileSystemDamaged = disk.ErrFileSystemDamaged
+	// ErrUndecodable reports data whose checksum is valid. The disk is not at fault, and the data stays.
+	ErrUndecodable = disk.ErrUndecodable
 	// ErrUnsupportedVersion reports intact data that this build cannot read.
 	ErrUnsupportedVersion = disk.ErrUnsupportedVersion
 	// ErrWrongOwner reports a directory or a snapshot of another group or member.
@@ -102,7 +104,8 @@ func Open(options Options) (*Store, error) {
 	}
 	store := &Store{group: options.Group, lock: lock}
 	if err := store.recoverState(root, options); err != nil {
-		err = disk.ConvertMediaError(err)
+		// Recovery also writes and syncs. Each of its reads marks its own EIO.
+		err = disk.ConvertWriteError(err)
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), store.Close())
 	}
 	return store, nil
@@ -183,7 +186,7 @@ func (s *Store) checkIdentity(options Options) error {
 	}
 	names, err := s.directory.FS.List(s.directory.Path)
 	if err != nil {
-		return err
+		return disk.ConvertMediaError(err)
 	}
 	if slices.Contains(names, logName) || slices.Contains(names, manifestName) {
 		return disk.NewCorruptionError("%s is missing", s.directory.GetPath(identityName))

@@ -90,7 +90,8 @@ func FuzzImportSnapshot(f *testing.F) {
 				return err
 			}))
 		}
-		if err != nil && !errors.Is(err, storage.ErrUnsupportedVersion) && !errors.Is(err, storage.ErrWrongOwner) {
+		if err != nil && !errors.Is(err, storage.ErrUnsupportedVersion) && !errors.Is(err, storage.ErrWrongOwner) &&
+			!errors.Is(err, storage.ErrUndecodable) {
 			requireError(t, err, storage.ErrCorrupt)
 		}
 		requireNoError(t, replica.Close())

@@ -24,8 +24,11 @@ const (
 	// formatBatch and headerFieldCount varints start a journal batch.
 	formatBatch      = 2
 	headerFieldCount = 7
-	// maxDecodedBytes bounds what a malformed size can allocate.
-	maxDecodedBytes = 256 << 20
+	// maxPreallocatedBytes bounds what a malformed size of the output can allocate. A larger output grows as it is
+	// decoded, because nothing bounds a record.
+	maxPreallocatedBytes = 1 << 30
+	// maxOpaqueBytes is the size at which the opaque bytes continue in a further part. S2 takes less than 4 GiB.
+	maxOpaqueBytes = 256 << 20
 	// maxDistance is the greatest number of blocks from a lock to the claim that refers to it.
 	maxDistance = 255
 )
@@ -40,6 +43,7 @@ const (
 	partClaims
 	// partRecords is the section of the cursors, the order of the runs, and the changes of obligations.
 	partRecords
+	// partOpaque is repeated up to the end of the block.
 	partOpaque
 	partCount
 )

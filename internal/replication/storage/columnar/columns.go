@@ -227,13 +227,13 @@ func appendChunk(buffer, chunk []byte, scratch *huff0.Scratch) []byte {
 
 // loadColumns prepares the decoding of what appendColumns has stored.
 func (c *columns) loadColumns(stored []byte, scratch *huff0.Scratch) {
-	var size, totalBytes uint64
+	var size uint64
 	offset := 0
 	c.isDecoding, c.hasFailed = true, true
 	for index := range c.symbols {
 		size, offset = parseUint(stored, offset)
-		totalBytes += size
-		if size > maxDecodedBytes || totalBytes > maxDecodedBytes || offset == failedOffset {
+		// Each chunk takes at least two bytes.
+		if offset == failedOffset || size > uint64(len(stored)-offset)/2*chunkBytes {
 			return
 		}
 		c.symbols[index] = slices.Grow(c.symbols[index], int(size))[:size]

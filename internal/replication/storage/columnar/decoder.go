@@ -3,6 +3,7 @@ package columnar
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
@@ -42,6 +43,8 @@ type decoder struct {
 	opaqueOffset int
 	// output collects the data of all records, and body the current journal record.
 	output, body []byte
+	// outputBytes is the size of the complete output.
+	outputBytes uint64
 	// referenced holds the results of getLocks by distance.
 	referenced    [maxDistance + 1]*Locks
 	getLocks      func(distance int) (*Locks, error)
@@ -62,12 +65,17 @@ func (d *decoder) release() {
 	decoderPool.Put(d)
 }
 
+// splitParts leaves the sizes in partOpaque.
 func splitParts(block []byte) (parts [partCount][]byte, isValid bool) {
 	offset := 0
-	for index := range parts {
+	for index := range partOpaque {
 		parts[index], offset = parseString(block, offset)
 	}
-	return parts, offset == len(block)
+	if offset >= len(block) {
+		return parts, false
+	}
+	parts[partOpaque] = block[offset:]
+	return parts, true
 }
 
 // DecodeLocks returns the locks of a block. They do not alias it.
@@ -117,7 +125,7 @@ func DecodeRecords(block []byte, getLocks func(distance int) (*Locks, error)) ([
 	if !isValid {
 		return nil, ErrMalformed
 	}
-	d.output = make([]byte, 0, header.dataBytes)
+	d.output, d.outputBytes = make([]byte, 0, min(header.dataBytes, maxPreallocatedBytes)), header.dataBytes
 	records := make([]Record, header.recordCount)
 	var previous Record
 	for index := range records {
@@ -136,19 +144,32 @@ func DecodeRecords(block []byte, getLocks func(distance int) (*Locks, error)) ([
 
 func (d *decoder) loadBlock(block []byte) (header blockHeader, isValid bool) {
 	parts, isValid := splitParts(block)
-	if size, err := s2.DecodedLen(parts[partOpaque]); !isValid || err != nil || size > maxDecodedBytes {
-		return header, false
-	}
-	opaque, err := s2.Decode(d.opaque[:cap(d.opaque)], parts[partOpaque])
-	d.opaque, d.opaqueOffset = opaque, 0
 	d.claims.loadColumns(parts[partClaims], &d.scratch)
 	d.records.loadColumns(parts[partRecords], &d.scratch)
-	if err != nil || d.claims.hasFailed || d.records.hasFailed {
+	if !isValid || d.claims.hasFailed || d.records.hasFailed {
 		return header, false
 	}
 	d.records.codeBlockHeader(&header)
-	return header, header.dataBytes <= maxDecodedBytes &&
-		header.recordCount <= uint64(len(d.records.symbols[columnRun]))
+	return header, header.recordCount <= uint64(len(d.records.symbols[columnRun])) &&
+		d.loadOpaque(parts[partOpaque], header.dataBytes)
+}
+
+func (d *decoder) loadOpaque(stored []byte, maxBytes uint64) (isValid bool) {
+	d.opaque, d.opaqueOffset = d.opaque[:0], 0
+	for offset := 0; offset != len(stored); {
+		var part []byte
+		part, offset = parseString(stored, offset)
+		size, err := s2.DecodedLen(part)
+		end := len(d.opaque) + size
+		if offset == failedOffset || err != nil || uint64(end) > maxBytes {
+			return false
+		}
+		d.opaque = slices.Grow(d.opaque, size)[:end]
+		if _, err := s2.Decode(d.opaque[end-size:], part); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // decodeRuns appends the data of one record to output.
@@ -185,7 +206,7 @@ func (d *decoder) decodeRuns(timeMS uint64) (err error) {
 }
 
 func (d *decoder) appendBody(kind byte) {
-	if len(d.output)+len(d.body) > cap(d.output) {
+	if uint64(len(d.output)+len(d.body)) > d.outputBytes {
 		d.records.hasFailed = true
 		return
 	}

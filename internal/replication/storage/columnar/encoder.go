@@ -97,8 +97,10 @@ func (e *Encoder) AddBlock(records []Record) {
 	e.locks.resetSection()
 	e.claims.resetSection()
 	e.records.resetSection()
-	e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], e.opaque)
-	block.Data = appendString(block.Data, e.buffer)
+	for start := 0; start == 0 || start < len(e.opaque); start += maxOpaqueBytes {
+		e.buffer = s2.Encode(e.buffer[:cap(e.buffer)], e.opaque[start:min(start+maxOpaqueBytes, len(e.opaque))])
+		block.Data = appendString(block.Data, e.buffer)
+	}
 	e.opaque = e.opaque[:0]
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -70,6 +71,7 @@ func (d Directory) Rename(oldName, newName string) error {
 // RemoveExcept removes every file for which isKept returns false.
 func (d Directory) RemoveExcept(isKept func(name string) bool) error {
 	names, err := d.FS.List(d.Path)
+	err = ConvertMediaError(err)
 	for _, name := range names {
 		if !isKept(name) {
 			err = errors.Join(err, d.FS.Remove(d.GetPath(name)))
@@ -80,7 +82,10 @@ func (d Directory) RemoveExcept(isKept func(name string) bool) error {
 
 // WriteMessage atomically and durably replaces the file called name.
 func (d Directory) WriteMessage(name string, format Format, message pb.Marshaler) error {
-	temporaryName := name + ".new"
+	temporaryName, encoded := name+".new", format.EncodeMessage(message)
+	if uint64(len(encoded)) > math.MaxUint32 {
+		return fmt.Errorf("write %s: size=%d exceeds the 32 bits of a frame", d.GetPath(name), len(encoded))
+	}
 	if err := d.FS.RemoveAll(d.GetPath(temporaryName)); err != nil {
 		return err
 	}
@@ -88,7 +93,7 @@ func (d Directory) WriteMessage(name string, format Format, message pb.Marshaler
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(format.EncodeMessage(message))
+	_, err = file.Write(encoded)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", d.GetPath(temporaryName), err)
 	}
@@ -105,7 +110,7 @@ func (d Directory) ReadMessage(name string, format Format, message Unmarshaler) 
 		return false, nil
 	}
 	if err != nil {
-		return false, err
+		return false, ConvertMediaError(err)
 	}
 	defer file.Close()
 	if err := format.ReadMessage(file, message); err != nil {

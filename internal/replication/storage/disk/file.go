@@ -152,9 +152,17 @@ func (f *File) ReadFrameAt(buffer []byte, offset, end int64) ([]byte, error) {
 		payload, _, err = ParseFrame(frame)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s at offset=%d: %w", f.GetPath(), offset, err)
+		return nil, f.WrapErrorAt(offset, err)
 	}
 	return frame[:FrameOverhead+len(payload)], nil
+}
+
+// WrapErrorAt is WrapError for the frames at offset.
+func (f *File) WrapErrorAt(offset int64, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("read %s at offset=%d: %w", f.GetPath(), offset, err)
 }
 
 // NewReader returns a sequential reader of the first size bytes.

@@ -82,13 +82,13 @@ func (s *FileSet) Open(stored *pb.StoredFile) (*File, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, NewCorruptionError("%s is missing", path)
 	case err != nil:
-		return nil, err
+		return nil, ConvertMediaError(err)
 	case info.Size() < stored.GetSize():
 		return nil, NewCorruptionError("%s has size=%d, expected at least %d", path, info.Size(), stored.GetSize())
 	}
 	handle, err := s.directory.FS.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, ConvertMediaError(err)
 	}
 	return newFile(s, stored.GetNumber(), handle, stored.GetSize()), nil
 }

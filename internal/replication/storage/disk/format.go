@@ -31,7 +31,7 @@ type Unmarshaler interface {
 // Unmarshal decodes the payload of a frame into message.
 func Unmarshal(payload []byte, message Unmarshaler) error {
 	if err := message.UnmarshalVT(payload); err != nil {
-		return NewCorruptionError("decode %T: %v", message, err)
+		return NewDecodingError("decode %T: %v", message, err)
 	}
 	return nil
 }

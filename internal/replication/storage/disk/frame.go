@@ -22,11 +22,20 @@ func NewCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), ErrCorrupt)
 }
 
+// ErrUndecodable reports bytes that have a valid checksum and cannot be decoded. The disk has returned what was
+// written, and every replica may hold the same bytes, so it is no reason to discard the data.
+var ErrUndecodable = errors.New("data has a valid checksum but cannot be decoded")
+
+// NewDecodingError returns an error that wraps ErrUndecodable.
+func NewDecodingError(format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), ErrUndecodable)
+}
+
 const (
 	// FrameOverhead is the size of the payload length and the checksum that
 	// precede a payload.
 	FrameOverhead = 8
-	// MaxPayloadBytes exceeds the largest payload, the index of a top-level table.
+	// MaxPayloadBytes is the size at which a block continues in a further frame. It limits no reader.
 	MaxPayloadBytes = 256 << 20
 )
 
@@ -49,6 +58,25 @@ func AppendFrame(buffer, payload []byte) []byte {
 	buffer = append(append(buffer, make([]byte, FrameOverhead)...), payload...)
 	sealFrame(buffer[start:])
 	return buffer
+}
+
+// AppendFrames is AppendFrame for a non-empty payload of any size, which JoinFrames restores.
+func AppendFrames(buffer, payload []byte) []byte {
+	for part := range slices.Chunk(payload, MaxPayloadBytes) {
+		buffer = AppendFrame(buffer, part)
+	}
+	return buffer
+}
+
+// JoinFrames returns the concatenated payloads of frames, in their storage.
+func JoinFrames(frames []byte) ([]byte, error) {
+	joined, rest, err := ParseFrame(frames)
+	for len(rest) > 0 {
+		var payload []byte
+		payload, rest, err = ParseFrame(rest)
+		joined = append(joined, payload...)
+	}
+	return joined, err
 }
 
 // ParseFrame returns the payload of the frame at the start of data, and the
@@ -74,11 +102,7 @@ func ReadFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payloadSize := binary.LittleEndian.Uint32(frame)
-	if payloadSize > MaxPayloadBytes {
-		return nil, NewCorruptionError("frame has payload_size=%d, expected at most %d", payloadSize, MaxPayloadBytes)
-	}
-	frame, err = appendFromReader(frame, reader, int(payloadSize))
+	frame, err = appendFromReader(frame, reader, int(binary.LittleEndian.Uint32(frame)))
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +133,8 @@ func convertReadError(err error) error {
 
 // ReadAt reads size bytes at offset into the storage of buffer.
 func ReadAt(reader io.ReaderAt, buffer []byte, offset, size int64) ([]byte, error) {
-	if offset < 0 || size < 0 || size > FrameOverhead+MaxPayloadBytes {
-		return nil, NewCorruptionError("invalid range with offset=%d, size=%d", offset, size)
+	if offset < 0 || size < 0 {
+		return nil, NewDecodingError("invalid range with offset=%d, size=%d", offset, size)
 	}
 	return appendFromReader(buffer[:0], io.NewSectionReader(reader, offset, size), int(size))
 }
@@ -138,12 +162,23 @@ func AppendUncompressedBlock(buffer, data []byte) []byte {
 
 // DecodeBlock decompresses the payload of a block into the storage of buffer.
 func DecodeBlock(buffer, payload []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(payload); err != nil || size > MaxPayloadBytes {
-		return nil, NewCorruptionError("block has an invalid decoded_size=%d", size)
-	}
 	data, err := s2.Decode(buffer, payload)
 	if err != nil {
-		return nil, NewCorruptionError("decompress block: %v", err)
+		return nil, NewDecodingError("decompress block: %v", err)
 	}
 	return data, nil
+}
+
+// DecodeBlocks decompresses the consecutive blocks in frames, one after the other, into the storage of buffer.
+func DecodeBlocks(buffer, frames []byte) ([]byte, error) {
+	payload, rest, err := ParseFrame(frames)
+	if err != nil {
+		return nil, err
+	}
+	data, err := DecodeBlock(buffer, payload)
+	if err != nil || len(rest) == 0 {
+		return data, err
+	}
+	following, err := DecodeBlocks(nil, rest)
+	return append(data, following...), err
 }

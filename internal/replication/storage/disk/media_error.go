@@ -9,8 +9,8 @@ import (
 // ErrFileSystemDamaged wraps ErrCorrupt for a file system's report of a bad checksum or a damaged structure.
 var ErrFileSystemDamaged = fmt.Errorf("file system is damaged: %w", ErrCorrupt)
 
-// ConvertMediaError adds ErrCorrupt to an error with which the device or the
-// file system reports damaged blocks. Every later read would fail the same way.
+// ConvertMediaError adds ErrCorrupt to an error with which the device or the file
+// system reports damaged blocks. err must come from an operation that only reads.
 func ConvertMediaError(err error) error {
 	return markError(ConvertWriteError(err), syscall.EIO, ErrCorrupt)
 }

@@ -143,7 +143,7 @@ func (c *Checkpoint) Describe() *pb.StoredHistory {
 // not depend on the size of the values. It takes no references.
 func LoadCheckpoint(stored *pb.StoredHistory, files []*disk.File) (*Checkpoint, error) {
 	if count := len(stored.GetStreams()); count < int(machine.StreamArchive) || count > int(machine.StreamCount) {
-		return nil, disk.NewCorruptionError("history has stream_count=%d, expected %d to %d",
+		return nil, disk.NewDecodingError("history has stream_count=%d, expected %d to %d",
 			count, machine.StreamArchive, machine.StreamCount)
 	}
 	checkpoint := &Checkpoint{position: position{
@@ -184,7 +184,7 @@ func loadSegment(file *disk.File, stored *pb.StoredSegment, previousCursor uint6
 	cursors := stored.LastCursors
 	if len(cursors) == 0 || len(cursors) != len(stored.Offsets) || cursors[0] <= previousCursor ||
 		!slices.IsSorted(cursors) {
-		return segment{}, disk.NewCorruptionError("%s has an invalid cursor index after cursor=%d",
+		return segment{}, disk.NewDecodingError("%s has an invalid cursor index after cursor=%d",
 			file.GetPath(), previousCursor)
 	}
 	loaded := segment{

@@ -82,18 +82,19 @@ func (s segment) decodeColumnarBlock(blockIndex int, cache *blockCache) ([]recor
 	case readError != nil:
 		return nil, readError
 	case err != nil:
-		return nil, s.file.WrapError(disk.NewCorruptionError("decode block_index=%d: %v", blockIndex, err))
+		return nil, s.file.WrapError(disk.NewDecodingError("decode block_index=%d: %v", blockIndex, err))
 	case len(records) == 0 || records[len(records)-1].Cursor != s.lastCursors[blockIndex]:
-		return nil, s.file.WrapError(disk.NewCorruptionError(
+		return nil, s.file.WrapError(disk.NewDecodingError(
 			"block_index=%d does not end at cursor=%d", blockIndex, s.lastCursors[blockIndex]))
 	}
 	return records, nil
 }
 
 func (s segment) readPayload(blockIndex int) ([]byte, error) {
-	frame, err := s.file.ReadFrameAt(nil, s.offsets[blockIndex], getBlockEnd(s.offsets, blockIndex, s.size))
+	frames, err := s.file.ReadRange(nil, s.offsets[blockIndex], getBlockEnd(s.offsets, blockIndex, s.size))
 	if err != nil {
 		return nil, err
 	}
-	return frame[disk.FrameOverhead:], nil
+	payload, err := disk.JoinFrames(frames)
+	return payload, s.file.WrapErrorAt(s.offsets[blockIndex], err)
 }

@@ -117,7 +117,7 @@ func (h *History) Get(key []byte) []byte {
 		return nil
 	}
 	found, err := h.findItem(key)
-	if err != nil || found.timeMS < h.entry.horizonMS {
+	if h.recordFailure(err) != nil || found.timeMS < h.entry.horizonMS {
 		return nil
 	}
 	return found.value
@@ -198,6 +198,15 @@ func (h *History) recordFailure(err error) error {
 	first := disk.ConvertWriteError(err)
 	h.failure.CompareAndSwap(nil, &first)
 	return first
+}
+
+// recordReadFailure is recordFailure for a read that may be a query's. Every replica would fail on an undecodable
+// block, so that fails only the reader. Apply records it itself, because it cannot continue without the value.
+func (h *History) recordReadFailure(err error) error {
+	if errors.Is(err, disk.ErrUndecodable) {
+		return err
+	}
+	return h.recordFailure(err)
 }
 
 func (h *History) getFailure() error {

@@ -187,8 +187,8 @@ func FuzzParseRecords(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 30), uint64(1))
 	f.Fuzz(func(t *testing.T, block []byte, lastCursor uint64) {
 		records, err := parseRecords(block, lastCursor)
-		if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-			t.Fatalf("error = %v, expected ErrCorrupt", err)
+		if err != nil && !errors.Is(err, disk.ErrUndecodable) {
+			t.Fatalf("error = %v, expected ErrUndecodable", err)
 		}
 		if err == nil && lastCursor > 0 && len(selectRecordsAfter(records, lastCursor-1)) != 1 {
 			t.Fatalf("records = %v, expected exactly one at cursor=%d", records, lastCursor)

@@ -54,7 +54,7 @@ func loadIDRun(file *disk.File, stored *pb.StoredIDRun) (*idRun, error) {
 	size := uint64(file.GetSize())
 	if stored.IdCount > size/idEntryBytes || stored.FilterWordCount > size/8 ||
 		stored.FilterWordCount < filterBlockWords {
-		return nil, disk.NewCorruptionError("%s has size=%d, id_count=%d and filter_word_count=%d",
+		return nil, disk.NewDecodingError("%s has size=%d, id_count=%d and filter_word_count=%d",
 			file.GetPath(), size, stored.IdCount, stored.FilterWordCount)
 	}
 	run := &idRun{
@@ -71,7 +71,7 @@ func loadIDRun(file *disk.File, stored *pb.StoredIDRun) (*idRun, error) {
 			return nil, err
 		}
 		if _, err := binary.Decode(frame[disk.FrameOverhead:], binary.LittleEndian, words); err != nil {
-			return nil, disk.NewCorruptionError("decode the index of %s at offset=%d: %v", file.GetPath(), offset, err)
+			return nil, disk.NewDecodingError("decode the index of %s at offset=%d: %v", file.GetPath(), offset, err)
 		}
 		offset = end
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/storage/disk"
 )
@@ -25,12 +26,12 @@ func parseItem(data []byte) (parsed item, rest []byte, err error) {
 	keySize, keyWidth := binary.Uvarint(data)
 	valueSize, valueWidth := binary.Uvarint(data[max(keyWidth, 0):])
 	if keyWidth <= 0 || valueWidth <= 0 || len(data) < keyWidth+valueWidth+8 {
-		return item{}, nil, disk.NewCorruptionError("item has a truncated header")
+		return item{}, nil, disk.NewDecodingError("item has a truncated header")
 	}
 	data = data[keyWidth+valueWidth:]
 	parsed.timeMS, data = int64(binary.LittleEndian.Uint64(data)), data[8:]
 	if keySize > uint64(len(data)) || valueSize > uint64(len(data))-keySize {
-		return item{}, nil, disk.NewCorruptionError(
+		return item{}, nil, disk.NewDecodingError(
 			"item has key_size=%d and value_size=%d, expected at most %d together",
 			keySize, valueSize, len(data))
 	}
@@ -39,14 +40,20 @@ func parseItem(data []byte) (parsed item, rest []byte, err error) {
 	return parsed, data[end:], nil
 }
 
-// blockEncoder appends a frame that holds a block of items to buffer.
+// blockEncoder appends the frames that hold a non-empty block of items to buffer.
 type blockEncoder func(buffer, items []byte) []byte
 
 func (h *History) getBlockEncoder() blockEncoder {
+	appendFrame := disk.AppendBlock
 	if h.options.IsUncompressed {
-		return disk.AppendUncompressedBlock
+		appendFrame = disk.AppendUncompressedBlock
 	}
-	return disk.AppendBlock
+	return func(buffer, items []byte) []byte {
+		for part := range slices.Chunk(items, disk.MaxPayloadBytes) {
+			buffer = appendFrame(buffer, part)
+		}
+		return buffer
+	}
 }
 
 // blockReader holds the buffers for reading blocks of items.
@@ -57,12 +64,12 @@ type blockReader struct {
 // readBlock returns the items of the block in [offset, end). They are valid
 // until the next call.
 func (r *blockReader) readBlock(file *disk.File, offset, end int64) (items []byte, err error) {
-	r.frame, err = file.ReadFrameAt(r.frame, offset, end)
+	r.frame, err = file.ReadRange(r.frame, offset, end)
 	if err != nil {
 		return nil, err
 	}
-	r.items, err = disk.DecodeBlock(r.items, r.frame[disk.FrameOverhead:])
-	return r.items, file.WrapError(err)
+	r.items, err = disk.DecodeBlocks(r.items, r.frame)
+	return r.items, file.WrapErrorAt(offset, err)
 }
 
 // getBlockEnd returns where the block at blockIndex ends, given where the last one does.

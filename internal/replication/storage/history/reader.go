@@ -48,7 +48,7 @@ func (h *History) findItem(key []byte) (item, error) {
 	}
 	for _, candidate := range candidates {
 		if stored, isFound, err := candidate.findItem(key); isFound || err != nil {
-			return stored, h.recordFailure(err)
+			return stored, h.recordReadFailure(err)
 		}
 	}
 	return found, nil
@@ -96,7 +96,7 @@ func (r Reader) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 	for merged := newMergingIterator(start, tables, sorted...); ; {
 		next, isValid, err := merged.readNext()
 		if !isValid || !isBeforeEnd(next.key, end) {
-			return h.recordFailure(err)
+			return h.recordReadFailure(err)
 		}
 		if next.timeMS >= horizonMS && !visit(next.key, next.value) {
 			return nil
@@ -165,5 +165,5 @@ func (h *History) readNextRecords(streamID machine.Stream, cursor uint64) (recor
 	}
 	defer stored.file.Release()
 	records, err = stored.readRecordsAfter(cursor, &h.blocks)
-	return records, false, h.recordFailure(err)
+	return records, false, h.recordReadFailure(err)
 }

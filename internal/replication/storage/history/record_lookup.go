@@ -8,7 +8,8 @@ import (
 
 // GetRecord implements machine.History.
 func (h *History) GetRecord(stream machine.Stream, cursor uint64) []byte {
-	found, _ := h.findRecord(stream, cursor) // EndEntry reports the failure.
+	found, err := h.findRecord(stream, cursor)
+	_ = h.recordFailure(err) // EndEntry reports it.
 	if found.TimeMS < stream.GetHorizonMS(h.entry.horizonMS) {
 		return nil
 	}

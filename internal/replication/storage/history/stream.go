@@ -166,13 +166,13 @@ func parseRecords(items []byte, lastCursor uint64) (records []record, err error)
 			return nil, err
 		}
 		if len(parsed.key) != 8 || binary.BigEndian.Uint64(parsed.key) <= cursor {
-			return nil, disk.NewCorruptionError("record has key=%.16x after cursor=%d", parsed.key, cursor)
+			return nil, disk.NewDecodingError("record has key=%.16x after cursor=%d", parsed.key, cursor)
 		}
 		cursor = binary.BigEndian.Uint64(parsed.key)
 		records = append(records, record{Cursor: cursor, TimeMS: parsed.timeMS, Data: parsed.value})
 	}
 	if cursor != lastCursor {
-		return nil, disk.NewCorruptionError("block ends at cursor=%d, expected %d", cursor, lastCursor)
+		return nil, disk.NewDecodingError("block ends at cursor=%d, expected %d", cursor, lastCursor)
 	}
 	return records, nil
 }

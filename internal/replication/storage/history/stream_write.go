@@ -146,7 +146,7 @@ func (w *segmentWriter) takeColumnarBlocks(isForced bool) {
 			return
 		}
 		w.indexBlock(block.LastCursor, block.LastTimeMS)
-		w.payload, w.frames = block.Data, disk.AppendFrame(w.frames, block.Data)
+		w.payload, w.frames = block.Data, disk.AppendFrames(w.frames, block.Data)
 	}
 }
 

@@ -33,7 +33,7 @@ func loadTable(file *disk.File, stored *pb.StoredTable) (*table, error) {
 		return nil, file.WrapError(err)
 	}
 	if len(index.Offsets) != len(index.LastKeys) || len(index.Filter) < filterBlockWords {
-		return nil, disk.NewCorruptionError("%s has key_count=%d, offset_count=%d and filter_size=%d in its index",
+		return nil, disk.NewDecodingError("%s has key_count=%d, offset_count=%d and filter_size=%d in its index",
 			file.GetPath(), len(index.LastKeys), len(index.Offsets), len(index.Filter))
 	}
 	loaded := &table{file: file, stored: stored, index: index}

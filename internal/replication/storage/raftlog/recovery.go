@@ -75,6 +75,7 @@ func parseSegmentName(name string) (sequence uint64, isSegment bool) {
 // remain from an interrupted compaction; joinSnapshot fails if they were needed.
 func listLastSequences(directory disk.Directory) ([]uint64, error) {
 	names, err := directory.FS.List(directory.Path)
+	err = disk.ConvertMediaError(err)
 	var sequences []uint64
 	for _, name := range names {
 		if sequence, isSegment := parseSegmentName(name); isSegment {
@@ -96,20 +97,16 @@ func (l *Log) replaySegment(sequence uint64) (lastBatch []byte, err error) {
 	if len(l.segments) > 0 {
 		previousSize = l.getActiveSegment().size
 	}
+	contents, err := readSegment(l.directory, sequence)
+	if err != nil {
+		return nil, disk.ConvertMediaError(err)
+	}
 	file, err := l.directory.OpenReadWrite(formatSegmentName(sequence))
 	if err != nil {
 		return nil, err
 	}
 	replayed := &segment{sequence: sequence, file: file}
 	l.segments = append(l.segments, replayed)
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	contents := make([]byte, info.Size())
-	if _, err := io.ReadFull(file, contents); err != nil {
-		return nil, err
-	}
 	reader, header := bytes.NewReader(contents), new(pb.StoredLogHeader)
 	if err := segmentFormat.ReadMessage(reader, header); err != nil {
 		return nil, err
@@ -124,8 +121,25 @@ func (l *Log) replaySegment(sequence uint64) (lastBatch []byte, err error) {
 			previousSize, header.PreviousSize)
 	}
 	l.hardState = header.HardState
-	replayed.salt, replayed.size, replayed.allocatedSize = header.Salt, info.Size()-int64(reader.Len()), info.Size()
+	replayed.salt, replayed.allocatedSize = header.Salt, reader.Size()
+	replayed.size = reader.Size() - int64(reader.Len())
 	return l.replayBatches(replayed, contents)
+}
+
+// readSegment writes nothing, not even metadata, so its EIO is that of a read.
+func readSegment(directory disk.Directory, sequence uint64) ([]byte, error) {
+	file, err := directory.FS.Open(directory.GetPath(formatSegmentName(sequence)))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	contents := make([]byte, info.Size())
+	_, err = io.ReadFull(file, contents)
+	return contents, err
 }
 
 // replayBatches advances replayed.size over the valid batches in contents.
@@ -173,13 +187,13 @@ func parseBatch(data, salt []byte) (payload []byte, isValid bool) {
 
 func (l *Log) replayBatch(batch *pb.StoredLogBatch, written extent) error {
 	if batch.HardState == nil {
-		return disk.NewCorruptionError("batch at offset=%d has no hard state", written.offset)
+		return disk.NewDecodingError("batch at offset=%d has no hard state", written.offset)
 	}
 	l.hardState = batch.HardState
 	switch {
 	case len(batch.Entries) == 0:
 	case batch.FirstIndex == 0 || batch.FirstIndex > math.MaxInt64:
-		return disk.NewCorruptionError("batch at offset=%d has first_index=%d", written.offset, batch.FirstIndex)
+		return disk.NewDecodingError("batch at offset=%d has first_index=%d", written.offset, batch.FirstIndex)
 	case len(l.index.locations) == 0 || batch.FirstIndex <= l.index.baseIndex:
 		// The entries before this batch were in segments that have been compacted.
 		l.index = entryIndex{baseIndex: batch.FirstIndex - 1}

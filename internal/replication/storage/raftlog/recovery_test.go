@@ -106,7 +106,7 @@ func FuzzOpen(f *testing.F) {
 		directory := createDirectory(t)
 		writeSegment(t, directory, 1, append(contents, trailer...))
 		log, err := Open(directory, testSegmentBytes, uint64(snapshotIndex), uint64(min(snapshotIndex, 1)))
-		if errors.Is(err, disk.ErrCorrupt) {
+		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrUndecodable) {
 			return
 		}
 		requireNoError(t, err)
