@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,11 +15,9 @@ import (
 
 // A subscription is reopened after a silence, because a connection that the
 // member has dropped is noticed only when something is written to it. The timeout
-// doubles while it keeps expiring, in case the link is slow and the messages large.
-const (
-	minSilenceTimeout = 1500 * time.Millisecond
-	maxSilenceTimeout = 12 * time.Second
-)
+// doubles while it keeps expiring. It has no maximum, because nothing bounds the time that
+// a member needs to read a large record. The transport's keepalive ends a dead connection.
+const minSilenceTimeout = 1500 * time.Millisecond
 
 // Subscribe passes the records of stream after afterCursor to handle, and
 // resumes by itself after failures. It returns the error of ctx or of handle, or
@@ -47,6 +46,8 @@ type subscriber struct {
 	handle         RecordHandler
 	handlerErr     error
 	silenceTimeout time.Duration
+	// parts holds the start of the next record, as received on the current stream.
+	parts []byte
 }
 
 // followMember returns nil only after the handler has failed.
@@ -55,8 +56,11 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 	defer cancel()
 	watchdog := time.AfterFunc(s.silenceTimeout, cancel)
 	defer watchdog.Stop()
-	request := &pb.GroupSubscription{Stream: uint32(s.stream), AfterCursor: s.cursor, Reduced: s.isReduced}
-	// A record can be many times larger than the commands of its entry, and must be delivered whatever its size.
+	s.parts = nil
+	request := &pb.GroupSubscription{
+		Stream: uint32(s.stream), AfterCursor: s.cursor, Reduced: s.isReduced, AcceptsParts: true,
+	}
+	// A member of release 0.3.0 or earlier sends a record of any size in one message.
 	stream, err := member.Subscribe(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return err
@@ -64,7 +68,7 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 	for {
 		batch, err := stream.Recv()
 		if hasExpired := !watchdog.Stop(); hasExpired {
-			s.silenceTimeout = min(2*s.silenceTimeout, maxSilenceTimeout)
+			s.silenceTimeout *= 2
 		}
 		if err != nil {
 			return err
@@ -78,11 +82,19 @@ func (s *subscriber) followMember(ctx context.Context, member pb.GroupServiceCli
 
 func (s *subscriber) deliverRecords(records []*pb.GroupRecord) (isHandled bool) {
 	for _, record := range records {
-		if len(record.GetData()) == 0 {
+		data := record.GetData()
+		if remainingBytes := int(record.GetRemainingBytes()); remainingBytes > 0 {
+			s.parts = append(slices.Grow(s.parts, len(data)+remainingBytes), data...)
+			continue
+		}
+		if s.parts != nil {
+			data, s.parts = append(s.parts, data...), nil
+		}
+		if len(data) == 0 {
 			// A heartbeat shows that no backlog is in transit.
 			s.silenceTimeout = minSilenceTimeout
 		}
-		s.handlerErr = s.handle(record.GetCursor(), record.GetTimeMs(), record.GetData())
+		s.handlerErr = s.handle(record.GetCursor(), record.GetTimeMs(), data)
 		if s.handlerErr != nil {
 			return false
 		}

@@ -489,7 +489,9 @@ type GroupSubscription struct {
 	// 2^64 - 1 selects the leader's last applied entry.
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	// Asks for the records as the role of the group reduces them, if it does.
-	Reduced       bool `protobuf:"varint,3,opt,name=reduced,proto3" json:"reduced,omitempty"`
+	Reduced bool `protobuf:"varint,3,opt,name=reduced,proto3" json:"reduced,omitempty"`
+	// Allows a large record to be sent in parts.
+	AcceptsParts  bool `protobuf:"varint,50,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,14 +547,23 @@ func (x *GroupSubscription) GetReduced() bool {
 	return false
 }
 
+func (x *GroupSubscription) GetAcceptsParts() bool {
+	if x != nil {
+		return x.AcceptsParts
+	}
+	return false
+}
+
 type GroupRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	TimeMs int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Empty in a heartbeat.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// If not 0, data is a part of the record, and this many of its bytes are in the following GroupRecords.
+	RemainingBytes uint64 `protobuf:"varint,50,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -604,6 +615,13 @@ func (x *GroupRecord) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
 }
 
 type GroupRecordBatch struct {
@@ -1611,15 +1629,17 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
 	"\vallow_stale\x18\x02 \x01(\bR\n" +
-	"allowStale\"h\n" +
+	"allowStale\"\x8d\x01\n" +
 	"\x11GroupSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12!\n" +
 	"\fafter_cursor\x18\x02 \x01(\x04R\vafterCursor\x12\x18\n" +
-	"\areduced\x18\x03 \x01(\bR\areduced\"R\n" +
+	"\areduced\x18\x03 \x01(\bR\areduced\x12#\n" +
+	"\raccepts_parts\x182 \x01(\bR\facceptsParts\"{\n" +
 	"\vGroupRecord\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"E\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12'\n" +
+	"\x0fremaining_bytes\x182 \x01(\x04R\x0eremainingBytes\"E\n" +
 	"\x10GroupRecordBatch\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
