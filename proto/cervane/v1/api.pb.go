@@ -2964,7 +2964,9 @@ type GetArchiveBlockRequest struct {
 	Date   string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
 	Ledger uint32                 `protobuf:"varint,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// An index into ArchiveIndex.blocks. Absent for the ArchiveIndex itself.
-	Block         *uint32 `protobuf:"varint,3,opt,name=block,proto3,oneof" json:"block,omitempty"`
+	Block *uint32 `protobuf:"varint,3,opt,name=block,proto3,oneof" json:"block,omitempty"`
+	// Selects at most 2 MiB from this byte on, because an index can exceed a client's message size. Absent for all bytes.
+	Offset        *uint64 `protobuf:"varint,80,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3020,9 +3022,18 @@ func (x *GetArchiveBlockRequest) GetBlock() uint32 {
 	return 0
 }
 
+func (x *GetArchiveBlockRequest) GetOffset() uint64 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
 type GetArchiveBlockResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// The offset of the next request, or 0 after the last byte.
+	NextOffset    uint64 `protobuf:"varint,80,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3062,6 +3073,13 @@ func (x *GetArchiveBlockResponse) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *GetArchiveBlockResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
 }
 
 type ListOpenLegsRequest struct {
@@ -5117,8 +5135,10 @@ type PauseLedgerRequest struct {
 	LeaseMs *int64 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
 	// With paused and no lease: a restored ledger accepts deposits, withdrawals and transfers again, but no cycles.
 	ResumePayments bool `protobuf:"varint,5,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With lease_ms: the lease is a backup's, which is kept apart from an operator's pause. Neither lease ends the other.
+	ForBackup     bool `protobuf:"varint,80,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseLedgerRequest) Reset() {
@@ -5182,6 +5202,13 @@ func (x *PauseLedgerRequest) GetLeaseMs() int64 {
 func (x *PauseLedgerRequest) GetResumePayments() bool {
 	if x != nil {
 		return x.ResumePayments
+	}
+	return false
+}
+
+func (x *PauseLedgerRequest) GetForBackup() bool {
+	if x != nil {
+		return x.ForBackup
 	}
 	return false
 }
@@ -6028,14 +6055,18 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x10ArchiveSignature\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"i\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"\x91\x01\n" +
 	"\x16GetArchiveBlockRequest\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x19\n" +
-	"\x05block\x18\x03 \x01(\rH\x00R\x05block\x88\x01\x01B\b\n" +
-	"\x06_block\"3\n" +
+	"\x05block\x18\x03 \x01(\rH\x00R\x05block\x88\x01\x01\x12\x1b\n" +
+	"\x06offset\x18P \x01(\x04H\x01R\x06offset\x88\x01\x01B\b\n" +
+	"\x06_blockB\t\n" +
+	"\a_offset\"T\n" +
 	"\x17GetArchiveBlockResponse\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xcc\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1f\n" +
+	"\vnext_offset\x18P \x01(\x04R\n" +
+	"nextOffset\"\xcc\x01\n" +
 	"\x13ListOpenLegsRequest\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\tR\vparticipant\x12!\n" +
@@ -6189,14 +6220,16 @@ const file_cervane_v1_api_proto_rawDesc = "" +
 	"\x1cConfigureParticipantResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12+\n" +
 	"\x11duplicate_ledgers\x18\x05 \x03(\rR\x10duplicateLedgers\x12\x16\n" +
-	"\x06resent\x18\x06 \x01(\bR\x06resent\"\xb9\x01\n" +
+	"\x06resent\x18\x06 \x01(\bR\x06resent\"\xd8\x01\n" +
 	"\x12PauseLedgerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\rR\x06ledger\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x04 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
-	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePaymentsB\v\n" +
+	"\x0fresume_payments\x18\x05 \x01(\bR\x0eresumePayments\x12\x1d\n" +
+	"\n" +
+	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
 	"\t_lease_ms\"K\n" +
 	"\x13PauseLedgerResponse\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12\x16\n" +

@@ -2652,6 +2652,13 @@ func (m *GetArchiveBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Offset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Offset))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Block != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Block))
 		i--
@@ -2701,6 +2708,13 @@ func (m *GetArchiveBlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOffset))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Content) > 0 {
 		i -= len(m.Content)
@@ -4661,6 +4675,18 @@ func (m *PauseLedgerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForBackup {
+		i--
+		if m.ForBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ResumePayments {
 		i--
 		if m.ResumePayments {
@@ -6358,6 +6384,9 @@ func (m *GetArchiveBlockRequest) SizeVT() (n int) {
 	if m.Block != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Block))
 	}
+	if m.Offset != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Offset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6371,6 +6400,9 @@ func (m *GetArchiveBlockResponse) SizeVT() (n int) {
 	l = len(m.Content)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7127,6 +7159,9 @@ func (m *PauseLedgerRequest) SizeVT() (n int) {
 	}
 	if m.ResumePayments {
 		n += 2
+	}
+	if m.ForBackup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14130,6 +14165,26 @@ func (m *GetArchiveBlockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Block = &v
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Offset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14215,6 +14270,25 @@ func (m *GetArchiveBlockResponse) UnmarshalVT(dAtA []byte) error {
 				m.Content = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffset", wireType)
+			}
+			m.NextOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18992,6 +19066,26 @@ func (m *PauseLedgerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResumePayments = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1237,8 +1237,10 @@ type SetPausedCommand struct {
 	// See PauseLedgerRequest.lease_ms.
 	LeaseMs        *int64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
 	ResumePayments bool   `protobuf:"varint,4,opt,name=resume_payments,json=resumePayments,proto3" json:"resume_payments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See PauseLedgerRequest.for_backup. Version 3 ignores it.
+	ForBackup     bool `protobuf:"varint,80,opt,name=for_backup,json=forBackup,proto3" json:"for_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetPausedCommand) Reset() {
@@ -1295,6 +1297,13 @@ func (x *SetPausedCommand) GetLeaseMs() int64 {
 func (x *SetPausedCommand) GetResumePayments() bool {
 	if x != nil {
 		return x.ResumePayments
+	}
+	return false
+}
+
+func (x *SetPausedCommand) GetForBackup() bool {
+	if x != nil {
+		return x.ForBackup
 	}
 	return false
 }
@@ -3869,13 +3878,15 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\v_escrow_cap\"b\n" +
 	"\x16InheritControlsCommand\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x9f\x01\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xbe\x01\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x1e\n" +
 	"\blease_ms\x18\x03 \x01(\x03H\x00R\aleaseMs\x88\x01\x01\x12'\n" +
-	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePaymentsB\v\n" +
+	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePayments\x12\x1d\n" +
+	"\n" +
+	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
 	"\t_lease_ms\"\x9f\x01\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +

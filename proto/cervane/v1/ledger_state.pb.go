@@ -130,8 +130,10 @@ type LedgerSnapshotHeader struct {
 	// True after the first InheritControlsCommand, and after the last one.
 	HasBegunInheritance    bool `protobuf:"varint,51,opt,name=has_begun_inheritance,json=hasBegunInheritance,proto3" json:"has_begun_inheritance,omitempty"`
 	HasFinishedInheritance bool `protobuf:"varint,52,opt,name=has_finished_inheritance,json=hasFinishedInheritance,proto3" json:"has_finished_inheritance,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The end of a backup's lease, or 0. Like resume_at_ms, it applies only in the cluster with cluster_id.
+	BackupResumeAtMs int64 `protobuf:"varint,80,opt,name=backup_resume_at_ms,json=backupResumeAtMs,proto3" json:"backup_resume_at_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshotHeader) Reset() {
@@ -253,6 +255,13 @@ func (x *LedgerSnapshotHeader) GetHasFinishedInheritance() bool {
 		return x.HasFinishedInheritance
 	}
 	return false
+}
+
+func (x *LedgerSnapshotHeader) GetBackupResumeAtMs() int64 {
+	if x != nil {
+		return x.BackupResumeAtMs
+	}
+	return 0
 }
 
 type PeerSnapshot struct {
@@ -489,7 +498,7 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\x11obligation_blocks\x18\x03 \x03(\fR\x10obligationBlocks\x12>\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x1c.cervane.v1.SubmissionRecordR\vsubmissions\x12H\n" +
 	"\x11tombstone_buckets\x18\x05 \x03(\v2\x1b.cervane.v1.TombstoneBucketR\x10tombstoneBuckets\x12\x18\n" +
-	"\ajournal\x18\x06 \x01(\fR\ajournal\"\xf0\x04\n" +
+	"\ajournal\x18\x06 \x01(\fR\ajournal\"\x9f\x05\n" +
 	"\x14LedgerSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.cervane.v1.LedgerStatusR\x06status\x12%\n" +
@@ -505,7 +514,8 @@ const file_cervane_v1_ledger_state_proto_rawDesc = "" +
 	"\rlater_changes\x18Z \x03(\v2\x17.cervane.v1.LaterChangeR\flaterChanges\x124\n" +
 	"\x16announced_ledger_count\x182 \x01(\rR\x14announcedLedgerCount\x122\n" +
 	"\x15has_begun_inheritance\x183 \x01(\bR\x13hasBegunInheritance\x128\n" +
-	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\"c\n" +
+	"\x18has_finished_inheritance\x184 \x01(\bR\x16hasFinishedInheritance\x12-\n" +
+	"\x13backup_resume_at_ms\x18P \x01(\x03R\x10backupResumeAtMs\"c\n" +
 	"\fPeerSnapshot\x12!\n" +
 	"\fwatermark_ms\x18\x01 \x01(\x03R\vwatermarkMs\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x16\n" +

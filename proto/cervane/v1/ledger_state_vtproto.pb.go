@@ -157,6 +157,13 @@ func (m *LedgerSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.BackupResumeAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupResumeAtMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Days != nil {
 		size, err := m.Days.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -556,6 +563,9 @@ func (m *LedgerSnapshotHeader) SizeVT() (n int) {
 	if m.Days != nil {
 		l = m.Days.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BackupResumeAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupResumeAtMs))
 	}
 	if len(m.LaterChanges) > 0 {
 		for _, e := range m.LaterChanges {
@@ -1270,6 +1280,25 @@ func (m *LedgerSnapshotHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupResumeAtMs", wireType)
+			}
+			m.BackupResumeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupResumeAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaterChanges", wireType)
