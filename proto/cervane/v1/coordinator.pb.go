@@ -1434,7 +1434,9 @@ type CyclesQuery struct {
 	// The ID of any attempt of a cycle, in hexadecimal.
 	CycleId string `protobuf:"bytes,2,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	// Fills Cycle.actor, at the cost of a read of the history for each cycle.
-	WithActors    bool `protobuf:"varint,20,opt,name=with_actors,json=withActors,proto3" json:"with_actors,omitempty"`
+	WithActors bool `protobuf:"varint,20,opt,name=with_actors,json=withActors,proto3" json:"with_actors,omitempty"`
+	// Answers with submission_cursors instead, by which a caller can group the IDs of many queries.
+	CursorsOnly   bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *CyclesQuery) GetCycleId() string {
 func (x *CyclesQuery) GetWithActors() bool {
 	if x != nil {
 		return x.WithActors
+	}
+	return false
+}
+
+func (x *CyclesQuery) GetCursorsOnly() bool {
+	if x != nil {
+		return x.CursorsOnly
 	}
 	return false
 }
@@ -1895,8 +1904,10 @@ type CoordinatorQueryResult struct {
 	Status        *CoordinatorStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	Cycles        []*Cycle           `protobuf:"bytes,6,rep,name=cycles,proto3" json:"cycles,omitempty"`
 	Day           *ShardDayStatus    `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For CyclesQuery.cursors_only: the cursor of the record that a look-up of each ID would read, or 0 for none.
+	SubmissionCursors []uint64 `protobuf:"varint,61,rep,packed,name=submission_cursors,json=submissionCursors,proto3" json:"submission_cursors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CoordinatorQueryResult) Reset() {
@@ -1974,6 +1985,13 @@ func (x *CoordinatorQueryResult) GetCycles() []*Cycle {
 func (x *CoordinatorQueryResult) GetDay() *ShardDayStatus {
 	if x != nil {
 		return x.Day
+	}
+	return nil
+}
+
+func (x *CoordinatorQueryResult) GetSubmissionCursors() []uint64 {
+	if x != nil {
+		return x.SubmissionCursors
 	}
 	return nil
 }
@@ -2197,8 +2215,10 @@ type CycleRecord struct {
 	AwaitedLedgers []uint32 `protobuf:"varint,12,rep,packed,name=awaited_ledgers,json=awaitedLedgers,proto3" json:"awaited_ledgers,omitempty"`
 	// Set if the current attempt waits for this leg alone, and then reserves the others at once.
 	ContendedLegIndex *uint32 `protobuf:"varint,13,opt,name=contended_leg_index,json=contendedLegIndex,proto3,oneof" json:"contended_leg_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True if the shard refused the cycle at admission, so that it reserves nothing and only writes its markers.
+	Unadmitted    bool `protobuf:"varint,60,opt,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CycleRecord) Reset() {
@@ -2320,6 +2340,13 @@ func (x *CycleRecord) GetContendedLegIndex() uint32 {
 		return *x.ContendedLegIndex
 	}
 	return 0
+}
+
+func (x *CycleRecord) GetUnadmitted() bool {
+	if x != nil {
+		return x.Unadmitted
+	}
+	return false
 }
 
 type CoordinatorSnapshot struct {
@@ -2576,12 +2603,13 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x1a.cervane.v1.AllCyclesQueryH\x00R\x03all\x122\n" +
 	"\x14undecided_until_date\x18< \x01(\rH\x00R\x12undecidedUntilDateB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16CoordinatorStatusQuery\"p\n" +
+	"\x16CoordinatorStatusQuery\"\x93\x01\n" +
 	"\vCyclesQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x19\n" +
 	"\bcycle_id\x18\x02 \x01(\tR\acycleId\x12\x1f\n" +
 	"\vwith_actors\x18\x14 \x01(\bR\n" +
-	"withActors\"\xbf\x01\n" +
+	"withActors\x12!\n" +
+	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\"\xbf\x01\n" +
 	"\x13InFlightCyclesQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
@@ -2615,7 +2643,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xaa\x02\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xd9\x02\n" +
 	"\x16CoordinatorQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -2623,7 +2651,8 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x125\n" +
 	"\x06status\x18\x05 \x01(\v2\x1d.cervane.v1.CoordinatorStatusR\x06status\x12)\n" +
 	"\x06cycles\x18\x06 \x03(\v2\x11.cervane.v1.CycleR\x06cycles\x12,\n" +
-	"\x03day\x18< \x01(\v2\x1a.cervane.v1.ShardDayStatusR\x03day\"\xa5\x04\n" +
+	"\x03day\x18< \x01(\v2\x1a.cervane.v1.ShardDayStatusR\x03day\x12-\n" +
+	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\"\xa5\x04\n" +
 	"\x11CoordinatorStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fin_flight_count\x18\x02 \x01(\x04R\rinFlightCount\x12$\n" +
@@ -2642,7 +2671,7 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	"\fOutcomeCount\x12/\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x17.cervane.v1.CycleStatusR\x06status\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xf1\x04\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\x91\x05\n" +
 	"\vCycleRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.cervane.v1.CyclePhaseR\x05phase\x12+\n" +
@@ -2657,7 +2686,10 @@ const file_cervane_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x121\n" +
 	"\x12blocking_leg_index\x18\v \x01(\rH\x00R\x10blockingLegIndex\x88\x01\x01\x12'\n" +
 	"\x0fawaited_ledgers\x18\f \x03(\rR\x0eawaitedLedgers\x123\n" +
-	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01B\x15\n" +
+	"\x13contended_leg_index\x18\r \x01(\rH\x01R\x11contendedLegIndex\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"unadmitted\x18< \x01(\bR\n" +
+	"unadmittedB\x15\n" +
 	"\x13_blocking_leg_indexB\x16\n" +
 	"\x14_contended_leg_indexJ\x04\b\x0e\x10\x0f\"\x90\x05\n" +
 	"\x13CoordinatorSnapshot\x12%\n" +

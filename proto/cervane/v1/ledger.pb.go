@@ -162,6 +162,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
 	//	*LedgerCommand_Day
+	//	*LedgerCommand_ConfirmRefusals
 	//	*LedgerCommand_Lock
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_Relay
@@ -325,6 +326,15 @@ func (x *LedgerCommand) GetDay() *DayCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetConfirmRefusals() *RefusalPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_ConfirmRefusals); ok {
+			return x.ConfirmRefusals
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetLock() *LockCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Lock); ok {
@@ -419,6 +429,11 @@ type LedgerCommand_Day struct {
 	Day *DayCommand `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
 }
 
+type LedgerCommand_ConfirmRefusals struct {
+	// From a gateway: the shard has logged the refusals up to this position.
+	ConfirmRefusals *RefusalPosition `protobuf:"bytes,61,opt,name=confirm_refusals,json=confirmRefusals,proto3,oneof"`
+}
+
 type LedgerCommand_Lock struct {
 	// From a gateway, for a participant. A coordinator sends its swap commands as a flat batch.
 	Lock *LockCommand `protobuf:"bytes,10,opt,name=lock,proto3,oneof"`
@@ -463,6 +478,8 @@ func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
 func (*LedgerCommand_InheritControls) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_ConfirmRefusals) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Lock) isLedgerCommand_Kind() {}
 
@@ -1387,8 +1404,13 @@ type AbandonCommand struct {
 	Reason RefusalReason `protobuf:"varint,2,opt,name=reason,proto3,enum=cervane.v1.RefusalReason" json:"reason,omitempty"`
 	// With reason: also record the marker if the ledger has seen the cycle that has this first timeout.
 	FirstTimeoutMs int64 `protobuf:"varint,3,opt,name=first_timeout_ms,json=firstTimeoutMs,proto3" json:"first_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the content of the refused submission; 0 if that is unknown.
+	Digest uint64 `protobuf:"fixed64,60,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If set and the marker is new, the ledger keeps the submission until that shard has logged its refusal.
+	Submission    *CycleSubmission `protobuf:"bytes,61,opt,name=submission,proto3" json:"submission,omitempty"`
+	Shard         uint32           `protobuf:"varint,62,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbandonCommand) Reset() {
@@ -1442,6 +1464,134 @@ func (x *AbandonCommand) GetFirstTimeoutMs() int64 {
 	return 0
 }
 
+func (x *AbandonCommand) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *AbandonCommand) GetSubmission() *CycleSubmission {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *AbandonCommand) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// RefusalPosition is a position in the refusals that one ledger keeps for one shard.
+type RefusalPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The number of refusals before the position.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusalPosition) Reset() {
+	*x = RefusalPosition{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalPosition) ProtoMessage() {}
+
+func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
+func (*RefusalPosition) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RefusalPosition) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RefusalPosition) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// RefusalQueueRecord is the history value that counts the refusals that one ledger has kept for one shard.
+type RefusalQueueRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AddedCount     uint64                 `protobuf:"varint,1,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
+	ConfirmedCount uint64                 `protobuf:"varint,2,opt,name=confirmed_count,json=confirmedCount,proto3" json:"confirmed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RefusalQueueRecord) Reset() {
+	*x = RefusalQueueRecord{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalQueueRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalQueueRecord) ProtoMessage() {}
+
+func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
+func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RefusalQueueRecord) GetAddedCount() uint64 {
+	if x != nil {
+		return x.AddedCount
+	}
+	return 0
+}
+
+func (x *RefusalQueueRecord) GetConfirmedCount() uint64 {
+	if x != nil {
+		return x.ConfirmedCount
+	}
+	return 0
+}
+
 // RetainCommand keeps the history of a shard's unfinished cycles from expiring.
 type RetainCommand struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1457,7 +1607,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1619,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1632,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1527,7 +1677,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1689,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1702,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1599,7 +1749,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1761,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1774,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1671,7 +1821,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1833,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1846,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1756,6 +1906,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_ObligationKeys
 	//	*LedgerQuery_Day
 	//	*LedgerQuery_LegProgress
+	//	*LedgerQuery_UnloggedRefusals
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1763,7 +1914,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1926,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1939,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -1960,6 +2111,15 @@ func (x *LedgerQuery) GetLegProgress() *LegProgressQuery {
 	return nil
 }
 
+func (x *LedgerQuery) GetUnloggedRefusals() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_UnloggedRefusals); ok {
+			return x.UnloggedRefusals
+		}
+	}
+	return 0
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2053,6 +2213,11 @@ type LedgerQuery_LegProgress struct {
 	LegProgress *LegProgressQuery `protobuf:"bytes,80,opt,name=leg_progress,json=legProgress,proto3,oneof"`
 }
 
+type LedgerQuery_UnloggedRefusals struct {
+	// The number of a shard. Answered with unlogged_refusals and refusal_position.
+	UnloggedRefusals uint32 `protobuf:"varint,61,opt,name=unlogged_refusals,json=unloggedRefusals,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2089,6 +2254,8 @@ func (*LedgerQuery_Day) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_LegProgress) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_UnloggedRefusals) isLedgerQuery_Kind() {}
+
 // LegProgressQuery asks for the LOCKED and CLAIMED legs of recent swaps. It reads no history, so it may omit some.
 type LegProgressQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2100,7 +2267,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2279,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2292,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -2143,7 +2310,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2322,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2335,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 // PostsQuery asks for the result that a new attempt of each post would have.
@@ -2181,7 +2348,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2360,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2373,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2226,7 +2393,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2405,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2418,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2271,7 +2438,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2450,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2463,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2318,7 +2485,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2497,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2510,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2392,7 +2559,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2571,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2584,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2507,7 +2674,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2686,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2699,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2558,7 +2725,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2737,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2750,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2597,14 +2764,16 @@ type SubmissionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SubmissionIds []string               `protobuf:"bytes,1,rep,name=submission_ids,json=submissionIds,proto3" json:"submission_ids,omitempty"`
 	// Adds one entry, for a swap that is open or that ended by a relay or a timeout.
-	Hashlock      []byte `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
+	Hashlock []byte `protobuf:"bytes,2,opt,name=hashlock,proto3" json:"hashlock,omitempty"`
+	// Answers with submission_cursors instead, by which a caller can group the IDs of many queries.
+	CursorsOnly   bool `protobuf:"varint,60,opt,name=cursors_only,json=cursorsOnly,proto3" json:"cursors_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2785,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2798,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2646,6 +2815,13 @@ func (x *SubmissionsQuery) GetHashlock() []byte {
 	return nil
 }
 
+func (x *SubmissionsQuery) GetCursorsOnly() bool {
+	if x != nil {
+		return x.CursorsOnly
+	}
+	return false
+}
+
 type OpenSwapsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payer or the payee of an open leg; empty for all.
@@ -2659,7 +2835,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2847,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2860,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2727,7 +2903,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2915,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2928,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -2790,7 +2966,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2978,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2991,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -2856,7 +3032,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3044,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3057,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -2929,7 +3105,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3117,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3130,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -2978,7 +3154,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3166,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3179,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3048,7 +3224,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3236,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3249,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3134,13 +3310,19 @@ type LedgerQueryResult struct {
 	Notices []byte `protobuf:"bytes,80,opt,name=notices,proto3" json:"notices,omitempty"`
 	// With submissions: a cycle whose first timeout is before this time may have expired from the ledger's history.
 	CompleteFromMs int64 `protobuf:"varint,40,opt,name=complete_from_ms,json=completeFromMs,proto3" json:"complete_from_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For SubmissionsQuery.cursors_only: the cursor of the batch that a look-up of each ID would read, or 0 for none.
+	SubmissionCursors []uint64 `protobuf:"varint,61,rep,packed,name=submission_cursors,json=submissionCursors,proto3" json:"submission_cursors,omitempty"`
+	// The oldest refusals of Abandon commands that no confirm_refusals covers.
+	UnloggedRefusals []*DerivedRefusal `protobuf:"bytes,62,rep,name=unlogged_refusals,json=unloggedRefusals,proto3" json:"unlogged_refusals,omitempty"`
+	// The position after unlogged_refusals. It is absent if there is nothing to confirm.
+	RefusalPosition *RefusalPosition `protobuf:"bytes,63,opt,name=refusal_position,json=refusalPosition,proto3" json:"refusal_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3334,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3347,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3322,6 +3504,27 @@ func (x *LedgerQueryResult) GetCompleteFromMs() int64 {
 	return 0
 }
 
+func (x *LedgerQueryResult) GetSubmissionCursors() []uint64 {
+	if x != nil {
+		return x.SubmissionCursors
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetUnloggedRefusals() []*DerivedRefusal {
+	if x != nil {
+		return x.UnloggedRefusals
+	}
+	return nil
+}
+
+func (x *LedgerQueryResult) GetRefusalPosition() *RefusalPosition {
+	if x != nil {
+		return x.RefusalPosition
+	}
+	return nil
+}
+
 type LedgerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger uint32                 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -3358,7 +3561,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3573,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3586,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3546,14 +3749,18 @@ type SubmissionRecord struct {
 	SubmissionId string                 `protobuf:"bytes,1,opt,name=submission_id,json=submissionId,proto3" json:"submission_id,omitempty"`
 	Swaps        []*SwapRecord          `protobuf:"bytes,2,rep,name=swaps,proto3" json:"swaps,omitempty"`
 	// The refusal marker: if set, the submission's outcome is REFUSED.
-	Refusal       RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
+	Refusal RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=cervane.v1.RefusalReason" json:"refusal,omitempty"`
+	// Only in the answer to a query: AbandonCommand.digest of the marker.
+	RefusalDigest uint64 `protobuf:"fixed64,60,opt,name=refusal_digest,json=refusalDigest,proto3" json:"refusal_digest,omitempty"`
+	// Only in the answer to a query: the ledger took part in a cycle with this ID, whose history has expired.
+	Expired       bool `protobuf:"varint,61,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3772,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3785,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3602,6 +3809,20 @@ func (x *SubmissionRecord) GetRefusal() RefusalReason {
 	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+func (x *SubmissionRecord) GetRefusalDigest() uint64 {
+	if x != nil {
+		return x.RefusalDigest
+	}
+	return 0
+}
+
+func (x *SubmissionRecord) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 type SwapRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Terms     *SwapTerms             `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -3617,7 +3838,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3850,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3863,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -3696,7 +3917,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3929,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3942,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -3771,7 +3992,7 @@ var File_cervane_v1_ledger_proto protoreflect.FileDescriptor
 const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17cervane/v1/ledger.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x1ccervane/v1/coordinator.proto\x1a\x15cervane/v1/days.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"F\n" +
 	"\rLedgerRequest\x125\n" +
 	"\bcommands\x18\x01 \x03(\v2\x19.cervane.v1.LedgerCommandR\bcommands\"\xbd\x01\n" +
 	"\x0eLedgerResponse\x122\n" +
@@ -3780,7 +4001,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xa6\b\n" +
+	"writeCount\"\xf0\b\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -3795,7 +4016,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
 	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12*\n" +
-	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12-\n" +
+	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12H\n" +
+	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12-\n" +
 	"\x04lock\x18\n" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
@@ -3892,11 +4114,23 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
 	"\x0eremoved_member\x18\x03 \x01(\tR\rremovedMember\x12)\n" +
-	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\"\x92\x01\n" +
+	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\"\xfd\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +
-	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\"\x89\x01\n" +
+	"\x10first_timeout_ms\x18\x03 \x01(\x03R\x0efirstTimeoutMs\x12\x16\n" +
+	"\x06digest\x18< \x01(\x06R\x06digest\x12;\n" +
+	"\n" +
+	"submission\x18= \x01(\v2\x1b.cervane.v1.CycleSubmissionR\n" +
+	"submission\x12\x14\n" +
+	"\x05shard\x18> \x01(\rR\x05shard\"=\n" +
+	"\x0fRefusalPosition\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"^\n" +
+	"\x12RefusalQueueRecord\x12\x1f\n" +
+	"\vadded_count\x18\x01 \x01(\x04R\n" +
+	"addedCount\x12'\n" +
+	"\x0fconfirmed_count\x18\x02 \x01(\x04R\x0econfirmedCount\"\x89\x01\n" +
 	"\rRetainCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3919,7 +4153,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xf8\b\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xa7\t\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -3940,7 +4174,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10operator_actions\x18F \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\x0foperatorActions\x12J\n" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
-	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgressB\x06\n" +
+	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgress\x12-\n" +
+	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusalsB\x06\n" +
 	"\x04kind\"0\n" +
 	"\x10LegProgressQuery\x12\x1c\n" +
 	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"\x13\n" +
@@ -3976,10 +4211,11 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"D\n" +
 	"\x13ObligationKeysQuery\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"U\n" +
+	"\x04keys\x18\x01 \x03(\v2\x19.cervane.v1.ObligationKeyR\x04keys\"x\n" +
 	"\x10SubmissionsQuery\x12%\n" +
 	"\x0esubmission_ids\x18\x01 \x03(\tR\rsubmissionIds\x12\x1a\n" +
-	"\bhashlock\x18\x02 \x01(\fR\bhashlock\"\x8a\x01\n" +
+	"\bhashlock\x18\x02 \x01(\fR\bhashlock\x12!\n" +
+	"\fcursors_only\x18< \x01(\bR\vcursorsOnly\"\x8a\x01\n" +
 	"\x0eOpenSwapsQuery\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\tR\vparticipant\x12!\n" +
 	"\foverdue_only\x18\x02 \x01(\bR\voverdueOnly\x12\x14\n" +
@@ -4015,7 +4251,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbf\b\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xff\t\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -4040,7 +4276,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x18\n" +
 	"\anotices\x18P \x01(\fR\anotices\x12(\n" +
-	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\"\x85\b\n" +
+	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\x12-\n" +
+	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12G\n" +
+	"\x11unlogged_refusals\x18> \x03(\v2\x1a.cervane.v1.DerivedRefusalR\x10unloggedRefusals\x12F\n" +
+	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\"\x85\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -4067,11 +4306,13 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
 	"\x11WatermarksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdb\x01\n" +
 	"\x10SubmissionRecord\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x12,\n" +
 	"\x05swaps\x18\x02 \x03(\v2\x16.cervane.v1.SwapRecordR\x05swaps\x123\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\"\xd4\x01\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12%\n" +
+	"\x0erefusal_digest\x18< \x01(\x06R\rrefusalDigest\x12\x18\n" +
+	"\aexpired\x18= \x01(\bR\aexpired\"\xd4\x01\n" +
 	"\n" +
 	"SwapRecord\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.cervane.v1.SwapTermsR\x05terms\x12)\n" +
@@ -4103,7 +4344,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4120,52 +4361,56 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*SetPausedCommand)(nil),        // 12: cervane.v1.SetPausedCommand
 	(*RevokedToken)(nil),            // 13: cervane.v1.RevokedToken
 	(*AbandonCommand)(nil),          // 14: cervane.v1.AbandonCommand
-	(*RetainCommand)(nil),           // 15: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 16: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 17: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 18: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 19: cervane.v1.LedgerQuery
-	(*LegProgressQuery)(nil),        // 20: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 21: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 22: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 23: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 24: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 25: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 26: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 27: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 28: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 29: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 30: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 31: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 32: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 33: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 34: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 35: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 36: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 37: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 38: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 39: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 40: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 41: cervane.v1.LegRecord
-	nil,                             // 42: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 43: cervane.v1.DayCommand
-	(*Error)(nil),                   // 44: cervane.v1.Error
-	(*Obligation)(nil),              // 45: cervane.v1.Obligation
-	(*Account)(nil),                 // 46: cervane.v1.Account
-	(*LegStatus)(nil),               // 47: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 48: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 49: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 50: cervane.v1.DayResult
-	(*OperatorActionsQuery)(nil),    // 51: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 52: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 53: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 54: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 55: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 56: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 57: cervane.v1.Position
-	(*OperatorAction)(nil),          // 58: cervane.v1.OperatorAction
-	(*SwapTerms)(nil),               // 59: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 60: cervane.v1.Leg
+	(*RefusalPosition)(nil),         // 15: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 16: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 17: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 18: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 19: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 20: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
+	(*LegProgressQuery)(nil),        // 22: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 23: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 24: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 25: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 26: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 27: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 28: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 29: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 30: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 31: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 32: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 33: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 34: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 35: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 36: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 37: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 38: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 39: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 40: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 41: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 42: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 43: cervane.v1.LegRecord
+	nil,                             // 44: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 45: cervane.v1.DayCommand
+	(*Error)(nil),                   // 46: cervane.v1.Error
+	(*Obligation)(nil),              // 47: cervane.v1.Obligation
+	(*Account)(nil),                 // 48: cervane.v1.Account
+	(*LegStatus)(nil),               // 49: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 50: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 51: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 52: cervane.v1.DayResult
+	(*CycleSubmission)(nil),         // 53: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 54: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 55: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 56: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 57: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 58: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 59: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 60: cervane.v1.Position
+	(*OperatorAction)(nil),          // 61: cervane.v1.OperatorAction
+	(*DerivedRefusal)(nil),          // 62: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 63: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 64: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4181,71 +4426,75 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	43, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	16, // 14: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	17, // 15: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	18, // 16: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	15, // 17: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	44, // 18: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	45, // 19: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	46, // 20: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	47, // 21: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	48, // 22: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	49, // 23: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	50, // 24: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	44, // 25: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	46, // 26: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	48, // 27: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	21, // 28: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	25, // 29: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	26, // 30: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	29, // 31: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	30, // 32: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	31, // 33: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	24, // 34: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	32, // 35: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	33, // 36: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	34, // 37: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	35, // 38: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	36, // 39: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	22, // 40: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	23, // 41: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	51, // 42: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	28, // 43: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	52, // 44: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	20, // 45: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	4,  // 46: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	9,  // 47: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	49, // 48: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	53, // 49: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	27, // 50: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	44, // 51: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	38, // 52: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	46, // 53: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	45, // 54: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	39, // 55: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	18, // 56: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	54, // 57: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	55, // 58: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	56, // 59: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	57, // 60: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	57, // 61: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 62: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	58, // 63: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	50, // 64: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	42, // 65: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 66: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	40, // 67: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	48, // 68: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	59, // 69: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	41, // 70: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	60, // 71: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	47, // 72: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	45, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	15, // 14: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	18, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	19, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	17, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	46, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	47, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	48, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	49, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	50, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	51, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	52, // 25: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	46, // 26: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	48, // 27: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	50, // 28: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	53, // 29: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	23, // 30: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	27, // 31: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	28, // 32: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	31, // 33: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	32, // 34: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	33, // 35: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	26, // 36: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	34, // 37: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	35, // 38: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	36, // 39: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	37, // 40: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	38, // 41: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	24, // 42: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	25, // 43: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	54, // 44: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	30, // 45: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	55, // 46: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	22, // 47: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	4,  // 48: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	9,  // 49: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	51, // 50: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	56, // 51: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	29, // 52: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	46, // 53: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	40, // 54: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	48, // 55: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	47, // 56: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	41, // 57: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 58: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	57, // 59: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	58, // 60: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	59, // 61: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	60, // 62: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	60, // 63: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 64: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	61, // 65: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	52, // 66: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	62, // 67: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	15, // 68: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	44, // 69: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 70: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	42, // 71: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	50, // 72: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	63, // 73: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	43, // 74: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	64, // 75: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	49, // 76: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4254,6 +4503,7 @@ func file_cervane_v1_ledger_proto_init() {
 		return
 	}
 	file_cervane_v1_actions_proto_init()
+	file_cervane_v1_coordinator_proto_init()
 	file_cervane_v1_days_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
@@ -4271,6 +4521,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
 		(*LedgerCommand_Day)(nil),
+		(*LedgerCommand_ConfirmRefusals)(nil),
 		(*LedgerCommand_Lock)(nil),
 		(*LedgerCommand_Claim)(nil),
 		(*LedgerCommand_Relay)(nil),
@@ -4278,7 +4529,7 @@ func file_cervane_v1_ledger_proto_init() {
 	}
 	file_cervane_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_cervane_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4297,6 +4548,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_ObligationKeys)(nil),
 		(*LedgerQuery_Day)(nil),
 		(*LedgerQuery_LegProgress)(nil),
+		(*LedgerQuery_UnloggedRefusals)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4304,7 +4556,7 @@ func file_cervane_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
