@@ -25,7 +25,7 @@ const (
 	// maxClockError is how far the clock of a restore may be behind that of its backup.
 	maxClockError = time.Minute
 	// indexInterval is far below the mean interval of log entries, each of which is
-	// a synced batch. It keeps indexes below 2^47 for 44 years from indexEpoch.
+	// a synced batch. It keeps indexes below 2^46 for 22 years from indexEpoch.
 	indexInterval = 10 * time.Microsecond
 )
 

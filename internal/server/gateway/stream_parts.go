@@ -35,17 +35,16 @@ func sendRecord[T any, Message interface {
 		return pb.NewError(codeInternal, "decode the record at cursor=%d: %v", *cursor, err)
 	}
 	fields := make([]byte, 0, min(len(record), pb.MaxStreamItemBytes))
-	for batchCursor := *cursor; ; position = pb.DecodeCursor(*cursor) {
-		var part []encodedItem
-		part, *cursor = pb.CutBatch(position, batchCursor, items)
-		fields = fields[:0]
+	for part, partCursor := range pb.SplitBatch(position, *cursor, items) {
+		*cursor, fields = partCursor, fields[:0]
 		for _, item := range part {
 			fields = protowire.AppendBytes(protowire.AppendTag(fields, itemField, protowire.BytesType), item)
 		}
-		if err := stream.Send(attachEncodedFields(message, fields)); err != nil || *cursor == batchCursor {
+		if err := stream.Send(attachEncodedFields(message, fields)); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // encodedItem is a message without its tag and length.

@@ -1,24 +1,32 @@
 package cervanev1
 
+import "iter"
+
 // A stream sends a batch above MaxStreamItemBytes in parts. The last part has the
 // batch's cursor. Each other part has a partial cursor, which holds the batch's
-// cursor and the number of its items that have been sent.
+// cursor and the number of its items that have been sent. Its 16 bits count up to maxItemCount,
+// where a part always ends. After that, they count the further parts, and partCountFlag is set.
 const (
 	partialCursorFlag = 1 << 63
 	cursorBits        = 47
+	// partCountFlag exceeds every log index.
+	partCountFlag = 1 << (cursorBits - 1)
 	// partItemCount divides every offset, so that 16 bits address 2 million items.
 	// This many of the largest item, a cycle of 8 legs with 64 allocations each, fit in a message.
 	partItemCount = 32
+	maxItemCount  = (1<<16 - 1) * partItemCount
 )
 
 // IsPartialCursor reports whether further parts of its batch follow the message with cursor.
 func IsPartialCursor(cursor uint64) bool { return cursor&partialCursorFlag != 0 }
 
 // StreamPosition is a decoded cursor: every batch up to AfterCursor has been
-// sent, and the first ItemCount items of the batch at AfterCursor + 1.
+// sent, and the first ItemCount items of the batch at AfterCursor + 1, and
+// partCount parts after those.
 type StreamPosition struct {
 	AfterCursor uint64
 	ItemCount   int
+	partCount   int
 }
 
 // DecodeCursor returns the position after the message with cursor.
@@ -26,13 +34,14 @@ func DecodeCursor(cursor uint64) StreamPosition {
 	if !IsPartialCursor(cursor) {
 		return StreamPosition{AfterCursor: cursor}
 	}
-	return StreamPosition{
-		AfterCursor: cursor & (1<<cursorBits - 1),
-		ItemCount:   int(cursor&^partialCursorFlag>>cursorBits) * partItemCount,
+	afterCursor, count := cursor&(partCountFlag-1), int(cursor&^partialCursorFlag>>cursorBits)
+	if cursor&partCountFlag != 0 {
+		return StreamPosition{AfterCursor: afterCursor, ItemCount: maxItemCount, partCount: count}
 	}
+	return StreamPosition{AfterCursor: afterCursor, ItemCount: count * partItemCount}
 }
 
-// GetSentCount returns how many items of the batch at batchCursor precede the position.
+// GetSentCount returns how many items of the batch at batchCursor precede the position, up to maxItemCount.
 func (p StreamPosition) GetSentCount(batchCursor uint64) int {
 	if batchCursor != p.AfterCursor+1 {
 		return 0
@@ -43,12 +52,39 @@ func (p StreamPosition) GetSentCount(batchCursor uint64) int {
 // CutBatch returns the items and the cursor of the message that follows position,
 // given all items of the first batch after position.AfterCursor.
 func CutBatch[Item Sizer](position StreamPosition, batchCursor uint64, items []Item) (part []Item, cursor uint64) {
-	sentCount := min(position.GetSentCount(batchCursor), len(items))
-	part = items[sentCount:]
-	count := CountFittingItems(part, MaxStreamItemBytes)
-	if count == len(part) {
-		return part, batchCursor
+	for part, cursor = range SplitBatch(position, batchCursor, items) {
+		break
 	}
-	count -= count % partItemCount
-	return part[:count], partialCursorFlag | uint64((sentCount+count)/partItemCount)<<cursorBits | (batchCursor - 1)
+	return part, cursor
+}
+
+// SplitBatch is CutBatch for every remaining message of the batch.
+func SplitBatch[Item Sizer](position StreamPosition, batchCursor uint64, items []Item) iter.Seq2[[]Item, uint64] {
+	return func(yield func([]Item, uint64) bool) {
+		sentCount, sentPartCount := min(position.GetSentCount(batchCursor), len(items)), 0
+		if sentCount > 0 {
+			sentPartCount = position.partCount
+		}
+		for partCount := 0; ; {
+			unsent := items[sentCount:]
+			count := CountFittingItems(unsent, MaxStreamItemBytes)
+			if count == len(unsent) {
+				yield(unsent, batchCursor)
+				return
+			}
+			count -= count % partItemCount
+			cursor := partialCursorFlag | (batchCursor - 1)
+			if sentCount < maxItemCount {
+				count = min(count, maxItemCount-sentCount)
+				cursor |= uint64((sentCount+count)/partItemCount) << cursorBits
+			} else {
+				partCount++
+				cursor |= uint64(partCount)<<cursorBits | partCountFlag
+			}
+			sentCount += count
+			if (partCount == 0 || partCount > sentPartCount) && !yield(unsent[:count], cursor) {
+				return
+			}
+		}
+	}
 }
