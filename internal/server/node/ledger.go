@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,6 @@ import (
 	"github.com/cervane/cervane/internal/settlement/watcher"
 )
 
-// revealQueryTimeout bounds one poll, so that a paused replica of the source delays the watcher only briefly.
-const revealQueryTimeout = 2 * time.Second
-
 // ledgerRole runs one replica of a ledger and, while it leads, the ledger's watcher.
 type ledgerRole struct {
 	environment *Environment
@@ -28,6 +26,8 @@ type ledgerRole struct {
 
 	watcherMutex sync.Mutex
 	watcher      *watcher.Watcher
+	// watcherFailureCount counts the polls and relays that failed, other than by an outage or an overload.
+	watcherFailureCount atomic.Uint64
 }
 
 func startLedger(environment *Environment) error {
@@ -81,38 +81,72 @@ func (r *ledgerRole) runWatcher(ctx context.Context) error {
 			}
 			polls.Go(func() {
 				defer isPolling[source].Store(false)
-				if err := r.pollSource(ctx, source); err != nil {
-					r.environment.Logger.Debug("watcher poll failed", "source_ledger", source, "error", err)
-				}
+				r.reportWatcherError(source, r.pollSource(ctx, source))
 			})
 		}
 	}
 }
 
 func (r *ledgerRole) pollSource(ctx context.Context, source uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, revealQueryTimeout)
-	defer cancel()
 	var watermarkMS int64
 	r.member.WithState(func() { watermarkMS = r.state.GetWatermarkMS(source) })
 
 	r.watcherMutex.Lock()
 	query := r.watcher.BuildQuery(source, watermarkMS, r.environment.getInjectedWatcherLag())
+	queryCtx, cancel := context.WithTimeout(ctx, r.watcher.GetQueryTimeout(source))
 	r.watcherMutex.Unlock()
+	defer cancel()
+	startedAt := time.Now()
 	// A stale replica is as safe as the leader: its committed state only yields an earlier watermark.
-	answer, err := r.environment.GetLedgerClient(source).Query(ctx, query, replica.Stale)
-	if err != nil {
+	answer, err := r.environment.GetLedgerClient(source).Query(queryCtx, query, replica.Stale)
+
+	var relay []byte
+	r.watcherMutex.Lock()
+	r.watcher.ObserveQueryDuration(source, time.Since(startedAt))
+	if err == nil {
+		relay, err = r.watcher.BuildRelay(source, answer)
+	}
+	r.watcherMutex.Unlock()
+	if relay == nil {
 		return err
 	}
+	return r.submitRelay(source, relay)
+}
 
-	r.watcherMutex.Lock()
-	relay, err := r.watcher.BuildRelay(source, answer)
-	r.watcherMutex.Unlock()
-	if relay != nil {
-		r.member.Submit(relay, replica.PriorityHigh, func(response []byte, _ error) {
-			r.watcherMutex.Lock()
-			defer r.watcherMutex.Unlock()
-			r.watcher.HandleResponse(source, response)
+// submitRelay waits for each part of relay but the last. A later range would be rejected until then.
+func (r *ledgerRole) submitRelay(source uint32, relay []byte) error {
+	submit := func(request []byte, handle func(response []byte)) {
+		r.member.Submit(request, replica.PriorityHigh, func(response []byte, err error) {
+			r.reportWatcherError(source, err)
+			handle(response)
 		})
 	}
-	return err
+	handleResponse := func(response []byte) {
+		r.watcherMutex.Lock()
+		defer r.watcherMutex.Unlock()
+		r.watcher.HandleResponse(source, response)
+	}
+	lastPart, err := watcher.ApplyLeadingParts(relay, func(part []byte) []byte {
+		responses := make(chan []byte, 1)
+		submit(part, func(response []byte) { responses <- response })
+		return <-responses
+	})
+	if lastPart == nil {
+		handleResponse(nil)
+		return err
+	}
+	submit(lastPart, handleResponse)
+	return nil
+}
+
+// reportWatcherError logs a non-nil err. An outage and an overload have their own signals, and end by themselves.
+func (r *ledgerRole) reportWatcherError(source uint32, err error) {
+	switch {
+	case err == nil:
+	case errors.Is(err, replica.ErrUnavailable), errors.Is(err, replica.ErrOverloaded):
+		r.environment.Logger.Debug("watcher poll failed", "source_ledger", source, "error", err)
+	default:
+		r.watcherFailureCount.Add(1)
+		r.environment.Logger.Error("watcher cannot relay", "source_ledger", source, "error", err)
+	}
 }

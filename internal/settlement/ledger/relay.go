@@ -13,6 +13,7 @@ import (
 )
 
 // maxRelayedReveals is the size at which a RevealsQuery ends its range, at the next change of time.
+// Nothing bounds the reveals of one millisecond, so the watcher applies a large range in parts.
 const maxRelayedReveals = 100_000
 
 // peer is what this ledger keeps about another ledger.

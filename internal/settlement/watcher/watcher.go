@@ -23,6 +23,8 @@ const PollInterval = time.Second
 const (
 	pollsPerStagger = 30
 	minPollInterval = 100 * time.Millisecond
+	// minQueryTimeout lets a paused replica of the source delay the watcher only briefly.
+	minQueryTimeout = 2 * time.Second
 )
 
 // GetPollInterval returns the period at which each source is read. A stagger
@@ -37,11 +39,26 @@ type Watcher struct {
 	// sentUntilMS is indexed by source. It lets a poll skip the ranges that are
 	// still waiting for the ledger's commit delay.
 	sentUntilMS []int64
+	// queryDurations has that of the last query of each source, answered or not.
+	queryDurations []time.Duration
 }
 
 // New returns the watcher of ledger, one of ledgerCount.
 func New(ledger uint32, ledgerCount int) *Watcher {
-	return &Watcher{ledger: ledger, sentUntilMS: make([]int64, ledgerCount+1)}
+	return &Watcher{
+		ledger: ledger, sentUntilMS: make([]int64, ledgerCount+1), queryDurations: make([]time.Duration, ledgerCount+1),
+	}
+}
+
+// GetQueryTimeout returns the timeout of the next query of source. It doubles with each
+// query that reaches it, so an answer of any size arrives over a link of any speed.
+func (w *Watcher) GetQueryTimeout(source uint32) time.Duration {
+	return max(minQueryTimeout, 2*w.queryDurations[source])
+}
+
+// ObserveQueryDuration takes the time until a query of source was answered or failed.
+func (w *Watcher) ObserveQueryDuration(source uint32, duration time.Duration) {
+	w.queryDurations[source] = duration
 }
 
 // BuildQuery returns the next query for source, which any replica of source
@@ -57,7 +74,8 @@ func (w *Watcher) BuildQuery(source uint32, watermarkMS int64, injectedLag time.
 
 // BuildRelay turns the answer to BuildQuery into a request for the watcher's
 // own ledger, to be sent with high priority. It returns nil if the answer's
-// range is empty. The caller passes the request's response to HandleResponse.
+// range is empty. The caller passes the request to ApplyLeadingParts, and the
+// response to its last part to HandleResponse.
 func (w *Watcher) BuildRelay(source uint32, answer []byte) ([]byte, error) {
 	var result pb.LedgerQueryResult
 	if err := result.UnmarshalVT(answer); err != nil {
@@ -73,17 +91,23 @@ func (w *Watcher) BuildRelay(source uint32, answer []byte) ([]byte, error) {
 		return nil, nil
 	}
 	w.sentUntilMS[source] = max(w.sentUntilMS[source], relay.ToMs)
-	return pb.Encode(&pb.LedgerRequest{
-		Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_Relay{Relay: relay}}},
-	}), nil
+	return encodeRelay(relay), nil
+}
+
+func encodeRelay(relay *pb.RelayCommand) []byte {
+	return pb.Encode(&pb.LedgerRequest{Commands: []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_Relay{Relay: relay}}}})
 }
 
 // HandleResponse takes the response to a relay from source, or nil if none
 // arrived. Unless the relay was applied, the next query starts again at the
 // committed watermark.
 func (w *Watcher) HandleResponse(source uint32, response []byte) {
-	var decoded pb.LedgerResponse
-	if decoded.UnmarshalVT(response) != nil || len(decoded.Results) != 1 || decoded.Results[0].Error != nil {
+	if !isApplied(response) {
 		w.sentUntilMS[source] = 0
 	}
+}
+
+func isApplied(response []byte) bool {
+	var decoded pb.LedgerResponse
+	return decoded.UnmarshalVT(response) == nil && len(decoded.Results) == 1 && decoded.Results[0].Error == nil
 }
