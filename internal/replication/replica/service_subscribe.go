@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,10 @@ import (
 // heartbeatInterval is a little below the interval of idle entries, so that each
 // of them yields a heartbeat.
 const heartbeatInterval = 150 * time.Millisecond
+
+// maxWholeRecordBytes is the size above which a record is sent in parts. It spares the records of a busy ledger the
+// copy that joins them.
+const maxWholeRecordBytes = 8 << 20
 
 // Subscribe implements the group service. A subscription holds only a cursor
 // into the history, so a slow subscriber delays nothing and buffers nothing.
@@ -54,7 +59,7 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 				records = append(records, &pb.GroupRecord{Cursor: index, TimeMs: timeMS})
 			}
 			if len(records) > 0 {
-				if err := stream.Send(&pb.GroupRecordBatch{Records: records}); err != nil {
+				if err := sendRecords(stream, records, request.GetAcceptsParts()); err != nil {
 					return err
 				}
 				cursor, lastSentAt = records[len(records)-1].GetCursor(), time.Now()
@@ -68,6 +73,26 @@ func (s *service) Subscribe(request *pb.GroupSubscription, stream pb.GroupServic
 			}
 		}
 	})
+}
+
+// sendRecords sends the result of readRecords, in which only the last record can exceed targetMessageBytes.
+func sendRecords(stream pb.GroupService_SubscribeServer, records []*pb.GroupRecord, acceptsParts bool) error {
+	last := records[len(records)-1]
+	if !acceptsParts || len(last.Data) <= maxWholeRecordBytes {
+		return stream.Send(&pb.GroupRecordBatch{Records: records})
+	}
+	unsent, remainingBytes := records[:len(records)-1:len(records)-1], len(last.Data)
+	for part := range slices.Chunk(last.Data, targetMessageBytes) {
+		remainingBytes -= len(part)
+		unsent = append(unsent, &pb.GroupRecord{
+			Cursor: last.Cursor, TimeMs: last.TimeMs, Data: part, RemainingBytes: uint64(remainingBytes),
+		})
+		if err := stream.Send(&pb.GroupRecordBatch{Records: unsent}); err != nil {
+			return err
+		}
+		unsent = nil
+	}
+	return nil
 }
 
 // checkCursor refuses a cursor beyond the end of the group's log. It comes from a
