@@ -90,7 +90,7 @@ func newClient(transport *failoverTransport, token string, retryTimeout time.Dur
 	options := connect.WithClientOptions(
 		connect.WithGRPC(),
 		connect.WithCodec(contract.BinaryCodec{}),
-		connect.WithInterceptors(newRetryInterceptor(retryTimeout)),
+		connect.WithInterceptors(newRetryInterceptor(httpClient, retryTimeout)),
 	)
 	if transport.compressStreams {
 		options = connect.WithClientOptions(options,
@@ -113,8 +113,9 @@ func (c *Client) WithToken(token string) *Client {
 func (c *Client) Close() { c.transport.base.CloseIdleConnections() }
 
 // GetError returns the API error that err is or carries, or nil if err is nil.
-// A failure to get an answer is UNAVAILABLE. After a retryable error a write
-// may or may not have applied: repeat it with the same ID to find out.
+// A failure to get an answer is UNAVAILABLE, and so is any later failure of the same call
+// except the write's verdict. After UNAVAILABLE or INTERNAL a write may or may not have
+// applied: repeat it with the same ID to find out.
 func GetError(err error) *pb.Error {
 	if err == nil {
 		return nil
@@ -128,7 +129,14 @@ type authorizingClient struct {
 	token     atomic.Pointer[string]
 }
 
+func (c *authorizingClient) getToken() string { return *c.token.Load() }
+
+// isRenewed reports whether err refuses usedToken, which has since been replaced.
+func (c *authorizingClient) isRenewed(err *pb.Error, usedToken string) bool {
+	return err.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED && c.getToken() != usedToken
+}
+
 func (c *authorizingClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+*c.token.Load())
+	request.Header.Set("Authorization", "Bearer "+c.getToken())
 	return c.transport.sendRequest(request)
 }

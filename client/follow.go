@@ -102,7 +102,7 @@ func followStream[Request, Message any](
 	for {
 		var handleError error
 		streamCtx, cancel := context.WithCancel(ctx)
-		openingToken := *c.httpClient.token.Load()
+		openingToken := c.httpClient.getToken()
 		stream, err := open(streamCtx, request)
 		if err == nil {
 			for handleError == nil && stream.Receive() {
@@ -119,9 +119,7 @@ func followStream[Request, Message any](
 		}
 		if err != nil && ctx.Err() == nil {
 			apiError := classifyError(err)
-			isRenewed := apiError.Code == pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED &&
-				*c.httpClient.token.Load() != openingToken
-			if !apiError.Retryable && !isRenewed {
+			if !apiError.Retryable && !c.httpClient.isRenewed(apiError, openingToken) {
 				return apiError
 			}
 		}

@@ -63,14 +63,18 @@ type pipelineResult interface {
 // Pipeline sends items in batches on one stream, without waiting for results.
 // It resends an item, unchanged, after a retryable error or the loss of the
 // stream, until the client's RetryTimeout. While a ledger is overloaded, its
-// items queue here, oldest first, for the same time. Items are independent and may apply
+// items queue here, oldest first, for the same time. The writes of one obligation apply in the
+// order of Send: each is sent once the previous one has its verdict. Other items may apply
 // in any order: wait for an item's result before sending one that depends on it.
 // A Pipeline is safe for concurrent use.
 type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 	openStream func(context.Context) (*itemStream[Result], error)
 	newFailure func(*pb.Error) Result
 	// getLedger selects an item's overload queue.
-	getLedger      func(Item) uint32
+	getLedger func(Item) uint32
+	// getOrderKey returns the same key for the items that must apply in order, or 0.
+	getOrderKey    func(Item) uint64
+	httpClient     *authorizingClient
 	maxInFlight    int
 	batchInterval  time.Duration
 	retryTimeout   time.Duration
@@ -89,6 +93,8 @@ type Pipeline[Item pipelineItem, Result pipelineResult] struct {
 	// delayed holds the entries that wait for the next retry.
 	delayed        []*pipelineEntry[Result]
 	overloadQueues map[uint32]*overloadQueue[Result]
+	// lastEntries holds the last entry without a result, by order key.
+	lastEntries map[uint64]*pipelineEntry[Result]
 	// activeCount is the number of items without a result.
 	activeCount int
 	// idle is closed when activeCount reaches zero, and space, if not nil, when it falls.
@@ -102,6 +108,17 @@ type pipelineEntry[Result any] struct {
 	handle  func(Result)
 	// retry is nil until the entry has failed or been held back.
 	retry *retryState[Result]
+	// successor is the next entry with orderKey. It is not queued until this one has its verdict.
+	orderKey  uint64
+	successor *pipelineEntry[Result]
+	// isUncertain is set once an attempt may have applied.
+	isUncertain bool
+}
+
+// finishedEntry is an entry with its final result.
+type finishedEntry[Result any] struct {
+	entry  *pipelineEntry[Result]
+	result Result
 }
 
 type retryState[Result any] struct {
@@ -115,20 +132,29 @@ type retryState[Result any] struct {
 func (c *Client) NewWriter(options PipelineOptions) *Writer {
 	open := adaptStream(c.WriteStream, (*pb.WriteBatchResponse).GetResults)
 	newFailure := func(err *pb.Error) *pb.WriteResult { return &pb.WriteResult{Error: err} }
-	return startPipeline(c, options, open, newFailure, getWriteLedger)
+	return startPipeline(c, options, open, newFailure, getWriteLedger, newOrderKeyFunction(c.httpClient.getToken()))
 }
 
 // NewSubmitter starts a Submitter. Close it after use.
 func (c *Client) NewSubmitter(options PipelineOptions) *Submitter {
 	open := adaptStream(c.SubmitCycleStream, (*pb.SubmitCyclesResponse).GetResults)
 	newFailure := func(err *pb.Error) *pb.SubmitResult { return &pb.SubmitResult{Error: err} }
-	return startPipeline(c, options, open, newFailure, func(*pb.CycleSubmission) uint32 { return 0 })
+	return startSubmitter(c, options, open, newFailure)
+}
+
+// startSubmitter starts a pipeline without overload queues and order keys.
+func startSubmitter[Result pipelineResult](
+	c *Client, options PipelineOptions,
+	openStream func(context.Context) (*itemStream[Result], error), newFailure func(*pb.Error) Result,
+) *Pipeline[*pb.CycleSubmission, Result] {
+	return startPipeline(c, options, openStream, newFailure,
+		func(*pb.CycleSubmission) uint32 { return 0 }, func(*pb.CycleSubmission) uint64 { return 0 })
 }
 
 func startPipeline[Item pipelineItem, Result pipelineResult](
 	c *Client, options PipelineOptions,
 	openStream func(context.Context) (*itemStream[Result], error), newFailure func(*pb.Error) Result,
-	getLedger func(Item) uint32,
+	getLedger func(Item) uint32, getOrderKey func(Item) uint64,
 ) *Pipeline[Item, Result] {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Pipeline[Item, Result]{
@@ -138,6 +164,9 @@ func startPipeline[Item pipelineItem, Result pipelineResult](
 		retryTimeout:   c.retryTimeout,
 		reportOverload: options.ReportOverload,
 		getLedger:      getLedger,
+		getOrderKey:    getOrderKey,
+		httpClient:     c.httpClient,
+		lastEntries:    map[uint64]*pipelineEntry[Result]{},
 		maxInFlight:    cmp.Or(max(options.MaxInFlight, 0), defaultMaxInFlight),
 		overloadQueues: map[uint32]*overloadQueue[Result]{},
 		wakeup:         make(chan struct{}, 1),
@@ -167,16 +196,23 @@ func (p *Pipeline[Item, Result]) Send(ctx context.Context, item Item, handle fun
 	if p.closed {
 		return ErrClosed
 	}
-	entry := &pipelineEntry[Result]{encoded: p.encodeItemLocked(item, size), ledger: p.getLedger(item), handle: handle}
+	entry := &pipelineEntry[Result]{
+		encoded: p.encodeItemLocked(item, size), ledger: p.getLedger(item), handle: handle,
+		orderKey: p.getOrderKey(item),
+	}
 	p.activeCount++
 	if p.activeCount == 1 {
 		p.idle = make(chan struct{})
 	}
+	p.queueInOrderLocked(entry)
+	return nil
+}
+
+func (p *Pipeline[Item, Result]) queueEntryLocked(entry *pipelineEntry[Result]) {
 	p.queued = append(p.queued, entry)
 	if len(p.queued) == 1 {
 		p.wakeSender()
 	}
-	return nil
 }
 
 // encodeItemLocked runs while item is in the caller's cache, and puts a batch's items next to each other.
@@ -276,10 +312,24 @@ func (p *Pipeline[Item, Result]) abandonEntries() {
 
 // deliverFailures makes err the final result of entries.
 func (p *Pipeline[Item, Result]) deliverFailures(entries []*pipelineEntry[Result], err *pb.Error) {
-	for _, entry := range entries {
-		entry.handle(p.newFailure(err))
+	finished := make([]finishedEntry[Result], len(entries))
+	for index, entry := range entries {
+		finished[index] = finishedEntry[Result]{entry, p.newFailure(err)}
 	}
-	p.countResults(len(entries))
+	p.deliverResults(finished)
+}
+
+func (p *Pipeline[Item, Result]) deliverResults(finished []finishedEntry[Result]) {
+	for _, item := range finished {
+		if item.entry.isUncertain {
+			markResent(item.result)
+		}
+	}
+	finished = p.releaseSuccessors(finished)
+	for _, item := range finished {
+		item.entry.handle(item.result)
+	}
+	p.countResults(len(finished))
 }
 
 func (p *Pipeline[Item, Result]) countResults(resultCount int) {
@@ -309,6 +359,7 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], res
 	retry := entry.retry
 	var expired []*pipelineEntry[Result]
 	isRetried := err.GetRetryable() && now.Before(retry.deadline)
+	entry.isUncertain = entry.isUncertain || isRetried && isUncertain(err)
 	p.mutex.Lock()
 	if retry.releasedBy != nil {
 		retry.releasedBy.countResult(err)
@@ -337,14 +388,13 @@ func (p *Pipeline[Item, Result]) scheduleRetry(entry *pipelineEntry[Result], res
 func (p *Pipeline[Item, Result]) completeEntries(
 	entries []*pipelineEntry[Result], getResult func(index int) Result,
 ) {
-	now, resultCount := time.Now(), 0
+	now, finished := time.Now(), make([]finishedEntry[Result], 0, len(entries))
 	for index, entry := range entries {
 		if result := getResult(index); !p.scheduleRetry(entry, result, now) {
-			entry.handle(result)
-			resultCount++
+			finished = append(finished, finishedEntry[Result]{entry, result})
 		}
 	}
-	p.countResults(resultCount)
+	p.deliverResults(finished)
 }
 
 func (p *Pipeline[Item, Result]) failEntries(entries []*pipelineEntry[Result], err *pb.Error) {

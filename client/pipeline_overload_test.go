@@ -123,8 +123,9 @@ func TestLimitOfOneDebtorHoldsNoOtherWrite(t *testing.T) {
 	f := newOverloadFixture(t, time.Hour)
 	f.gateway.isOverloaded.Store(false)
 	f.flushWriter()
-	write := &pb.Write{Kind: &pb.Write_Post{Post: &pb.PostObligationRequest{Ledger: 2, Debtor: fullDebtor}}}
-	for range 20_000 {
+	for index := range 20_000 {
+		post := &pb.PostObligationRequest{Ledger: 2, Debtor: fullDebtor, Id: strconv.Itoa(index)}
+		write := &pb.Write{Kind: &pb.Write_Post{Post: post}}
 		if err := f.writer.Send(t.Context(), write, func(*pb.WriteResult) {}); err != nil {
 			t.Fatal(err)
 		}

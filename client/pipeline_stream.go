@@ -12,6 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 // itemStream is a bidirectional stream of items and their results.
@@ -62,6 +64,8 @@ type sentEntries[Result any] struct {
 	// blocks is keyed by index / sentBlockSize.
 	blocks    map[uint64]*sentBlock[Result]
 	nextIndex uint64
+	// hasResults is set once the gateway has answered an item.
+	hasResults bool
 }
 
 type sentBlock[Result any] struct {
@@ -91,6 +95,7 @@ func (s *sentEntries[Result]) takeEntryLocked(index uint64) *pipelineEntry[Resul
 	entry := block.entries[index%sentBlockSize]
 	block.entries[index%sentBlockSize] = nil
 	block.answeredCount++
+	s.hasResults = true
 	if block.answeredCount == sentBlockSize {
 		delete(s.blocks, index/sentBlockSize)
 	}
@@ -141,6 +146,7 @@ func (p *Pipeline[Item, Result]) runStream(
 ) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	openingToken := p.httpClient.getToken()
 	stream, err := p.openStream(ctx)
 	if err != nil {
 		p.failEntries(entries, classifyError(err))
@@ -164,7 +170,12 @@ func (p *Pipeline[Item, Result]) runStream(
 	_ = stream.closeRequest()
 	receiver.Wait()
 	_ = stream.closeResponse()
-	p.failEntries(sent.listEntries(), classifyError(context.Cause(ctx)))
+	cause := classifyError(context.Cause(ctx))
+	// Only a stream that was refused at its start says something about its items, and only for that token.
+	if sent.hasResults || p.httpClient.isRenewed(cause, openingToken) {
+		cause = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream ended before the result: %v", cause)
+	}
+	p.failEntries(sent.listEntries(), cause)
 }
 
 func sendEntries[Result any](

@@ -41,15 +41,20 @@ func classifyError(err error) *pb.Error {
 }
 
 // newRetryInterceptor repeats the unary calls that the schema marks as idempotent.
-func newRetryInterceptor(retryTimeout time.Duration) connect.UnaryInterceptorFunc {
+func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Duration) connect.UnaryInterceptorFunc {
 	return func(call connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			isIdempotent := request.Spec().IdempotencyLevel != connect.IdempotencyUnknown
 			var deadline time.Time
 			var delays backoff
+			mayHaveApplied := false
 			for {
+				usedToken := httpClient.getToken()
 				response, err := call(ctx, request)
 				if err == nil {
+					if mayHaveApplied {
+						markResent(response.Any())
+					}
 					return response, nil
 				}
 				if ctx.Err() != nil {
@@ -59,7 +64,13 @@ func newRetryInterceptor(retryTimeout time.Duration) connect.UnaryInterceptorFun
 					deadline = time.Now().Add(retryTimeout)
 				}
 				apiError := classifyError(err)
-				if !apiError.Retryable || !isIdempotent || time.Now().After(deadline) {
+				isRetryable := apiError.Retryable || httpClient.isRenewed(apiError, usedToken)
+				if mayHaveApplied {
+					apiError = keepUncertainty(apiError)
+				}
+				mayHaveApplied = mayHaveApplied ||
+					isUncertain(apiError) && request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
+				if !isRetryable || !isIdempotent || time.Now().After(deadline) {
 					return nil, apiError
 				}
 				if err := delays.waitForRetry(ctx); err != nil {

@@ -35,7 +35,7 @@ func (c *Client) NewEncodedSubmitter(options PipelineOptions) *EncodedSubmitter 
 	newFailure := func(err *pb.Error) *EncodedSubmitResult {
 		return &EncodedSubmitResult{SubmitResult: pb.SubmitResult{Error: err}}
 	}
-	return startPipeline(c, options, open, newFailure, func(*pb.CycleSubmission) uint32 { return 0 })
+	return startSubmitter(c, options, open, newFailure)
 }
 
 // encodedSubmitResponse is a SubmitCyclesResponse.

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"hash/maphash"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// obligationKey identifies the obligation of a write.
+type obligationKey struct {
+	ledger     uint32
+	debtor, id string
+}
+
+// newOrderKeyFunction returns a function that gives the writes of one obligation the same key, and any other
+// write 0. A collision only delays a write. A write without a debtor means the subject of token.
+func newOrderKeyFunction(token string) func(*pb.Write) uint64 {
+	var claims jwt.RegisteredClaims
+	// The gateway refuses every write of a malformed token.
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &claims)
+	seed := maphash.MakeSeed()
+	return func(write *pb.Write) uint64 {
+		var request interface {
+			GetLedger() uint32
+			GetDebtor() string
+			GetId() string
+		}
+		switch kind := write.GetKind().(type) {
+		case *pb.Write_Post:
+			request = kind.Post
+		case *pb.Write_Amend:
+			request = kind.Amend
+		case *pb.Write_Cancel:
+			request = kind.Cancel
+		case *pb.Write_Pay:
+			request = kind.Pay
+		case *pb.Write_Hold:
+			request = kind.Hold
+		default:
+			return 0
+		}
+		key := obligationKey{request.GetLedger(), cmp.Or(request.GetDebtor(), claims.Subject), request.GetId()}
+		return maphash.Comparable(seed, key) | 1
+	}
+}
+
+// queueInOrderLocked queues entry, or makes it the successor of the last entry with its key.
+func (p *Pipeline[Item, Result]) queueInOrderLocked(entry *pipelineEntry[Result]) {
+	if entry.orderKey != 0 {
+		predecessor := p.lastEntries[entry.orderKey]
+		p.lastEntries[entry.orderKey] = entry
+		if predecessor != nil {
+			predecessor.successor = entry
+			return
+		}
+	}
+	p.queueEntryLocked(entry)
+}
+
+// releaseSuccessors queues the successor of each entry that has a verdict. It adds a failure for every
+// successor of the others, because such an entry may still apply, or be sent again.
+func (p *Pipeline[Item, Result]) releaseSuccessors(finished []finishedEntry[Result]) []finishedEntry[Result] {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := 0; index < len(finished); index++ {
+		switch entry := finished[index].entry; {
+		case entry.successor == nil:
+			delete(p.lastEntries, entry.orderKey)
+		case isVerdict(finished[index].result.GetError()):
+			p.queueEntryLocked(entry.successor)
+		default:
+			failure := p.newFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the write was not sent, because an earlier write of its obligation has no verdict: "+
+					"repeat both in order"))
+			finished = append(finished, finishedEntry[Result]{entry.successor, failure})
+		}
+	}
+	return finished
+}

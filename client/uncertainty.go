@@ -1,0 +1,62 @@
+package client
+
+import (
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// isUncertain reports whether the attempt that ended with err may have applied.
+func isUncertain(err *pb.Error) bool {
+	return err.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || err.GetCode() == pb.ErrorCode_ERROR_CODE_INTERNAL
+}
+
+// isVerdict reports whether a write that ended with err, or nil, would get the same answer at every attempt.
+// Any other error describes one attempt alone.
+func isVerdict(err *pb.Error) bool {
+	switch err.GetCode() {
+	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_INTERNAL,
+		// Gateways differ in these while a ledger is added, and in the size of a response.
+		pb.ErrorCode_ERROR_CODE_UNKNOWN_LEDGER, pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE:
+		return false
+	}
+	return !err.GetRetryable()
+}
+
+// keepUncertainty returns what to report for a write whose last attempt ended with err, or nil,
+// after an earlier attempt that may have applied.
+func keepUncertainty(err *pb.Error) *pb.Error {
+	if isVerdict(err) || err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		return err
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"an attempt without an answer may have applied, and the last attempt failed with %v", err)
+}
+
+// markResent adjusts a response or an item's result that follows an attempt which may have applied.
+func markResent(message any) {
+	switch result := message.(type) {
+	case *pb.WriteResult:
+		result.Error, result.Resent = keepUncertainty(result.Error), result.Duplicate
+	case *pb.SubmitResult:
+		result.Error, result.Resent = keepUncertainty(result.Error), result.Duplicate
+	case *EncodedSubmitResult:
+		markResent(&result.SubmitResult)
+	case *pb.WriteBatchResponse:
+		for _, item := range result.Results {
+			markResent(item)
+		}
+	case *pb.SubmitCyclesResponse:
+		for _, item := range result.Results {
+			markResent(item)
+		}
+	case *pb.AddMembersResponse:
+		for _, rejection := range result.Rejections {
+			rejection.Error = keepUncertainty(rejection.Error)
+		}
+	case *pb.ConfigureParticipantResponse:
+		result.Resent = len(result.DuplicateLedgers) > 0
+	case *pb.PauseLedgerResponse:
+		result.Resent = result.Duplicate
+	case *pb.SetCloseScheduleResponse:
+		result.Resent = result.Duplicate
+	}
+}
