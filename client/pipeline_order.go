@@ -69,7 +69,7 @@ func (p *Pipeline[Item, Result]) releaseSuccessors(finished []finishedEntry[Resu
 		switch entry := finished[index].entry; {
 		case entry.successor == nil:
 			delete(p.lastEntries, entry.orderKey)
-		case isVerdict(finished[index].result.GetError()):
+		case IsVerdict(finished[index].result.GetError()):
 			p.queueEntryLocked(entry.successor)
 		default:
 			failure := p.newFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -9,9 +9,9 @@ func isUncertain(err *pb.Error) bool {
 	return err.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || err.GetCode() == pb.ErrorCode_ERROR_CODE_INTERNAL
 }
 
-// isVerdict reports whether a write that ended with err, or nil, would get the same answer at every attempt.
+// IsVerdict reports whether a write that ended with err, or nil, would get the same answer at every attempt.
 // Any other error describes one attempt alone.
-func isVerdict(err *pb.Error) bool {
+func IsVerdict(err *pb.Error) bool {
 	switch err.GetCode() {
 	case pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, pb.ErrorCode_ERROR_CODE_INTERNAL,
 		// Gateways differ in these while a ledger is added, and in the size of a response.
@@ -24,7 +24,7 @@ func isVerdict(err *pb.Error) bool {
 // keepUncertainty returns what to report for a write whose last attempt ended with err, or nil,
 // after an earlier attempt that may have applied.
 func keepUncertainty(err *pb.Error) *pb.Error {
-	if isVerdict(err) || err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+	if IsVerdict(err) || err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 		return err
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -28,7 +28,8 @@ Message = dict[str, Any]
 BATCH_SIZE = 10_000
 TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
-RETRYABLE_CODES = {"unavailable", "resource_exhausted"}
+RETRYABLE_CODES = {"unavailable", "resource_exhausted", "deadline_exceeded", "canceled"}
+RERUN_ADVICE = "some debts may have been posted, and a second run posts none twice"
 END_OF_STREAM_FLAG = 2
 FIRST_PARTIAL_CURSOR = 2**63
 ENVELOPE = struct.Struct(">BI")
@@ -55,7 +56,7 @@ class Payment(NamedTuple):
 def check_error(error: Message) -> None:
     """Exit unless error is retryable."""
     if error.get("code") not in RETRYABLE_CODES:
-        sys.exit(f"code={error.get('code')}: {error.get('message')}")
+        sys.exit(f"code={error.get('code')}: {error.get('message')}; {RERUN_ADVICE}")
 
 
 def open_call(method: str, body: bytes, content_type: str) -> http.client.HTTPResponse:
@@ -99,10 +100,20 @@ def import_debts(path: str) -> int:
             debts.append({"ledger": ledger, "id": row["id"], "creditor": row["creditor"], "amount": str(int(amount))})
     for start in range(0, len(debts), BATCH_SIZE):
         batch = debts[start : start + BATCH_SIZE]
-        for debt, result in zip(batch, call_method("PostObligations", {"obligations": batch})["results"], strict=True):
-            if result.get("error"):
-                sys.exit(f"id={debt['id']}: {result['error']['message']}")
+        while batch := post_batch(batch):
+            time.sleep(RETRY_DELAY_SECONDS)
     return len(debts)
+
+
+def post_batch(debts: list[Message]) -> list[Message]:
+    """Return the debts that have no verdict yet, and exit if one is rejected."""
+    unanswered = []
+    for debt, result in zip(debts, call_method("PostObligations", {"obligations": debts})["results"], strict=True):
+        if (error := result.get("error")) and not error["retryable"]:
+            sys.exit(f"id={debt['id']}: {error['message']}; {RERUN_ADVICE}")
+        if error:
+            unanswered.append(debt)
+    return unanswered
 
 
 def follow_batches(cursors: dict[int, int]) -> Iterator[Message]:

@@ -47,9 +47,10 @@ func newAccountCommand() *cobra.Command {
 		}),
 		newAccountKeyCommand(connection, "watch", "Print an account's changes until interrupted",
 			func(s *session, key *pb.GetAccountRequest) error {
-				return printWatch(s, accountTable, func() (*connect.ServerStreamForClient[pb.Account], error) {
-					return s.api.WatchAccount(s.ctx, key)
-				})
+				return s.ignoreInterrupt(printWatch(s, accountTable,
+					func() (*connect.ServerStreamForClient[pb.Account], error) {
+						return s.api.WatchAccount(s.ctx, key)
+					}))
 			}),
 		newAccountListCommand(connection),
 		newFundsCommand(connection, "deposit", "Credit an account from the issuer (operators only)",
@@ -106,7 +107,7 @@ func newFundsCommand(connection *connectionFlags, name, summary string, move mov
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return printFundsResult(s, result)
+		return printFundsResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
 	})
 	command.Use += " --amount DECIMAL"
 	addAmountFlag(command, &amountText, "the amount")

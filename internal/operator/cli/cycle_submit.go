@@ -50,8 +50,8 @@ The exit status is 0 only if the cycle is SETTLED.`,
 		}
 		cycle := result.Cycle
 		writeText := func(writer io.Writer) { writeCycle(s, writer, cycle) }
-		if result.Duplicate {
-			err = printDuplicate(s, cycle, writeText)
+		if kind := submissionID.classifyDuplicate(result.Duplicate, result.Resent); kind != notDuplicate {
+			err = printDuplicate(s, cycle, kind, writeText)
 		} else {
 			err = printResult(command, cycle, writeText)
 		}

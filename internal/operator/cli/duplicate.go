@@ -12,33 +12,58 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The API answers a repeated write with its first result, which later writes may have outdated. The commands
-// therefore print duplicateNotice, followed by the present state.
-const duplicateNotice = "Already applied: this is a duplicate, which changed nothing."
+// duplicateKind says whether an earlier command has applied a write. The API answers a repeated write with its
+// first result, which later writes may have outdated. The commands therefore print a notice, and the present state.
+type duplicateKind int
 
-// encodeDuplicate returns the JSON object of message with the added field "duplicate".
-func encodeDuplicate(message proto.Message) (json.RawMessage, error) {
-	encoded, err := encodeMessage(message)
-	if err != nil {
-		return nil, err
+const (
+	notDuplicate duplicateKind = iota
+	certainDuplicate
+	// possibleDuplicate is a duplicate of a write that the command itself has resent.
+	possibleDuplicate
+)
+
+func classifyDuplicate(isDuplicate, isResent bool) duplicateKind {
+	switch {
+	case !isDuplicate:
+		return notDuplicate
+	case isResent:
+		return possibleDuplicate
 	}
-	return slices.Concat([]byte(`{"duplicate":true,`), encoded[1:]), nil
+	return certainDuplicate
+}
+
+func (k duplicateKind) getNotice() string {
+	if k == possibleDuplicate {
+		return "Applied once: by this command, which had to resend it, or by an earlier one with the same ID."
+	}
+	return "Already applied: this is a duplicate, which changed nothing."
+}
+
+// encodeDuplicate returns the JSON object of message with the added fields "duplicate" and "resent".
+func encodeDuplicate(message proto.Message, kind duplicateKind) (json.RawMessage, error) {
+	encoded, err := encodeMessage(message)
+	if err != nil || kind == notDuplicate {
+		return encoded, err
+	}
+	prefix := fmt.Appendf(nil, `{"duplicate":true,"resent":%t,`, kind == possibleDuplicate)
+	return slices.Concat(prefix, encoded[1:]), nil
 }
 
 // printDuplicate is printResult for the state after a repeated write.
-func printDuplicate(s *session, message proto.Message, writeText func(io.Writer)) error {
-	encoded, err := encodeDuplicate(message)
+func printDuplicate(s *session, message proto.Message, kind duplicateKind, writeText func(io.Writer)) error {
+	encoded, err := encodeDuplicate(message, kind)
 	if err != nil {
 		return err
 	}
 	return printResult(s.command, encoded, func(writer io.Writer) {
-		fmt.Fprintln(writer, duplicateNotice)
+		fmt.Fprintln(writer, kind.getNotice())
 		writeText(writer)
 	})
 }
 
 func explainStateError(err error) error {
-	return fmt.Errorf("the write is a duplicate and changed nothing; read the present state: %w", err)
+	return fmt.Errorf("the write has applied, so do not send it under a new ID; read the present state: %w", err)
 }
 
 func readPresentAccount(s *session, earlier *pb.Account) (*pb.Account, error) {
@@ -51,21 +76,21 @@ func readPresentAccount(s *session, earlier *pb.Account) (*pb.Account, error) {
 }
 
 // printFundsResult prints the account of a deposit, a withdrawal or a transfer.
-func printFundsResult(s *session, result *pb.WriteResult) error {
-	if !result.Duplicate {
+func printFundsResult(s *session, result *pb.WriteResult, kind duplicateKind) error {
+	if kind == notDuplicate {
 		return accountTable.printOne(s, result.Account)
 	}
 	account, err := readPresentAccount(s, result.Account)
 	if err != nil {
 		return err
 	}
-	return printDuplicate(s, account, func(writer io.Writer) { accountTable.writeRows(s, writer, account) })
+	return printDuplicate(s, account, kind, func(writer io.Writer) { accountTable.writeRows(s, writer, account) })
 }
 
 // printChangeResult prints the obligation that a write has changed, unless it has expired from history.
-func printChangeResult(s *session, result *pb.WriteResult) error {
+func printChangeResult(s *session, result *pb.WriteResult, kind duplicateKind) error {
 	obligation := result.Obligation
-	if !result.Duplicate {
+	if kind == notDuplicate && obligation != nil {
 		return obligationTable.printOne(s, obligation)
 	}
 	if obligation != nil {
@@ -73,7 +98,7 @@ func printChangeResult(s *session, result *pb.WriteResult) error {
 		obligation, err = s.api.GetObligation(s.ctx,
 			&pb.GetObligationRequest{Ledger: obligation.Ledger, Debtor: obligation.Debtor, Id: obligation.Id})
 		if err == nil {
-			return printDuplicate(s, obligation, func(writer io.Writer) {
+			return printDuplicate(s, obligation, kind, func(writer io.Writer) {
 				obligationTable.writeRows(s, writer, obligation)
 			})
 		}
@@ -84,7 +109,7 @@ func printChangeResult(s *session, result *pb.WriteResult) error {
 		result.Obligation, result.ObligationState = nil, pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED
 	}
 	return printResult(s.command, result, func(writer io.Writer) {
-		fmt.Fprintln(writer, duplicateNotice, "The debt has closed, and has expired from history.")
+		fmt.Fprintln(writer, kind.getNotice(), "The debt has closed, and has expired from history.")
 		if result.ObligationState != pb.ObligationState_OBLIGATION_STATE_UNSPECIFIED {
 			writeCells(writer, "STATE", formatEnum(result.ObligationState, "OBLIGATION_STATE_"))
 		}
@@ -92,30 +117,33 @@ func printChangeResult(s *session, result *pb.WriteResult) error {
 }
 
 // printConfiguredAccounts prints the accounts of a participant's control, which is a duplicate on some ledgers or none.
-func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantResponse) (err error) {
+func printConfiguredAccounts(s *session, response *pb.ConfigureParticipantResponse, kind duplicateKind) (err error) {
+	if kind == notDuplicate {
+		response.DuplicateLedgers = nil
+	}
 	encoded := make([]json.RawMessage, len(response.Accounts))
 	for index, account := range response.Accounts {
-		encode := encodeMessage
+		accountKind := notDuplicate
 		if slices.Contains(response.DuplicateLedgers, account.Ledger) {
 			response.Accounts[index], err = readPresentAccount(s, account)
 			if err != nil {
 				return err
 			}
-			encode = encodeDuplicate
+			accountKind = kind
 		}
-		encoded[index], err = encode(response.Accounts[index])
+		encoded[index], err = encodeDuplicate(response.Accounts[index], accountKind)
 		if err != nil {
 			return err
 		}
 	}
 	return printResult(s.command, encoded, func(writer io.Writer) {
-		writeDuplicateLedgers(writer, response.DuplicateLedgers)
+		writeDuplicateLedgers(writer, response.DuplicateLedgers, kind)
 		accountTable.writeRows(s, writer, response.Accounts...)
 	})
 }
 
-func writeDuplicateLedgers(writer io.Writer, ledgers []uint32) {
+func writeDuplicateLedgers(writer io.Writer, ledgers []uint32, kind duplicateKind) {
 	if len(ledgers) > 0 {
-		fmt.Fprintf(writer, "Ledgers %v: %s\n", ledgers, duplicateNotice)
+		fmt.Fprintf(writer, "Ledgers %v: %s\n", ledgers, kind.getNotice())
 	}
 }

@@ -25,7 +25,8 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags := &fileFlags{}
 	command.Flags().StringArrayVar(&flags.columnMappings, "column", nil,
 		"a column's name in the file, as `COLUMN=HEADER`, such as debtor=Payer; COLUMN= leaves it unused (repeatable)")
-	command.Flags().Uint32Var(&flags.ledger, "ledger", 0, "the ledger's `number`, for a file without that column")
+	command.Flags().Var((*decimalFlag)(&flags.ledger), "ledger",
+		"the ledger's `number`, for a file without that column")
 	command.Flags().StringVar(&flags.decimalMark, "decimal-mark", "",
 		"`point` or comma, for a file whose amounts do not show which it uses")
 	return flags

@@ -99,8 +99,9 @@ func newLedgerPauseCommand(connection *connectionFlags, name, summary string, pa
 		calls.Wait()
 		result := pauseResult{Ledgers: []uint32{}, Paused: paused}
 		for index, problem := range problems {
-			switch {
-			case responses[index].GetDuplicate():
+			switch kind := requestID.classifyDuplicate(responses[index].GetDuplicate(), responses[index].GetResent()); {
+			case kind != notDuplicate:
+				result.Resent = result.Resent || kind == possibleDuplicate
 				result.DuplicateLedgers = append(result.DuplicateLedgers, ledgers[index])
 				fallthrough
 			case problem == nil:
@@ -120,6 +121,8 @@ type pauseResult struct {
 	Paused  bool     `json:"paused"`
 	// DuplicateLedgers is the part of Ledgers that had applied the request ID before, and may have changed since.
 	DuplicateLedgers []uint32 `json:"duplicate_ledgers,omitempty"`
+	// Resent is set if this command's own earlier attempt may be the reason.
+	Resent bool `json:"resent,omitempty"`
 }
 
 func (r pauseResult) writeText(writer io.Writer) {
@@ -127,7 +130,7 @@ func (r pauseResult) writeText(writer io.Writer) {
 	if r.Paused {
 		verb = "refuses"
 	}
-	writeDuplicateLedgers(writer, r.DuplicateLedgers)
+	writeDuplicateLedgers(writer, r.DuplicateLedgers, classifyDuplicate(true, r.Resent))
 	for _, ledger := range r.Ledgers {
 		if !slices.Contains(r.DuplicateLedgers, ledger) {
 			fmt.Fprintf(writer, "Ledger %d %s new cycles.\n", ledger, verb)

@@ -71,51 +71,62 @@ func newObligationCommand() *cobra.Command {
 	return group
 }
 
-// newObligationIDCommand returns a command whose argument is an obligation's ID.
-// An ID is unique only for one debtor on one ledger, so flags can narrow it.
+// newObligationIDCommand returns a command whose argument is an obligation's ID. It passes run a complete key.
 func newObligationIDCommand(
+	connection *connectionFlags, use, summary string, run func(*session, *pb.GetObligationRequest) error,
+) *cobra.Command {
+	return newObligationKeyCommand(connection, use, summary, func(s *session, key *pb.GetObligationRequest) error {
+		if _, err := completeObligationKey(s, key); err != nil {
+			return err
+		}
+		return run(s, key)
+	})
+}
+
+// newObligationKeyCommand passes run the key as the user gave it.
+// An ID is unique only for one debtor on one ledger, so flags can narrow it.
+func newObligationKeyCommand(
 	connection *connectionFlags, use, summary string, run func(*session, *pb.GetObligationRequest) error,
 ) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
 	key := &pb.GetObligationRequest{}
-	command.Flags().Uint32Var(&key.Ledger, "ledger", 0, "the ledger's `number`, if the ID is ambiguous")
+	command.Flags().Var((*decimalFlag)(&key.Ledger), "ledger", "the ledger's `number`, if the ID is ambiguous")
 	command.Flags().StringVar(&key.Debtor, "debtor", "", "the debtor's `ID`, if the ID is ambiguous")
 	command.RunE = connection.withSession(func(s *session) error {
 		key.Id = s.arguments[0]
-		if err := completeObligationKey(s, key); err != nil {
-			return err
-		}
 		return run(s, key)
 	})
 	return command
 }
 
-func completeObligationKey(s *session, key *pb.GetObligationRequest) error {
+// completeObligationKey returns the obligation that has completed key, or nil if key was complete.
+func completeObligationKey(s *session, key *pb.GetObligationRequest) (*pb.Obligation, error) {
 	if key.Id == "" {
-		return errors.New("the obligation's ID is empty")
+		return nil, errors.New("the obligation's ID is empty")
 	}
 	if key.Ledger != 0 && key.Debtor != "" {
-		return nil
+		return nil, nil
 	}
 	var found *pb.Obligation
 	for match, err := range s.api.IterateObligations(s.ctx,
 		&pb.ListObligationsRequest{Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id}) {
 		if key.Ledger == 0 && client.GetError(err).GetRetryable() {
-			return fmt.Errorf("%w; with --ledger, only that ledger is asked", err)
+			return nil, fmt.Errorf("%w; with --ledger, only that ledger is asked", err)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		if found != nil {
-			return fmt.Errorf("id=%q is ambiguous: add --ledger %d --debtor %q, or --ledger %d --debtor %q",
+			return nil, fmt.Errorf("id=%q is ambiguous: add --ledger %d --debtor %q, or --ledger %d --debtor %q",
 				key.Id, found.Ledger, found.Debtor, match.Ledger, match.Debtor)
 		}
 		found = match
 	}
 	if found == nil {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no obligation has id=%q", key.Id)
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no obligation has id=%q; "+
+			"to repeat a write whose debt has expired from history, add --ledger and --debtor", key.Id)
 	}
 	key.Ledger, key.Debtor = found.Ledger, found.Debtor
-	return nil
+	return found, nil
 }
 
 func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
@@ -147,36 +158,46 @@ func newObligationPostCommand(connection *connectionFlags) *cobra.Command {
 			result, err = s.api.PostObligation(s.ctx, attempt)
 		}
 		if err != nil {
-			return err
+			return explainWriteError(err, ", whose ID makes that safe")
 		}
-		return printResult(command, result, func(writer io.Writer) {
-			verb := "Posted"
-			if result.Duplicate {
-				verb = "Already posted"
-			}
-			fmt.Fprintf(writer, "%s %s: %s %s to %s on ledger %d.\n", verb, request.Id,
-				s.formatAmount(request.Ledger, request.Amount), s.getCurrency(request.Ledger),
-				request.Creditor, request.Ledger)
-		})
+		return printPostResult(s, request, result)
 	})
 	return command
 }
 
+// printPostResult adds the present state to the result of a repeated post, unless the debt has expired from history.
+func printPostResult(s *session, request *pb.PostObligationRequest, result *pb.WriteResult) (err error) {
+	if result.Duplicate {
+		result.Obligation, err = s.api.GetObligation(s.ctx,
+			&pb.GetObligationRequest{Ledger: request.Ledger, Debtor: request.Debtor, Id: request.Id})
+		if err != nil && client.GetError(err).Code != pb.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return explainStateError(err)
+		}
+	}
+	return printResult(s.command, result, func(writer io.Writer) {
+		verb := "Posted"
+		if classifyDuplicate(result.Duplicate, result.Resent) == certainDuplicate {
+			verb = "Already posted"
+		}
+		fmt.Fprintf(writer, "%s %s: %s %s to %s on ledger %d.\n", verb, request.Id,
+			s.formatAmount(request.Ledger, request.Amount), s.getCurrency(request.Ledger),
+			request.Creditor, request.Ledger)
+		if result.Obligation != nil {
+			obligationTable.writeRows(s, writer, result.Obligation)
+		} else if result.Duplicate {
+			writeCells(writer, "STATE", formatEnum(result.ObligationState, "OBLIGATION_STATE_"))
+		}
+	})
+}
+
 func newObligationCancelCommand(connection *connectionFlags) *cobra.Command {
-	var requestID *requestIDFlag
-	command := newObligationIDCommand(connection, "cancel ID",
-		"Cancel the part of a debt that is neither pending nor settled",
-		func(s *session, key *pb.GetObligationRequest) error {
-			result, err := s.api.CancelObligation(s.ctx, &pb.CancelObligationRequest{
-				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, RequestId: requestID.getValue(),
+	return newObligationWriteCommand(connection, "cancel ID",
+		"Cancel the part of a debt that is neither pending nor settled", false,
+		func(s *session, key *pb.GetObligationRequest, requestID string) (*pb.WriteResult, error) {
+			return s.api.CancelObligation(s.ctx, &pb.CancelObligationRequest{
+				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, RequestId: requestID,
 			})
-			if err != nil {
-				return requestID.explainError(err)
-			}
-			return printChangeResult(s, result)
 		})
-	requestID = addRequestIDFlag(command, "request-id")
-	return command
 }
 
 func newObligationGetCommand(connection *connectionFlags) *cobra.Command {

@@ -37,13 +37,15 @@ type importSummary struct {
 	RowCount         int `json:"row_count"`
 	RepeatedRowCount int `json:"repeated_row_count"`
 	// Totals holds the sum of those rows for each currency, as a decimal.
-	Totals             map[string]string    `json:"totals"`
-	PostedCount        int                  `json:"posted_count"`
-	AlreadyPostedCount int                  `json:"already_posted_count"`
-	ErrorCount         int                  `json:"error_count"`
-	Errors             []importError        `json:"errors"`
-	UnusedColumns      []string             `json:"unused_columns"`
-	SkippedRows        []dayfile.SkippedRow `json:"skipped_rows"`
+	Totals             map[string]string `json:"totals"`
+	PostedCount        int               `json:"posted_count"`
+	AlreadyPostedCount int               `json:"already_posted_count"`
+	// ResentCount is the part of PostedCount that was resent, and that an earlier import may have posted.
+	ResentCount   int                  `json:"resent_count"`
+	ErrorCount    int                  `json:"error_count"`
+	Errors        []importError        `json:"errors"`
+	UnusedColumns []string             `json:"unused_columns"`
+	SkippedRows   []dayfile.SkippedRow `json:"skipped_rows"`
 }
 
 type importError struct {
@@ -56,6 +58,10 @@ func (s *importSummary) addError(rowError *dayfile.RowError) {
 	if s.ErrorCount <= maxListedRowErrors {
 		s.Errors = append(s.Errors, importError{Row: rowError.Row, Message: explainFileError(rowError).Error()})
 	}
+}
+
+func (s *importSummary) countFinishedRows() int {
+	return s.PostedCount + s.AlreadyPostedCount + s.ErrorCount
 }
 
 func newObligationImportCommand(connection *connectionFlags) *cobra.Command {
@@ -103,6 +109,8 @@ type importJob struct {
 	summary importSummary
 	// attempts holds the second attempt of each row whose first was rejected, by row number.
 	attempts map[int]*pb.PostObligationRequest
+	// uncertainRows holds the numbers of the rows that an earlier round may have posted.
+	uncertainRows map[int]bool
 }
 
 // loadFile returns the file's obligations, or lists its invalid rows in the summary.
@@ -166,22 +174,20 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 	bar := newProgressBar(j.command.ErrOrStderr(), len(obligations))
 	defer bar.Close()
 
-	j.attempts = map[int]*pb.PostObligationRequest{}
+	j.attempts, j.uncertainRows = map[int]*pb.PostObligationRequest{}, map[int]bool{}
 	unanswered := make([]*dayfile.Obligation, len(obligations))
 	for index := range obligations {
 		unanswered[index] = &obligations[index]
 	}
 	for len(unanswered) > 0 {
 		var err error
-		unanswered, err = j.postRound(ctx, unanswered, func() {
+		unanswered, err = j.postRound(ctx, unanswered, cancel, func() {
 			stall.Reset(importStallTimeout)
-			_ = bar.Add(1) // A failure to draw does not concern the import.
+			_ = bar.Set(j.summary.countFinishedRows()) // A failure to draw does not concern the import.
 		})
-		if err != nil {
-			missingCount := j.summary.RowCount - j.summary.PostedCount - j.summary.AlreadyPostedCount -
-				j.summary.ErrorCount
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return fmt.Errorf("%w: unconfirmed_row_count=%d; repeat the command to finish the import",
-				cmp.Or(context.Cause(ctx), err), missingCount)
+				err, j.summary.RowCount-j.summary.countFinishedRows())
 		}
 	}
 	if j.summary.ErrorCount > 0 {
@@ -192,8 +198,9 @@ func (j *importJob) postAll(obligations []dayfile.Obligation) error {
 
 // postRound sends rows and returns those whose error is retryable. It also returns
 // a row at its first rejection, which may be that of an earlier import, for one new attempt.
+// It calls abort with an error that says nothing about its row, and that no retry cures.
 func (j *importJob) postRound(
-	ctx context.Context, rows []*dayfile.Obligation, onAnswer func(),
+	ctx context.Context, rows []*dayfile.Obligation, abort func(error), onAnswer func(),
 ) (unanswered []*dayfile.Obligation, err error) {
 	// The handlers add to j.attempts while the rows are sent.
 	attempts := maps.Clone(j.attempts)
@@ -206,12 +213,20 @@ func (j *importJob) postRound(
 			switch next := client.NewPostAttempt(post, result.Error); {
 			case next != nil && post.Attempt == 0:
 				j.attempts[row.Row], unanswered = next, append(unanswered, row)
-				return
 			case result.Error.GetRetryable():
+				if result.Error.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+					j.uncertainRows[row.Row] = true
+				}
 				unanswered = append(unanswered, row)
+				return
+			case !client.IsVerdict(result.Error):
+				abort(result.Error)
 				return
 			case result.Error != nil:
 				j.addRejection(row, result.Error)
+			case result.Duplicate && (result.Resent || j.uncertainRows[row.Row]):
+				j.summary.PostedCount++
+				j.summary.ResentCount++
 			case result.Duplicate:
 				j.summary.AlreadyPostedCount++
 			default:
@@ -276,6 +291,9 @@ func (j *importJob) printSummary() error {
 			writeCells(writer, "Total "+currency, summary.Totals[currency])
 		}
 		writeCells(writer, "Posted", summary.PostedCount)
+		if summary.ResentCount > 0 {
+			writeCells(writer, "  of these resent, and possibly posted earlier", summary.ResentCount)
+		}
 		writeCells(writer, "Already posted", summary.AlreadyPostedCount)
 		writeCells(writer, "Errors", summary.ErrorCount)
 	})

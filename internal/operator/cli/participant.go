@@ -46,13 +46,17 @@ func newConfigureCommand(
 	request *pb.ConfigureParticipantRequest, complete func(*session) error,
 ) *cobra.Command {
 	command := &cobra.Command{Use: name + " PARTICIPANT", Short: summary, Args: cobra.ExactArgs(1)}
-	var ledgers []int32
-	command.Flags().Int32SliceVar(&ledgers, "ledger", nil,
+	var ledgerTexts []string
+	command.Flags().StringSliceVar(&ledgerTexts, "ledger", nil,
 		"the ledgers' `numbers`, comma-separated (default all, and those added later)")
 	requestID := addRequestIDFlag(command, "request-id")
 	command.RunE = connection.withSession(func(s *session) error {
 		request.Participant, request.RequestId = s.arguments[0], requestID.getValue()
-		for _, ledger := range ledgers {
+		for _, text := range ledgerTexts {
+			var ledger decimalFlag
+			if err := ledger.Set(text); err != nil {
+				return fmt.Errorf("--ledger %q: %w", text, err)
+			}
 			request.Ledgers = append(request.Ledgers, uint32(ledger))
 		}
 		if complete != nil {
@@ -70,7 +74,7 @@ func newConfigureCommand(
 		if err != nil {
 			return requestID.explainError(err)
 		}
-		return printConfiguredAccounts(s, response)
+		return printConfiguredAccounts(s, response, requestID.classifyDuplicate(true, response.Resent))
 	})
 	return command
 }

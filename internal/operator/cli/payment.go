@@ -12,50 +12,40 @@ import (
 
 func newObligationPayCommand(connection *connectionFlags) *cobra.Command {
 	var amountText string
-	var requestID *requestIDFlag
 	request := &pb.PayObligationRequest{}
-	command := newObligationIDCommand(connection, "pay ID {--amount DECIMAL | --in-full}", "Pay a debt from free funds",
-		func(s *session, key *pb.GetObligationRequest) (err error) {
+	command := newObligationWriteCommand(connection, "pay ID {--amount DECIMAL | --in-full}",
+		"Pay a debt from free funds", false,
+		func(s *session, key *pb.GetObligationRequest, requestID string) (_ *pb.WriteResult, err error) {
 			request.Ledger = key.Ledger
 			request.Debtor = key.Debtor
 			request.Id = key.Id
-			request.RequestId = requestID.getValue()
+			request.RequestId = requestID
 			if !request.InFull {
 				request.Amount, err = s.parseAmount(key.Ledger, amountText)
 				if err != nil {
-					return err
+					return nil, err
 				}
 			}
-			result, err := s.api.PayObligation(s.ctx, request)
-			if err != nil {
-				return requestID.explainError(err)
-			}
-			return printChangeResult(s, result)
+			return s.api.PayObligation(s.ctx, request)
 		})
 	command.Flags().StringVar(&amountText, "amount", "", "the part to pay, as a `decimal`")
 	command.Flags().StringVar(&request.Currency, "currency", "", "refuse the payment unless the ledger has this `code`")
 	command.Flags().BoolVar(&request.InFull, "in-full", false, "pay all that is neither pending nor settled")
 	command.MarkFlagsOneRequired("amount", "in-full")
 	command.MarkFlagsMutuallyExclusive("amount", "in-full")
-	requestID = addRequestIDFlag(command, "request-id")
 	return command
 }
 
 func newObligationHoldCommand(connection *connectionFlags, use, summary string, isRelease bool) *cobra.Command {
 	var party string
-	var requestID *requestIDFlag
-	command := newObligationIDCommand(connection, use, summary, func(s *session, key *pb.GetObligationRequest) error {
-		result, err := s.api.HoldObligation(s.ctx, &pb.HoldObligationRequest{
-			Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Party: party, Release: isRelease,
-			RequestId: requestID.getValue(),
+	command := newObligationWriteCommand(connection, use, summary, true,
+		func(s *session, key *pb.GetObligationRequest, requestID string) (*pb.WriteResult, error) {
+			return s.api.HoldObligation(s.ctx, &pb.HoldObligationRequest{
+				Ledger: key.Ledger, Debtor: key.Debtor, Id: key.Id, Party: party, Release: isRelease,
+				RequestId: requestID,
+			})
 		})
-		if err != nil {
-			return requestID.explainError(err)
-		}
-		return printChangeResult(s, result)
-	})
 	command.Flags().StringVar(&party, "party", "", "the debtor's or creditor's `ID` (default: the token's participant)")
-	requestID = addRequestIDFlag(command, "request-id")
 	return command
 }
 

@@ -49,7 +49,7 @@ func newPositionCommand() *cobra.Command {
 		Use: "position [PARTICIPANT]", Short: "Show what a member owes and is owed", Args: cobra.MaximumNArgs(1),
 	}
 	request := &pb.ListPositionsRequest{}
-	command.Flags().Uint32Var(&request.Ledger, "ledger", 0, "the ledger's `number` (default all)")
+	command.Flags().Var((*decimalFlag)(&request.Ledger), "ledger", "the ledger's `number` (default all)")
 	command.Flags().BoolVar(&request.ByCounterparty, "by-counterparty", false, "show a row for each counterparty")
 	command.RunE = addConnectionFlags(command).withSession(func(s *session) error {
 		// A mistyped name would otherwise look like a firm without debts.

@@ -1,17 +1,18 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 func addLedgerFlag(command *cobra.Command, ledger *uint32) {
-	command.Flags().Uint32Var(ledger, "ledger", 0, "the ledger's `number`")
+	command.Flags().Var((*decimalFlag)(ledger), "ledger", "the ledger's `number`")
 }
 
 // addOptionalAmountFlag defines --amount and --currency, which session.parseAmount reads together.
@@ -36,6 +37,8 @@ func markFlagsRequired(command *cobra.Command, names ...string) {
 type requestIDFlag struct {
 	name  string
 	value string
+	// isGenerated is set for a random value, which no earlier command can have used.
+	isGenerated bool
 }
 
 func addRequestIDFlag(command *cobra.Command, name string) *requestIDFlag {
@@ -47,7 +50,7 @@ func addRequestIDFlag(command *cobra.Command, name string) *requestIDFlag {
 
 func (f *requestIDFlag) getValue() string {
 	if f.value == "" {
-		f.value = "cli-" + rand.Text()
+		f.value, f.isGenerated = "cli-"+rand.Text(), true
 	}
 	return f.value
 }
@@ -55,9 +58,19 @@ func (f *requestIDFlag) getValue() string {
 // explainError adds the ID to an error after which the write may have applied,
 // because repeating the command with a new random ID could apply it twice.
 func (f *requestIDFlag) explainError(err error) error {
-	apiError := client.GetError(err)
-	if apiError.Retryable && apiError.Code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
-		return fmt.Errorf("%w; it may have taken effect, so repeat the command with --%s %s", err, f.name, f.value)
+	return explainWriteError(err, fmt.Sprintf(" with --%s %s", f.name, f.value))
+}
+
+// explainWriteError tells the user to repeat the command, with the given condition, unless err is a final answer.
+func explainWriteError(err error, condition string) error {
+	apiError, _ := errors.AsType[*pb.Error](err)
+	if code := apiError.GetCode(); errors.Is(err, context.Canceled) || code == pb.ErrorCode_ERROR_CODE_INTERNAL ||
+		apiError.GetRetryable() && code != pb.ErrorCode_ERROR_CODE_PAYMENTS_SUSPENDED {
+		return fmt.Errorf("%w; it may have taken effect, so repeat the command%s", err, condition)
 	}
 	return err
+}
+
+func (f *requestIDFlag) classifyDuplicate(isDuplicate, isResent bool) duplicateKind {
+	return classifyDuplicate(isDuplicate && !f.isGenerated, isResent)
 }

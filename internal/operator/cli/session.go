@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +37,14 @@ func (f *connectionFlags) withSession(run func(s *session) error) func(*cobra.Co
 		if err != nil {
 			return err
 		}
-		err = run(&session{ctx: command.Context(), command: command, arguments: arguments, api: api, network: network})
+		ctx := command.Context()
+		// A lost terminal ends the command like an interrupt, so that an uncertain write still names its ID.
+		if !signal.Ignored(syscall.SIGHUP) {
+			var stopSignal context.CancelFunc
+			ctx, stopSignal = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stopSignal()
+		}
+		err = run(&session{ctx: ctx, command: command, arguments: arguments, api: api, network: network})
 		switch client.GetError(err).GetCode() {
 		case pb.ErrorCode_ERROR_CODE_INSUFFICIENT_FUNDS, pb.ErrorCode_ERROR_CODE_AMOUNT_COMMITTED:
 			// The user typed a decimal, and the ledger quotes its own integers.

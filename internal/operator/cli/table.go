@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -122,7 +123,7 @@ func (t messageTable[Message]) newStreamPrinter(s *session) func(Message) error 
 // watchReopenDelay paces the attempts to reopen a watch.
 const watchReopenDelay = 500 * time.Millisecond
 
-// printWatch prints a watch until it ends or the user interrupts it. A watch
+// printWatch prints a watch until it ends, and fails if the user interrupts it before. A watch
 // starts with the present state, so one that breaks is simply opened again.
 func printWatch[Value any, Message interface {
 	*Value
@@ -144,8 +145,11 @@ func printWatch[Value any, Message interface {
 			err = stream.Err()
 			_ = stream.Close() // The stream has ended, and Err has said how.
 		}
-		if s.ignoreInterrupt(err) == nil {
+		if err == nil {
 			return nil
+		}
+		if s.ctx.Err() != nil {
+			return errors.New("the watch was interrupted before a final state")
 		}
 		if apiError := client.GetError(err); !apiError.Retryable {
 			return apiError
@@ -155,7 +159,8 @@ func printWatch[Value any, Message interface {
 }
 
 func addLimitFlag(command *cobra.Command, limit *uint32) {
-	command.Flags().Uint32Var(limit, "limit", 100, "the maximum `number` of rows; 0 for all")
+	*limit = 100
+	command.Flags().Var((*decimalFlag)(limit), "limit", "the maximum `number` of rows; 0 for all")
 }
 
 // getPageLimit returns a page size that also reveals whether rows follow limit.

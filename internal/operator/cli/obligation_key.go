@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// obligationWrite sends one change of the obligation with key.
+type obligationWrite func(s *session, key *pb.GetObligationRequest, requestID string) (*pb.WriteResult, error)
+
+// newObligationWriteCommand is newObligationIDCommand for a write. Unless isForEitherParty is set,
+// a participant can send it only as the debtor.
+//
+// A request ID is unique only for one ledger and debtor, and outlives the obligation's history. A repetition
+// must therefore find the same ledger and debtor, or it would apply again to another debt with the same ID.
+func newObligationWriteCommand(
+	connection *connectionFlags, use, summary string, isForEitherParty bool, write obligationWrite,
+) *cobra.Command {
+	var requestID *requestIDFlag
+	command := newObligationKeyCommand(connection, use, summary, func(s *session, key *pb.GetObligationRequest) error {
+		isRepeatable, hasLedger := requestID.value != "", key.Ledger != 0
+		if isRepeatable && key.Debtor == "" {
+			identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
+			if err != nil {
+				return err
+			}
+			if isForEitherParty || identity.Role != pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
+				return errors.New("--request-id needs --debtor, " +
+					"because a repetition could otherwise change another debtor's debt with the same ID")
+			}
+			key.Debtor = identity.Subject
+		}
+		found, err := completeObligationKey(s, key)
+		if err == nil && isRepeatable && !hasLedger {
+			err = checkExpiredObligations(s, found)
+		}
+		if err != nil {
+			return err
+		}
+		result, err := write(s, key, requestID.getValue())
+		if err != nil {
+			return explainWriteError(err, fmt.Sprintf(" with --ledger %d --debtor %q --request-id %s",
+				key.Ledger, key.Debtor, requestID.value))
+		}
+		return printChangeResult(s, result, requestID.classifyDuplicate(result.Duplicate, result.Resent))
+	})
+	requestID = addRequestIDFlag(command, "request-id")
+	return command
+}
+
+// checkExpiredObligations fails if the debtor of found has used its ID on another ledger.
+// Lists omit such an obligation once it has expired from history, but a post's check still meets its ID.
+func checkExpiredObligations(s *session, found *pb.Obligation) error {
+	request := &pb.PostObligationsRequest{}
+	for _, ledger := range s.listLedgers() {
+		request.Obligations = append(request.Obligations, &pb.PostObligationRequest{
+			Ledger: ledger, Debtor: found.Debtor, Id: found.Id, Creditor: found.Creditor, Amount: found.Amount,
+		})
+	}
+	response, err := s.api.CheckObligations(s.ctx, request)
+	if err != nil {
+		return fmt.Errorf("%w; with --ledger, only that ledger is asked", err)
+	}
+	for index, result := range response.Results {
+		ledger := request.Obligations[index].Ledger
+		isUsed := result.Duplicate || result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ID_CONFLICT
+		if isUsed && ledger != found.Ledger {
+			return fmt.Errorf("id=%q is ambiguous: add --ledger %d, or --ledger %d for the debt that has expired",
+				found.Id, found.Ledger, ledger)
+		}
+	}
+	return nil
+}
