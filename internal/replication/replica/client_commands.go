@@ -21,7 +21,7 @@ const (
 type commandCall struct {
 	command   *pb.GroupCommand
 	deadline  time.Time
-	callback  Callback
+	callback  ResendCallback
 	sendCount int
 }
 
@@ -45,7 +45,7 @@ func newCommandTable() *commandTable {
 }
 
 // addCommand assigns the command's ID.
-func (t *commandTable) addCommand(command *pb.GroupCommand, deadline time.Time, callback Callback) error {
+func (t *commandTable) addCommand(command *pb.GroupCommand, deadline time.Time, callback ResendCallback) error {
 	limit := maxClientNormalBytes
 	if command.GetHighPriority() {
 		limit = maxClientBytes

@@ -23,6 +23,14 @@ var (
 // a failover it resends the unanswered commands in their order, so a command can
 // be applied more than once and must be idempotent.
 func (c *Client) Submit(payload []byte, priority Priority, callback Callback) {
+	c.SubmitReportingResend(payload, priority, func(response []byte, _ bool, err error) { callback(response, err) })
+}
+
+// ResendCallback is a Callback that also learns whether a response may be that of a later copy of the command.
+type ResendCallback func(response []byte, isResent bool, err error)
+
+// SubmitReportingResend is Submit with a ResendCallback.
+func (c *Client) SubmitReportingResend(payload []byte, priority Priority, callback ResendCallback) {
 	c.startSending.Do(func() {
 		go c.sendCommands()
 		go c.expireCommands()
@@ -33,7 +41,7 @@ func (c *Client) Submit(payload []byte, priority Priority, callback Callback) {
 			time.Now().Add(c.config.SubmitTimeout), callback)
 	}
 	if err != nil {
-		go callback(nil, fmt.Errorf("%s: %w", c.config.Group, err))
+		go callback(nil, false, fmt.Errorf("%s: %w", c.config.Group, err))
 	}
 }
 
@@ -115,11 +123,11 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 			switch call, isPending := c.commands.removeCommand(reply.GetId()); {
 			case !isPending:
 			case reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_OK:
-				call.callback(reply.GetResponse(), nil)
+				call.callback(reply.GetResponse(), call.sendCount > 1, nil)
 			case call.sendCount > 1:
-				call.callback(nil, c.newUnavailableError(errResentRefused, nil))
+				call.callback(nil, false, c.newUnavailableError(errResentRefused, nil))
 			default:
-				call.callback(nil, fmt.Errorf("%s: %w", c.config.Group, ErrOverloaded))
+				call.callback(nil, false, fmt.Errorf("%s: %w", c.config.Group, ErrOverloaded))
 			}
 		}
 	}
@@ -131,7 +139,7 @@ func (c *Client) expireCommands() {
 	for c.ctx.Err() == nil {
 		expired, nextDeadline := c.commands.removeExpired(time.Now())
 		for _, call := range expired {
-			call.callback(nil, c.newUnavailableError(errSubmitTimeout, nil))
+			call.callback(nil, false, c.newUnavailableError(errSubmitTimeout, nil))
 		}
 		if nextDeadline.IsZero() {
 			wait.SleepUnlessDone(c.ctx, c.config.SubmitTimeout)
@@ -140,6 +148,6 @@ func (c *Client) expireCommands() {
 		}
 	}
 	for _, call := range c.commands.close() {
-		call.callback(nil, c.newUnavailableError(c.ctx.Err(), nil))
+		call.callback(nil, false, c.newUnavailableError(c.ctx.Err(), nil))
 	}
 }
