@@ -167,7 +167,10 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Claim
 	//	*LedgerCommand_Relay
 	//	*LedgerCommand_Retain
-	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
+	Kind isLedgerCommand_Kind `protobuf_oneof:"kind"`
+	// Set by a gateway that the member registry or an earlier read has told to refuse a command with a request_id. The
+	// ledger makes it the final result unless the ID is used. It is not compared when request_id is reused.
+	Rejection     *Error `protobuf:"bytes,70,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +374,13 @@ func (x *LedgerCommand) GetRetain() *RetainCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetRejection() *Error {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -505,8 +515,10 @@ type LedgerResult struct {
 	// See WriteResult.obligation_state.
 	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
 	Day             *DayResult      `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the gateway, not by the ledger. See WriteResult.resent.
+	Resent        bool `protobuf:"varint,70,opt,name=resent,proto3" json:"resent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerResult) Reset() {
@@ -593,6 +605,13 @@ func (x *LedgerResult) GetDay() *DayResult {
 		return x.Day
 	}
 	return nil
+}
+
+func (x *LedgerResult) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 type PostCommand struct {
@@ -1333,8 +1352,12 @@ type RevokedToken struct {
 	RemovedMember string `protobuf:"bytes,3,opt,name=removed_member,json=removedMember,proto3" json:"removed_member,omitempty"`
 	// RegistryResult.removal_sequence after that removal.
 	RemovalSequence uint64 `protobuf:"varint,4,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The entry's number on the ledger that reports it, from 1. Only version 4 numbers the entries.
+	Sequence uint64 `protobuf:"varint,70,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The operator's action that made the entry. Each gateway that reads it has the registry record it.
+	Action        *OperatorAction `protobuf:"bytes,71,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokedToken) Reset() {
@@ -1393,6 +1416,20 @@ func (x *RevokedToken) GetRemovalSequence() uint64 {
 		return x.RemovalSequence
 	}
 	return 0
+}
+
+func (x *RevokedToken) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RevokedToken) GetAction() *OperatorAction {
+	if x != nil {
+		return x.Action
+	}
+	return nil
 }
 
 // AbandonCommand records a refusal marker if the ledger has never seen the submission. The ledger then refuses
@@ -1907,6 +1944,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_Day
 	//	*LedgerQuery_LegProgress
 	//	*LedgerQuery_UnloggedRefusals
+	//	*LedgerQuery_Configuration
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2120,6 +2158,15 @@ func (x *LedgerQuery) GetUnloggedRefusals() uint32 {
 	return 0
 }
 
+func (x *LedgerQuery) GetConfiguration() *ConfigureAccountCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_Configuration); ok {
+			return x.Configuration
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2218,6 +2265,11 @@ type LedgerQuery_UnloggedRefusals struct {
 	UnloggedRefusals uint32 `protobuf:"varint,61,opt,name=unlogged_refusals,json=unloggedRefusals,proto3,oneof"`
 }
 
+type LedgerQuery_Configuration struct {
+	// Answered with one of post_results: a duplicate, ID_CONFLICT, or empty if the request_id is unused.
+	Configuration *ConfigureAccountCommand `protobuf:"bytes,72,opt,name=configuration,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2255,6 +2307,8 @@ func (*LedgerQuery_Day) isLedgerQuery_Kind() {}
 func (*LedgerQuery_LegProgress) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_UnloggedRefusals) isLedgerQuery_Kind() {}
+
+func (*LedgerQuery_Configuration) isLedgerQuery_Kind() {}
 
 // LegProgressQuery asks for the LOCKED and CLAIMED legs of recent swaps. It reads no history, so it may omit some.
 type LegProgressQuery struct {
@@ -2303,9 +2357,12 @@ func (x *LegProgressQuery) GetHashlocks() []byte {
 }
 
 type LedgerStatusQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects one page of revoked_tokens: those with a higher sequence. Without it only a gateway gets them, all at
+	// once, as one of release 0.3.0 expects.
+	AfterRevocationSequence *uint64 `protobuf:"varint,70,opt,name=after_revocation_sequence,json=afterRevocationSequence,proto3,oneof" json:"after_revocation_sequence,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LedgerStatusQuery) Reset() {
@@ -2336,6 +2393,13 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
 	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
+	if x != nil && x.AfterRevocationSequence != nil {
+		return *x.AfterRevocationSequence
+	}
+	return 0
 }
 
 // PostsQuery asks for the result that a new attempt of each post would have.
@@ -3547,8 +3611,11 @@ type LedgerStatus struct {
 	ClaimedLegCount           uint64 `protobuf:"varint,16,opt,name=claimed_leg_count,json=claimedLegCount,proto3" json:"claimed_leg_count,omitempty"`
 	RefundedLegCount          uint64 `protobuf:"varint,17,opt,name=refunded_leg_count,json=refundedLegCount,proto3" json:"refunded_leg_count,omitempty"`
 	// By source ledger, on the source's clock. Watcher lag is the source's time_ms minus this watermark.
-	WatermarksMs  map[uint32]int64 `protobuf:"bytes,18,rep,name=watermarks_ms,json=watermarksMs,proto3" json:"watermarks_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	RevokedTokens []*RevokedToken  `protobuf:"bytes,19,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	WatermarksMs map[uint32]int64 `protobuf:"bytes,18,rep,name=watermarks_ms,json=watermarksMs,proto3" json:"watermarks_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Empty in the public API. See LedgerStatusQuery.
+	RevokedTokens []*RevokedToken `protobuf:"bytes,19,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	// The highest RevokedToken.sequence, or 0 before version 4.
+	RevocationSequence uint64 `protobuf:"varint,70,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
 	// The cursor of the last non-empty event batch.
 	EventCursor uint64 `protobuf:"varint,20,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
 	// True from a restore until an operator resumes the ledger: it refuses deposits, withdrawals and transfers too.
@@ -3720,6 +3787,13 @@ func (x *LedgerStatus) GetRevokedTokens() []*RevokedToken {
 		return x.RevokedTokens
 	}
 	return nil
+}
+
+func (x *LedgerStatus) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
 }
 
 func (x *LedgerStatus) GetEventCursor() uint64 {
@@ -4001,7 +4075,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xf0\b\n" +
+	"writeCount\"\xa1\t\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -4022,9 +4096,10 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x17.cervane.v1.LockCommandH\x00R\x04lock\x120\n" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
-	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retainB\x06\n" +
+	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
+	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejectionB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\x8d\x03\n" +
+	"J\x04\b\f\x10\r\"\xa5\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -4035,7 +4110,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x04legs\x18\x05 \x03(\v2\x15.cervane.v1.LegStatusR\x04legs\x123\n" +
 	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12F\n" +
 	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12'\n" +
-	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\"\xb6\x02\n" +
+	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x16\n" +
+	"\x06resent\x18F \x01(\bR\x06resent\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -4109,12 +4185,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fresume_payments\x18\x04 \x01(\bR\x0eresumePayments\x12\x1d\n" +
 	"\n" +
 	"for_backup\x18P \x01(\bR\tforBackupB\v\n" +
-	"\t_lease_ms\"\x9f\x01\n" +
+	"\t_lease_ms\"\xef\x01\n" +
 	"\fRevokedToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\x12%\n" +
 	"\x0eremoved_member\x18\x03 \x01(\tR\rremovedMember\x12)\n" +
-	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\"\xfd\x01\n" +
+	"\x10removal_sequence\x18\x04 \x01(\x04R\x0fremovalSequence\x12\x1a\n" +
+	"\bsequence\x18F \x01(\x04R\bsequence\x122\n" +
+	"\x06action\x18G \x01(\v2\x1a.cervane.v1.OperatorActionR\x06action\"\xfd\x01\n" +
 	"\x0eAbandonCommand\x12#\n" +
 	"\rsubmission_id\x18\x01 \x01(\tR\fsubmissionId\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\x06reason\x12(\n" +
@@ -4153,7 +4231,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xa7\t\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xf4\t\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -4175,11 +4253,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fobligation_keys\x18G \x01(\v2\x1f.cervane.v1.ObligationKeysQueryH\x00R\x0eobligationKeys\x12(\n" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
 	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgress\x12-\n" +
-	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusalsB\x06\n" +
+	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusals\x12K\n" +
+	"\rconfiguration\x18H \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\rconfigurationB\x06\n" +
 	"\x04kind\"0\n" +
 	"\x10LegProgressQuery\x12\x1c\n" +
-	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"\x13\n" +
-	"\x11LedgerStatusQuery\";\n" +
+	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
+	"\x11LedgerStatusQuery\x12?\n" +
+	"\x19after_revocation_sequence\x18F \x01(\x04H\x00R\x17afterRevocationSequence\x88\x01\x01B\x1c\n" +
+	"\x1a_after_revocation_sequence\";\n" +
 	"\n" +
 	"PostsQuery\x12-\n" +
 	"\x05posts\x18\x01 \x03(\v2\x17.cervane.v1.PostCommandR\x05posts\"H\n" +
@@ -4279,7 +4360,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\x12-\n" +
 	"\x12submission_cursors\x18= \x03(\x04R\x11submissionCursors\x12G\n" +
 	"\x11unlogged_refusals\x18> \x03(\v2\x1a.cervane.v1.DerivedRefusalR\x10unloggedRefusals\x12F\n" +
-	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\"\x85\b\n" +
+	"\x10refusal_position\x18? \x01(\v2\x1b.cervane.v1.RefusalPositionR\x0frefusalPosition\"\xb6\b\n" +
 	"\fLedgerStatus\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\rR\x06ledger\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -4300,7 +4381,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x11claimed_leg_count\x18\x10 \x01(\x04R\x0fclaimedLegCount\x12,\n" +
 	"\x12refunded_leg_count\x18\x11 \x01(\x04R\x10refundedLegCount\x12O\n" +
 	"\rwatermarks_ms\x18\x12 \x03(\v2*.cervane.v1.LedgerStatus.WatermarksMsEntryR\fwatermarksMs\x12?\n" +
-	"\x0erevoked_tokens\x18\x13 \x03(\v2\x18.cervane.v1.RevokedTokenR\rrevokedTokens\x12!\n" +
+	"\x0erevoked_tokens\x18\x13 \x03(\v2\x18.cervane.v1.RevokedTokenR\rrevokedTokens\x12/\n" +
+	"\x13revocation_sequence\x18F \x01(\x04R\x12revocationSequence\x12!\n" +
 	"\fevent_cursor\x18\x14 \x01(\x04R\veventCursor\x12-\n" +
 	"\x12payments_suspended\x18\x1e \x01(\bR\x11paymentsSuspended\x12'\n" +
 	"\x0fawaits_controls\x182 \x01(\bR\x0eawaitsControls\x1a?\n" +
@@ -4399,15 +4481,15 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(RefusalReason)(0),              // 50: cervane.v1.RefusalReason
 	(ObligationState)(0),            // 51: cervane.v1.ObligationState
 	(*DayResult)(nil),               // 52: cervane.v1.DayResult
-	(*CycleSubmission)(nil),         // 53: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 54: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 55: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 56: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 57: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 58: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 59: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 60: cervane.v1.Position
-	(*OperatorAction)(nil),          // 61: cervane.v1.OperatorAction
+	(*OperatorAction)(nil),          // 53: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 54: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 55: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 56: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 57: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 58: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 59: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 60: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 61: cervane.v1.Position
 	(*DerivedRefusal)(nil),          // 62: cervane.v1.DerivedRefusal
 	(*SwapTerms)(nil),               // 63: cervane.v1.SwapTerms
 	(*Leg)(nil),                     // 64: cervane.v1.Leg
@@ -4432,69 +4514,72 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	19, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
 	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
 	17, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	46, // 19: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	47, // 20: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	48, // 21: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	49, // 22: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	50, // 23: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	51, // 24: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	52, // 25: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	46, // 26: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	48, // 27: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	50, // 28: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	53, // 29: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	23, // 30: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	27, // 31: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	28, // 32: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	31, // 33: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	32, // 34: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	33, // 35: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	26, // 36: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	34, // 37: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	35, // 38: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	36, // 39: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	37, // 40: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	38, // 41: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	24, // 42: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	25, // 43: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	54, // 44: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	30, // 45: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	55, // 46: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	22, // 47: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	4,  // 48: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	9,  // 49: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	51, // 50: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	56, // 51: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	29, // 52: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	46, // 53: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	40, // 54: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	48, // 55: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	47, // 56: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	41, // 57: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 58: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	57, // 59: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	58, // 60: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	59, // 61: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	60, // 62: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	60, // 63: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 64: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	61, // 65: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	52, // 66: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	62, // 67: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	15, // 68: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	44, // 69: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 70: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	42, // 71: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	50, // 72: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	63, // 73: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	43, // 74: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	64, // 75: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	49, // 76: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	46, // 19: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	46, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	47, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	48, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	49, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	50, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	51, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	52, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	46, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	48, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	53, // 29: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	50, // 30: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	54, // 31: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	23, // 32: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	27, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	28, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	31, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	32, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	33, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	26, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	34, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	35, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	36, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	37, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	38, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	24, // 44: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	25, // 45: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	55, // 46: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	30, // 47: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	56, // 48: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	22, // 49: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	10, // 50: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	4,  // 51: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	9,  // 52: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	51, // 53: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	57, // 54: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	29, // 55: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	46, // 56: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	40, // 57: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	48, // 58: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	47, // 59: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	41, // 60: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	20, // 61: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	58, // 62: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	59, // 63: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	60, // 64: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	61, // 65: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	61, // 66: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	3,  // 67: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	53, // 68: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	52, // 69: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	62, // 70: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	15, // 71: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	44, // 72: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	13, // 73: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	42, // 74: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	50, // 75: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	63, // 76: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	43, // 77: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	64, // 78: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	49, // 79: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4549,7 +4634,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_Day)(nil),
 		(*LedgerQuery_LegProgress)(nil),
 		(*LedgerQuery_UnloggedRefusals)(nil),
+		(*LedgerQuery_Configuration)(nil),
 	}
+	file_cervane_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
