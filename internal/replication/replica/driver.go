@@ -61,7 +61,6 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 	}
 	if !n.core.IsFenced() && !n.isCaughtUp.Swap(true) {
 		n.workers.Go(n.writeMarker)
-		n.workers.Go(n.removeEarlierQuarantines)
 	}
 	return true
 }

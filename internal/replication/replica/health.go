@@ -7,10 +7,3 @@ func (n *Node) CheckProgress() error {
 	defer n.coreMutex.Unlock()
 	return n.core.CheckProgress(n.readClocks())
 }
-
-// removeEarlierQuarantines only logs a failure, because the files may be unreadable.
-func (n *Node) removeEarlierQuarantines() {
-	if err := n.store.RemoveEarlierQuarantines(); err != nil {
-		n.config.Logger.Warn("cannot remove an earlier quarantine", "directory", n.config.Directory, "error", err)
-	}
-}

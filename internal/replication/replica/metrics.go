@@ -65,7 +65,7 @@ type metrics struct {
 	admitted, overloaded, throttled, notLeader prometheus.Counter
 	snapshots                                  *prometheus.CounterVec
 	writeSeconds                               prometheus.Histogram
-	applySeconds                               prometheus.Counter
+	applySeconds, undecodableReads             prometheus.Counter
 }
 
 func newMetrics(node *Node) *metrics {
@@ -91,11 +91,15 @@ func newMetrics(node *Node) *metrics {
 			Name: metricPrefix + "apply_seconds_total",
 			Help: "Time spent applying entries. The group is saturated at a rate of 1.",
 		}),
+		undecodableReads: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "undecodable_reads_total",
+			Help: "Calls that failed on stored data with a valid checksum.",
+		}),
 	}
 	if m.registerer == nil {
 		return m
 	}
-	m.collectors = []prometheus.Collector{commands, m.snapshots, m.writeSeconds, m.applySeconds}
+	m.collectors = []prometheus.Collector{commands, m.snapshots, m.writeSeconds, m.applySeconds, m.undecodableReads}
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{
 			Name: metricPrefix + "has_quarantine", Help: "1 while damaged or diverged files are kept.",

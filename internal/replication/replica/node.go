@@ -155,7 +155,7 @@ func (c *Config) buildCoreConfig() core.Config {
 // whether it did. The member then starts empty and catches up from its peers.
 // A member without peers has the only copy, which is left to the operator.
 func (n *Node) quarantineIfCorrupt(err error) bool {
-	if !errors.Is(err, storage.ErrCorrupt) || len(n.config.Members) == 1 {
+	if !errors.Is(err, storage.ErrCorrupt) || len(n.config.Members) == 1 || !n.mayQuarantine(err) {
 		return false
 	}
 	quarantineErr := storage.Quarantine(n.config.getStorageOptions())
@@ -165,8 +165,12 @@ func (n *Node) quarantineIfCorrupt(err error) bool {
 }
 
 // stopIfCorrupt stops the member if err shows that its disk is damaged, so that
-// its next start replaces the data.
+// its next start replaces the data. Undecodable data fails only its reader.
 func (n *Node) stopIfCorrupt(err error) {
+	if errors.Is(err, storage.ErrUndecodable) {
+		n.metrics.undecodableReads.Inc()
+		n.config.Logger.Error("cannot decode stored data", "error", err)
+	}
 	if errors.Is(err, storage.ErrCorrupt) {
 		n.cancel(fmt.Errorf("read storage: %w", err))
 	}

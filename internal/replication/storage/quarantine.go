@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,8 +20,8 @@ const (
 )
 
 // Quarantine atomically moves the contents of a closed data directory to its
-// subdirectory "quarantine", so that Open starts empty. It keeps an earlier
-// quarantine, which may be the only copy if the replica has not caught up since.
+// subdirectory "quarantine", so that Open starts empty. Only the operator
+// deletes a quarantine, because any of them may hold the last copy of a commit.
 func Quarantine(options Options) error {
 	root, lock, err := lockDirectory(options)
 	if err != nil {
@@ -51,20 +52,8 @@ func hasEntry(directory disk.Directory, name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// HasQuarantine reports whether the data directory holds a quarantine.
+// HasQuarantine reports whether the data directory holds a quarantine, the latest or an earlier one.
 func HasQuarantine(options Options) bool {
-	return hasEntry(disk.Directory{FS: cmp.Or(options.FS, vfs.Default), Path: options.Directory}, quarantineName)
-}
-
-// RemoveEarlierQuarantines deletes every quarantine but the latest. The replica
-// must have caught up from its peers.
-func (s *Store) RemoveEarlierQuarantines() error {
-	root := disk.Directory{FS: s.directory.FS, Path: s.directory.FS.PathDir(s.directory.Path)}
-	names, err := root.FS.List(root.Path)
-	for _, name := range names {
-		if strings.HasPrefix(name, earlierQuarantinePrefix) {
-			err = errors.Join(err, root.FS.RemoveAll(root.GetPath(name)))
-		}
-	}
-	return err
+	names, _ := cmp.Or(options.FS, vfs.Default).List(options.Directory)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, quarantineName) })
 }

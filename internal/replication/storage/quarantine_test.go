@@ -56,11 +56,8 @@ func TestRepeatedQuarantineKeepsTheOnlyCopy(t *testing.T) {
 	_, err := fileSystem.Stat("/data/quarantine-1/manifest")
 	requireNoError(t, err)
 
-	requireNoError(t, startReplica(t, options).RemoveEarlierQuarantines())
-	names, err := fileSystem.List("/data")
-	requireNoError(t, err)
-	slices.Sort(names)
-	if !slices.Equal(names, []string{"current", "lock", "quarantine"}) {
-		t.Errorf("directory entries = %v, expected current, lock and quarantine", names)
+	requireNoError(t, fileSystem.RemoveAll("/data/quarantine"))
+	if !storage.HasQuarantine(options) {
+		t.Error("HasQuarantine = false beside quarantine-1, expected true")
 	}
 }

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// mayQuarantine reports whether the member may give up its data directory, which has failed with the corruption err.
+// A directory that can be opened still holds the member's log, and a device's error may end. Such a directory may
+// hold the last copy of a commit, so it stays in use until the peers are known to have every commit.
+func (n *Node) mayQuarantine(err error) bool {
+	_, isDeviceError := errors.AsType[syscall.Errno](err)
+	if hasOpened := n.ctx != nil; !hasOpened && !isDeviceError {
+		return true
+	}
+	missingIDs := listPeersWithoutData(n.config.MemberID, n.fetchPeerStatuses())
+	// A commit is in the logs of a majority, which then includes a peer with data.
+	if len(missingIDs) < len(n.config.Members)/2 {
+		return true
+	}
+	n.config.Logger.Error("data directory is unreadable, and stays because it may hold the last copy of a commit",
+		"directory", n.config.Directory, "error", err, "member_ids_without_data", missingIDs)
+	return false
+}
+
+// fetchPeerStatuses returns the statuses by member ID - 1, with nil for this member and for a peer that is silent.
+func (n *Node) fetchPeerStatuses() []*pb.MemberStatus {
+	ctx, cancel := context.WithTimeout(context.Background(), memberTimeout)
+	defer cancel()
+	statuses := make([]*pb.MemberStatus, len(n.config.Members))
+	var calls sync.WaitGroup
+	for index, connection := range n.config.Members {
+		if uint64(index+1) != n.config.MemberID {
+			calls.Go(func() {
+				peer := pb.NewGroupServiceClient(connection)
+				statuses[index], _ = peer.GetStatus(ctx, &pb.GroupEmpty{}, grpc.WaitForReady(true))
+			})
+		}
+	}
+	calls.Wait()
+	return statuses
+}
+
+// listPeersWithoutData returns the peers that are silent or empty, less the excluded ones, which are in no quorum.
+func listPeersWithoutData(ownID uint64, statuses []*pb.MemberStatus) (memberIDs []uint64) {
+	for index, status := range statuses {
+		id := uint64(index + 1)
+		isExcluded := slices.ContainsFunc(statuses, func(reporter *pb.MemberStatus) bool {
+			return !reporter.GetFenced() && slices.Contains(reporter.GetExcludedMemberIds(), id)
+		})
+		if id != ownID && status.GetLastIndex() == 0 && !isExcluded {
+			memberIDs = append(memberIDs, id)
+		}
+	}
+	return memberIDs
+}
