@@ -18,6 +18,9 @@ const (
 	checkpointInterval = 32
 	// maxCheckpointCount covers a minute of entries at the highest rate.
 	maxCheckpointCount = 512
+	// digestRestartVersion is the version at whose first entry the chain of digests starts anew. Two releases have
+	// digested entries of version 2 differently, so an earlier difference is reported, but stops no member.
+	digestRestartVersion = 4
 )
 
 // Checkpoint is a member's digest after the entry at Index.
@@ -77,6 +80,8 @@ type digestState struct {
 	checkpoints []Checkpoint
 	// mismatchCount counts the comparisons that failed.
 	mismatchCount uint64
+	// hasRestarted is true once the member has applied an entry of digestRestartVersion.
+	hasRestarted bool
 }
 
 // peerDigest is the comparison with one peer, in its present incarnation.
@@ -89,6 +94,12 @@ type peerDigest struct {
 }
 
 func (c *Core) recordCheckpoint(checkpoint Checkpoint) {
+	if !c.digests.hasRestarted && c.applied.Version >= digestRestartVersion {
+		c.digests.hasRestarted, c.digests.checkpoints = true, nil
+		for _, other := range c.peers {
+			other.digest = peerDigest{}
+		}
+	}
 	if checkpoint.Index > c.getLastCheckpoint().Index {
 		kept := c.digests.checkpoints
 		c.digests.checkpoints = append(kept[max(len(kept)-maxCheckpointCount+1, 0):], checkpoint)
@@ -104,6 +115,9 @@ func (c *Core) getLastCheckpoint() Checkpoint {
 
 // getConfirmedIndex returns the last index at which a majority is known to have had this member's digest.
 func (c *Core) getConfirmedIndex() uint64 {
+	if !c.digests.hasRestarted {
+		return 0
+	}
 	indexes := []uint64{c.getLastCheckpoint().Index}
 	for _, other := range c.peers {
 		indexes = append(indexes, other.digest.matchedIndex)
@@ -125,7 +139,7 @@ func (c *Core) compareDigests(sender *peer, answer *pb.MemberReport) {
 		state.pending = Checkpoint{Index: answer.GetCheckpointIndex(), Digest: answer.GetCheckpointDigest()}
 		c.compareCheckpoint(sender, state.pending)
 	}
-	if state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
+	if c.digests.hasRestarted && state.mismatchedIndex != 0 && answer.GetConfirmedIndex() >= state.mismatchedIndex {
 		c.err = fmt.Errorf("the state differs from that of a majority at index=%d: %w",
 			state.mismatchedIndex, storage.ErrCorrupt)
 	}

@@ -76,7 +76,7 @@ type testGroup struct {
 
 func startGroup(t *testing.T, config Config) *testGroup {
 	config.MemberCount, config.BatchWindow, config.ElectionTimeout = 3, testBatchWindow, testElectionTimeout
-	config.MaxVersion = machine.OldestVersion
+	config.MaxVersion = max(config.MaxVersion, machine.OldestVersion)
 	config.Entropy, config.Logger = rand.NewChaCha8([32]byte{}), slog.New(slog.DiscardHandler)
 	g := &testGroup{t: t, config: config, members: make([]*testMember, 3), observe: func(Message) bool { return true }}
 	for id := range uint64(3) {

@@ -56,7 +56,7 @@ func TestDivergedMemberStopsOnlyIfAMajorityContradictsIt(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			// A follower trails its leader by more than the interval between reports.
-			g := startGroup(t, Config{CommitDelay: 1500 * time.Millisecond})
+			g := startGroup(t, Config{CommitDelay: 1500 * time.Millisecond, MaxVersion: machine.NewestVersion})
 			g.runFor(15 * time.Second)
 			g.allowsFailures = true
 			leader, followers := g.getRoles()
