@@ -73,7 +73,7 @@ func (g *Gateway) PauseLedger(ctx context.Context, request *pb.PauseLedgerReques
 	}
 	command := &pb.SetPausedCommand{
 		RequestId: request.RequestId, Paused: request.Paused,
-		LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments,
+		LeaseMs: request.LeaseMs, ResumePayments: request.ResumePayments, ForBackup: request.ForBackup,
 	}
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: command}})
 	if result.Error != nil {

@@ -29,6 +29,7 @@ func (l *Ledger) emitRequest(command *pb.LedgerCommand) {
 }
 
 func (l *Ledger) setActor(actor wire.Actor) {
+	l.actor = actor
 	l.records.addCall(func(writer *journal.Writer) { writer.SetActor(actor) })
 }
 

@@ -41,8 +41,8 @@ type Ledger struct {
 	// version names the rules of the latest entry.
 	version uint8
 	paused  bool
-	// resumeAtMS is the end of a leased pause, or 0.
-	resumeAtMS int64
+	// resumeAtMS is the end of a leased pause, or 0. backupResumeAtMS is the end of a backup's lease, which extends it.
+	resumeAtMS, backupResumeAtMS int64
 	// paymentsSuspended is true from a restore until an operator resumes the ledger.
 	paymentsSuspended bool
 	totals            totals
@@ -71,6 +71,8 @@ type Ledger struct {
 
 	// The remaining fields are valid only during Apply.
 	history machine.History
+	// actor is that of the current batch of writes.
+	actor wire.Actor
 	// notify is true while leg transitions are not the answer to a coordinator's command.
 	notify  bool
 	notices []byte

@@ -38,6 +38,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {
 		l.resumeAtMS, l.inheritance.announcedLedgerCount = header.ResumeAtMs, header.AnnouncedLedgerCount
+		l.backupResumeAtMS = header.BackupResumeAtMs
+	} else {
+		markRestoredDays(header.Days)
 	}
 	l.inheritance.hasBegun, l.inheritance.hasFinished = header.HasBegunInheritance, header.HasFinishedInheritance
 	l.retention = retention{firstTimeoutsMS: header.RetainedFirstTimeoutsMs, maxLeadMS: header.MaxLeadMs}

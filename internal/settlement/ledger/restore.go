@@ -8,6 +8,14 @@ func (l *Ledger) suspendPayments() {
 	l.paused, l.resumeAtMS, l.paymentsSuspended = true, 0, true
 }
 
+// markRestoredDays makes the closers wait for the cut-offs that followed the backup, which an operator may repeat.
+// It modifies days.
+func markRestoredDays(days *pb.DayState) {
+	for _, day := range days.GetDays() {
+		day.IsReapplied = day.IsReapplied || day.Phase < pb.DayFenced
+	}
+}
+
 // checkPaymentsAllowed returns a rejection while payments are suspended. That
 // is retryable, so it does not consume the request's ID.
 func (l *Ledger) checkPaymentsAllowed() *pb.LedgerResult {

@@ -96,6 +96,7 @@ func (l *Ledger) buildSnapshotHeader() *pb.LedgerSnapshotHeader {
 		ResumeAtMs:    l.resumeAtMS,
 		ClusterId:     l.config.ClusterID,
 
+		BackupResumeAtMs:        l.backupResumeAtMS,
 		RetainedFirstTimeoutsMs: l.retention.firstTimeoutsMS,
 		MaxLeadMs:               l.retention.maxLeadMS,
 		Days:                    l.days,

@@ -1,0 +1,59 @@
+package ledger
+
+import pb "github.com/cervane/cervane/proto/cervane/v1"
+
+const maxPauseLeaseMS = 24 * 3_600_000
+
+// From version 4 on, an operator and a backup each have a lease, and a leased pause ends with the later one.
+// While only the backup's runs, resumeAtMS is in the past.
+
+// changePause stops or resumes new reservations. Locks, claims and refunds continue.
+func (l *Ledger) changePause(command *pb.SetPausedCommand) *pb.LedgerResult {
+	switch leaseMS := command.GetLeaseMs(); {
+	case command.LeaseMs == nil:
+		if !command.Paused || command.ResumePayments {
+			l.paymentsSuspended = false
+		}
+		l.setPaused(command.Paused, 0)
+	case !command.Paused || leaseMS < 0 || leaseMS > maxPauseLeaseMS:
+		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"paused=%t and lease_ms=%d, expected paused=true and 0 to %d", command.Paused, leaseMS, maxPauseLeaseMS)
+	case l.paused && l.resumeAtMS == 0:
+		// Only an operator ends a pause that has no lease.
+	case command.ForBackup && l.version >= 4:
+		l.changeBackupLease(leaseMS)
+	case leaseMS == 0 && l.backupResumeAtMS <= l.timeMS:
+		l.setPaused(false, 0)
+	default:
+		l.setPaused(true, l.timeMS+leaseMS)
+	}
+	return accepted
+}
+
+// changeBackupLease leaves an operator's lease as it is.
+func (l *Ledger) changeBackupLease(leaseMS int64) {
+	l.backupResumeAtMS = l.timeMS + leaseMS
+	if !l.paused && leaseMS > 0 {
+		l.setPaused(true, l.timeMS)
+	}
+	l.expirePauseLease()
+}
+
+// isPausedOnlyByBackup is true for every leased pause before version 4.
+func (l *Ledger) isPausedOnlyByBackup() bool {
+	return l.resumeAtMS != 0 && (l.version < 4 || l.resumeAtMS <= l.timeMS)
+}
+
+func (l *Ledger) expirePauseLease() {
+	if l.resumeAtMS != 0 && l.timeMS >= max(l.resumeAtMS, l.backupResumeAtMS) {
+		l.setPaused(false, 0)
+	}
+}
+
+func (l *Ledger) setPaused(paused bool, resumeAtMS int64) {
+	l.paused, l.resumeAtMS = paused, resumeAtMS
+	if resumeAtMS == 0 {
+		l.backupResumeAtMS = 0
+	}
+	l.emitPaused()
+}
