@@ -74,10 +74,20 @@ func (c *Client) WriteDayStatement(ctx context.Context, request *pb.GetDayStatem
 
 // ReadArchive returns the stored bytes of one block of a ledger's closed day, or of its index if blockNumber is -1.
 func (c *Client) ReadArchive(ctx context.Context, date string, ledger uint32, blockNumber int) ([]byte, error) {
-	request := &pb.GetArchiveBlockRequest{Date: date, Ledger: ledger}
+	request := &pb.GetArchiveBlockRequest{Date: date, Ledger: ledger, Offset: new(uint64(0))}
 	if blockNumber >= 0 {
 		request.Block = new(uint32(blockNumber))
 	}
-	response, err := c.GetArchiveBlock(ctx, request)
-	return response.GetContent(), err
+	var content []byte
+	for {
+		response, err := c.GetArchiveBlock(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, response.Content...)
+		if response.NextOffset == 0 {
+			return content, nil
+		}
+		request.Offset = &response.NextOffset
+	}
 }
