@@ -113,7 +113,7 @@ func (j *backupJob) leasePause(ctx context.Context, duration time.Duration) erro
 	for index := range uint32(j.ledgerCount) {
 		group.Go(func() error {
 			request := &pb.PauseLedgerRequest{RequestId: "backup-" + rand.Text(), Ledger: index + 1, Paused: true,
-				LeaseMs: new(duration.Milliseconds())}
+				LeaseMs: new(duration.Milliseconds()), ForBackup: true}
 			if _, err := j.api.PauseLedger(ctx, request); err != nil {
 				return fmt.Errorf("set the pause of ledger %d to %s: %w", request.Ledger, duration, err)
 			}
@@ -148,7 +148,8 @@ func (j *backupJob) captureSnapshots(ctx context.Context, directory string, expo
 		if !status.Paused || countOpenLegs(status) > 0 || status.ClaimedLegCount != before[index].ClaimedLegCount {
 			return fmt.Errorf("ledger %d was resumed during the backup", status.Ledger)
 		}
-		j.manifest.Groups[index].Cursor = before[index].Cursor
+		entry := &j.manifest.Groups[index]
+		entry.Cursor, entry.EventCursor = before[index].Cursor, before[index].EventCursor
 	}
 	return nil
 }

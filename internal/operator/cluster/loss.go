@@ -52,11 +52,11 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 	}
 	loss := Loss{UnreadLedgers: map[uint32]string{}}
 	for _, ledger := range a.Config.Settings.GetLedgers() {
-		backupCursor, err := backup.readSnapshotIndex(ledger.ID)
+		position, err := backup.readLedgerPosition(ledger.ID)
 		if err != nil {
 			return loss, err
 		}
-		collector := newWriteCollector(backupCursor, func(event LostEvent) {
+		collector := newWriteCollector(position.cursor, func(event LostEvent) {
 			if event.Leg != nil {
 				loss.ClaimedLegCount++
 			} else {
@@ -64,7 +64,7 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 			}
 			visit(event)
 		})
-		if err := a.readJournal(ctx, ledger.ID, collector); err != nil {
+		if err := a.readJournal(ctx, ledger.ID, position, collector); err != nil {
 			loss.UnreadLedgers[ledger.ID] = err.Error()
 		}
 		collector.finishWrites()
@@ -73,28 +73,58 @@ func (a *Access) MeasureLoss(ctx context.Context, backup *Backup, visit func(Los
 	return loss, ctx.Err()
 }
 
-// readSnapshotIndex returns the cursor that divides the events in a snapshot from the later ones. It is
-// 0 for a ledger that was added after the backup.
-func (b *Backup) readSnapshotIndex(ledger uint32) (uint64, error) {
+// ledgerPosition is the end of a ledger's snapshot. It is zero for a ledger that was added after the backup.
+type ledgerPosition struct {
+	// cursor divides the events in the snapshot from the later ones, and timeMS is the ledger's time at it.
+	cursor uint64
+	timeMS int64
+	// eventCursor is GroupSnapshot.EventCursor.
+	eventCursor uint64
+}
+
+func (b *Backup) readLedgerPosition(ledger uint32) (position ledgerPosition, err error) {
 	if int(ledger) > b.Settings.LedgerCount {
-		return 0, nil
+		return position, nil
 	}
 	entry := b.Groups[ledger-1]
 	file, err := os.Open(entry.getPath(b.directory))
 	if err != nil {
-		return 0, err
+		return position, err
 	}
 	defer file.Close()
-	index, err := storage.ReadExportedIndex(bufio.NewReader(file))
+	position.eventCursor = entry.EventCursor
+	position.cursor, position.timeMS, err = storage.ReadExportedPosition(bufio.NewReader(file))
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", file.Name(), err)
+		return position, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return index, nil
+	return position, nil
+}
+
+// checkHistory fails if ledger has lost the history of the snapshot, and has since logged as many entries again.
+// A snapshot has at least the event of its pause. Every record of a log that began again is younger than the snapshot.
+func (p ledgerPosition) checkHistory(ctx context.Context, ledger *replica.Client) error {
+	if p.cursor == 0 {
+		return nil
+	}
+	err := ledger.Subscribe(ctx, machine.StreamEvents, max(p.eventCursor, 1)-1,
+		func(cursor uint64, timeMS int64, _ []byte) error {
+			if timeMS > p.timeMS {
+				return fmt.Errorf("the ledger's record at cursor=%d has time_ms=%d, expected an event up to the "+
+					"backup's time_ms=%d: it has lost its data", cursor, timeMS, p.timeMS)
+			}
+			return errEndOfRead
+		})
+	if errors.Is(err, errEndOfRead) || errors.Is(err, machine.ErrCursorExpired) {
+		return nil
+	}
+	return err
 }
 
 // readJournal passes a ledger's batches from the backup's cursor to its current end to collector.
 // If the oldest of them have expired, it passes the others before it reports that.
-func (a *Access) readJournal(ctx context.Context, ledgerID uint32, collector *writeCollector) error {
+func (a *Access) readJournal(
+	ctx context.Context, ledgerID uint32, position ledgerPosition, collector *writeCollector,
+) error {
 	afterCursor := collector.backupCursor
 	ledger := a.NewGroupClient(config.RoleLedger, ledgerID)
 	defer ledger.Close()
@@ -110,6 +140,9 @@ func (a *Access) readJournal(ctx context.Context, ledgerID uint32, collector *wr
 	if status.Cursor+1 < afterCursor {
 		return fmt.Errorf("the ledger is at cursor=%d, before the backup's cursor=%d: it has lost its data",
 			status.Cursor, afterCursor)
+	}
+	if err := position.checkHistory(ctx, ledger); err != nil {
+		return err
 	}
 	names := journal.NewNameCache(ledgerID, ledger.QueryLinearizable)
 	var expiryErr error

@@ -38,6 +38,8 @@ type GroupSnapshot struct {
 	// Cursor divides a ledger's leg events exactly into those that the snapshot
 	// holds and later ones. The snapshot also holds every other event up to it.
 	Cursor uint64 `json:"cursor,omitempty"`
+	// EventCursor is that of the ledger's last event up to Cursor. Releases up to 0.3.0 did not record it.
+	EventCursor uint64 `json:"event_cursor,omitempty"`
 }
 
 func (s GroupSnapshot) getPath(directory string) string {

@@ -9,13 +9,13 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// ReadExportedIndex returns the log index of a stream that ExportSnapshot wrote.
-func ReadExportedIndex(reader io.Reader) (uint64, error) {
+// ReadExportedPosition returns the log index and the group's time of a stream that ExportSnapshot wrote.
+func ReadExportedPosition(reader io.Reader) (index uint64, timeMS int64, err error) {
 	manifest := new(pb.StoredManifest)
 	if err := exportFormat.ReadMessage(reader, manifest); err != nil {
-		return 0, fmt.Errorf("read snapshot manifest: %w", err)
+		return 0, 0, fmt.Errorf("read snapshot manifest: %w", err)
 	}
-	return manifest.GetHistory().GetIndex(), nil
+	return manifest.GetHistory().GetIndex(), manifest.GetHistory().GetTimeMs(), nil
 }
 
 // Rebase turns a backup into the start of a new log at firstIndex, which must be
