@@ -77,6 +77,6 @@ func TestAddedLedgersInheritControls(t *testing.T) {
 	configure(&pb.ConfigureParticipantRequest{Participant: "suspended", Suspended: new(false), Ledgers: []uint32{3}})
 	addNodes(t, started.Access, newAddition(config.RoleLedger, "currency=JPY", "decimals=0"))
 	expectControls(t, api, 3, map[string]*pb.Account{"suspended": {}})
-	expected["capped"].EscrowCap = 10
+	expected["capped"].EscrowCap = 1
 	expectControls(t, api, 4, expected)
 }

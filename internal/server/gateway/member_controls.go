@@ -22,6 +22,8 @@ const (
 	inheritanceInterval = 200 * time.Millisecond
 	// inheritanceBatchSize keeps a command below 200 KB.
 	inheritanceBatchSize = 1000
+	// leastEscrowCap, in minor units, replaces a cap in another currency until an operator sets one. 0 would be no cap.
+	leastEscrowCap = 1
 )
 
 // openAddedLedgers gives each added ledger the members' controls, unless it has them. Until then the ledger refuses
@@ -120,7 +122,8 @@ type memberControls struct{ selfLocking, suspended, escrowCap controlValues }
 // controlTally derives the controls of target from the accounts of the earlier ledgers.
 type controlTally struct {
 	target config.Ledger
-	// A cap comes from the sameCurrencyCount ledgers in the currency of target, or from all if there are none.
+	// A cap comes from the sameCurrencyCount ledgers in the currency of target. If there are none, the caps on all
+	// ledgers decide only whether the member is capped.
 	sourceCount, sameCurrencyCount int
 	members                        map[string]*memberControls
 }
@@ -148,9 +151,13 @@ func (t *controlTally) addAccounts(source config.Ledger, accounts []*pb.Account)
 		if account.Suspended {
 			controls.suspended.addValue(1, account.SuspendedOnAllLedgers)
 		}
-		if account.EscrowCap != 0 && (t.sameCurrencyCount == 0 || source.Currency == t.target.Currency) {
+		switch {
+		case account.EscrowCap == 0:
+		case source.Currency == t.target.Currency:
 			escrowCap := rescaleCap(account.EscrowCap, t.target.Decimals-source.Decimals)
 			controls.escrowCap.addValue(escrowCap, account.EscrowCapOnAllLedgers)
+		case t.sameCurrencyCount == 0:
+			controls.escrowCap.addValue(leastEscrowCap, account.EscrowCapOnAllLedgers)
 		}
 	}
 }
@@ -159,7 +166,7 @@ func (t *controlTally) addAccounts(source config.Ledger, accounts []*pb.Account)
 // would remove the cap.
 func rescaleCap(escrowCap int64, addedDecimals int) int64 {
 	rescaled := decimal.Min(decimal.New(escrowCap, int32(addedDecimals)), decimal.NewFromInt(swap.MaxAmount))
-	return max(rescaled.IntPart(), 1)
+	return max(rescaled.IntPart(), leastEscrowCap)
 }
 
 // listInheritedAccounts returns an account for each member that inherits a control, in order of name.
