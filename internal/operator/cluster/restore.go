@@ -56,6 +56,9 @@ func (b *Backup) Restore(ctx context.Context, directory string, deployment Deplo
 		if err != nil {
 			return err
 		}
+		if err := layout.writePermits(config.RestorePermitName, cluster.Nodes...); err != nil {
+			return err
+		}
 		if err := saveJSON(filepath.Join(staging, originFileName), b.Manifest); err != nil {
 			return err
 		}

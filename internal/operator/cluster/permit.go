@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cervane/cervane/internal/base/atomicfile"
+	"github.com/cervane/cervane/internal/server/config"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (l layout) getPermitDirectory(node config.Node) string {
+	return config.GetPermitDirectory(l.getHostLayout(node).getNodePath(node.ID, nodeFileName))
+}
+
+// writePermits gives the permit called name to each replica among nodes.
+func (l layout) writePermits(name string, nodes ...config.Node) error {
+	var group errgroup.Group
+	for _, node := range nodes {
+		if node.ID.Role.IsReplicated() {
+			group.Go(func() error { return atomicfile.Write(filepath.Join(l.getPermitDirectory(node), name), nil) })
+		}
+	}
+	return group.Wait()
+}
+
+func (l layout) removePermits(node config.Node) error {
+	return config.RemovePermits(l.getPermitDirectory(node))
+}
+
+// hasNoLocalNodes reports whether no node has ever been set up or run from this directory.
+func (l layout) hasNoLocalNodes() bool {
+	_, nodesErr := os.Stat(filepath.Join(l.getDirectory(), "nodes"))
+	_, lockErr := os.Stat(filepath.Join(l.getDirectory(), lockFileName))
+	return errors.Is(nodesErr, fs.ErrNotExist) && errors.Is(lockErr, fs.ErrNotExist)
+}
+
+// removeUsedPermits cleans the operator's copy of the files of each node that is ready, from which a machine that has
+// lost all its disks would be set up again.
+func (a *Access) removeUsedPermits(statuses map[config.NodeID]*pb.NodeStatus) {
+	if a.IsLocal() {
+		return
+	}
+	for _, node := range a.Config.Nodes {
+		if status := statuses[node.ID]; status.GetAppliedIndex() > 0 && status.GetNotReadyReason() == "" {
+			// The copy may be read-only, and each node deletes a permit that it is given again.
+			_ = a.layout.removePermits(node)
+		}
+	}
+}
