@@ -137,9 +137,15 @@ func (d *memberDirectory) importNames(ctx context.Context, imported *memberCache
 		return nil
 	}
 	imported.addNames(0, names...)
-	_, err := d.executeCommand(ctx,
-		&pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}})
-	return err
+	// The look-alike keys of a name can be 40 times its size, so a page of names can exceed one command.
+	for unsent := members.Names; len(unsent) > 0; unsent = unsent[len(members.Names):] {
+		members.Names = unsent[:pb.CountFittingItems(unsent, pb.MaxPageBytes)]
+		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_ImportMembers{ImportMembers: members}}
+		if _, err := d.executeCommand(ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // cacheAccountNames adds the names of the reachable ledgers' accounts to the cache, unless the
