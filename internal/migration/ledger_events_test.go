@@ -154,7 +154,8 @@ func (c *convertedLedger) checkParticipantEvents(t *testing.T) {
 			}
 		}
 	}
-	for query, hasMore := (&pb.ParticipantEventsQuery{Participant: "bob"}), true; hasMore; {
+	query := &pb.ParticipantEventsQuery{Participant: "bob", AfterCursor: c.batches[0].Cursor - 1}
+	for hasMore := true; hasMore; {
 		page := c.executeQuery(t, &pb.LedgerQuery{Kind: &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: query}})
 		for _, batch := range page.EventBatches {
 			actual, query.AfterCursor = append(actual, batch.Events...), batch.Cursor
