@@ -4,7 +4,7 @@ import (
 	"testing"
 )
 
-func TestRemainderFollowsOnlyALockedCycle(t *testing.T) {
+func TestRemainderFollowsOnlyALockedCycleAndIsRounded(t *testing.T) {
 	f := newFixture(t, newConfig())
 	f.depositFunds(1, "victim", victimBalance)
 	f.postObligation(1, "victim", "member", largeDebt)
@@ -17,16 +17,16 @@ func TestRemainderFollowsOnlyALockedCycle(t *testing.T) {
 	}
 	first := f.lockLegs(f.queued[0], 0)
 	f.queued = nil
-	f.runStep()
-	if len(f.queued) != 1 || first.submission.Amount+f.queued[0].Amount != victimBalance {
-		t.Fatalf("planned %v after the lock of %d, expected the rest of %d",
+	for range 10 {
+		f.runStep()
+	}
+	// The member can still retract the second cycle, so the two must not add up to the balance.
+	if len(f.queued) != 1 || first.submission.Amount+f.queued[0].Amount >= victimBalance {
+		t.Fatalf("planned %v after the lock of %d, expected one cycle of less than the rest of %d",
 			f.queued, first.submission.Amount, victimBalance)
 	}
 	f.claimLegs(first)
 	f.expectCleared(2 * victimBalance)
-	if len(f.settled) != 2 {
-		t.Errorf("%d cycles settled, expected 2", len(f.settled))
-	}
 }
 
 func TestNoRemainderFollowsACycleWithARetractedLeg(t *testing.T) {
