@@ -39,6 +39,9 @@ type Deployment struct {
 // absent. Overrides change the standard profile, which gets a second gateway and true clocks.
 func Initialize(directory string, deployment Deployment, overrides []string) (*config.Cluster, error) {
 	settings, err := config.NewSettings(slices.Concat([]string{"gateway_count=2"}, trueClockOverrides, overrides)...)
+	if err == nil {
+		err = checkRefundGuard(settings, false)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,9 @@ func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Clus
 			overrides = slices.Concat(trueClockOverrides, overrides)
 		}
 		settings, err := config.NewSettings(overrides...)
+		if err == nil {
+			err = checkRefundGuard(settings, options.EnableFaults)
+		}
 		return newCluster(settings), true, err
 	}
 	if err != nil {
@@ -93,7 +96,7 @@ func loadOrDescribeCluster(layout layout, options Options) (cluster *config.Clus
 		return nil, false, errors.New("the directory is a backup; " +
 			`create a cluster from it with "cervane cluster restore"`)
 	}
-	cluster, err = changeSettings(*cluster, overrides)
+	cluster, err = changeSettings(*cluster, overrides, options.EnableFaults)
 	return cluster, false, err
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cervane/cervane/internal/server/config"
@@ -9,7 +10,7 @@ import (
 // ChangeSettings applies "KEY=VALUE" overrides to every copy of the cluster
 // file. They take effect with StoreSettings, or for a local key with a restart.
 func (a *Access) ChangeSettings(overrides []string) error {
-	cluster, err := changeSettings(*a.Config, overrides)
+	cluster, err := changeSettings(*a.Config, overrides, a.Config.SupervisorAddress != "")
 	if err != nil {
 		return err
 	}
@@ -21,9 +22,13 @@ func (a *Access) ChangeSettings(overrides []string) error {
 }
 
 // changeSettings refuses a change that the cluster's data does not allow.
-func changeSettings(cluster config.Cluster, overrides []string) (*config.Cluster, error) {
+func changeSettings(cluster config.Cluster, overrides []string, hasFaults bool) (*config.Cluster, error) {
 	settings, err := cluster.Settings.WithOverrides(overrides...)
 	if err != nil {
+		return nil, err
+	}
+	// An earlier release may have stored the value, which the nodes then ignore.
+	if err := checkRefundGuard(settings, hasFaults); err != nil && cluster.Settings.RefundGuard {
 		return nil, err
 	}
 	if err := cluster.Settings.ValidateChange(settings); err != nil {
@@ -34,4 +39,11 @@ func changeSettings(cluster config.Cluster, overrides []string) (*config.Cluster
 	}
 	cluster.Settings = settings
 	return &cluster, nil
+}
+
+func checkRefundGuard(settings config.Settings, hasFaults bool) error {
+	if !settings.RefundGuard && !hasFaults {
+		return errors.New(`refund_guard=false lets watcher lag split a cycle, and needs "cluster up --enable-faults"`)
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ func (g *Gateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*pb.Networ
 		ShardCount:     uint32(len(g.shards)),
 		FirstTimeoutMs: settings.FirstTimeout.Milliseconds(),
 		MinStaggerMs:   settings.Stagger.Milliseconds(),
-		RefundGuard:    settings.RefundGuard,
+		RefundGuard:    settings.RefundGuard || g.config.FaultInjector == nil,
 		RetentionMs:    settings.HistoryRetention.Milliseconds(),
 		FaultInjection: g.config.FaultInjector != nil,
 	}

@@ -37,7 +37,7 @@ type driverTerm struct {
 // startDriver resumes the inherited cycles before any newer one. Meanwhile the replica applies the
 // submissions that have waited for a leader, and the clients connect to the ledgers.
 func (t *driverTerm) startDriver() {
-	driverConfig := t.settings.BuildCoordinatorConfig()
+	driverConfig := t.role.environment.buildCoordinatorConfig(t.settings)
 	t.mutex.Lock()
 	for ledger := range uint32(len(driverConfig.Ledgers)) {
 		go t.followNotices(ledger + 1)
@@ -54,7 +54,7 @@ func (t *driverTerm) advanceDriver(changes coordinator.Changes) {
 	nowMS := t.role.getNowMS()
 	if settings := t.role.environment.GetSettings(); settings != t.settings {
 		t.settings = settings
-		t.driver.SetConfig(settings.BuildCoordinatorConfig())
+		t.driver.SetConfig(t.role.environment.buildCoordinatorConfig(settings))
 	}
 	t.driver.HandleChanges(changes, nowMS)
 	output := t.driver.Advance(nowMS)

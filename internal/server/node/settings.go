@@ -16,6 +16,7 @@ import (
 	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
 	"github.com/cervane/cervane/internal/server/config"
+	"github.com/cervane/cervane/internal/settlement/coordinator"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -118,6 +119,13 @@ func (t *settingsTracker) listFileValues() []string {
 // keys. Each revision has a new pointer; the caller must not modify its target.
 func (e *Environment) GetSettings() *config.Settings { return e.settings.current.Load() }
 
+// buildCoordinatorConfig keeps the refund guard on unless this node accepts faults, whatever has been stored.
+func (e *Environment) buildCoordinatorConfig(settings *config.Settings) coordinator.Config {
+	result := settings.BuildCoordinatorConfig()
+	result.RefundGuard = result.RefundGuard || !e.options.EnableFaults
+	return result
+}
+
 // followSettings is for a role without a replica. It returns when a group has
 // reported the stored settings, and then polls the groups for later revisions.
 func (e *Environment) followSettings() error {
@@ -202,7 +210,7 @@ func (s *adminServer) ProposeSettings(
 	e.setGroupSettings(&replicaConfig, next)
 	var payload []byte
 	if e.ID.Role == config.RoleCoordinator {
-		shardConfig := next.BuildCoordinatorConfig()
+		shardConfig := e.buildCoordinatorConfig(&next)
 		payload = shardConfig.EncodePolicyUpdate()
 	}
 	if err := e.replica.ProposeSettings(request.Revision, replicaConfig, payload); err != nil {
