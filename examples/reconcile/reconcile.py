@@ -93,6 +93,8 @@ def import_debts(path: str) -> int:
     debts: list[Message] = []
     with open(path, newline="", encoding="utf-8-sig") as file:
         for row in csv.DictReader(file):
+            if None in row or None in row.values():
+                sys.exit(f"id={row['id']}: the row and the header differ in their number of cells")
             ledger = int(row["ledger"])
             amount = Decimal(row["amount"]).scaleb(decimal_places[ledger])
             if amount != int(amount):

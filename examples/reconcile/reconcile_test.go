@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -26,9 +27,13 @@ type example struct {
 }
 
 func startExample(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, date string) *example {
+	return startExampleWithFile(ctx, t, cluster, "debts.csv", date)
+}
+
+func startExampleWithFile(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, path, date string) *example {
 	config, err := cluster.NewClientConfig()
 	require.NoError(t, err)
-	command := exec.CommandContext(ctx, "python3", "-u", "reconcile.py", "debts.csv", date)
+	command := exec.CommandContext(ctx, "python3", "-u", "reconcile.py", path, date)
 	command.Env = append(os.Environ(), "CERVANE_ADDRESS="+config.Addresses[0], "CERVANE_CA_FILE="+config.CAFile,
 		"CERVANE_TOKEN="+cluster.IssueParticipantToken("acme"))
 	command.Stderr = t.Output()
@@ -63,6 +68,21 @@ func postCounterDebt(ctx context.Context, t *testing.T, api *client.Client, id s
 		}
 		return nil
 	})
+}
+
+func TestExampleRefusesASplitAmount(t *testing.T) {
+	cluster := clustertest.Start(t, "replica_count=1", "finder_count=0")
+	_, err := cluster.NewOperatorClient().AddMember(t.Context(), &pb.AddMemberRequest{Participant: "birch"})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "debts.csv")
+	require.NoError(t, os.WriteFile(path, []byte("id,ledger,creditor,amount\nsplit,1,birch,1,250.00\n"), 0o600))
+	run := startExampleWithFile(t.Context(), t, cluster, path, "2026-03-02")
+	if run.lines.Scan() {
+		t.Fatalf("output = %q, expected a refusal", run.lines.Text())
+	}
+	if run.command.Wait() == nil {
+		t.Error("exit status = 0, expected a failure")
+	}
 }
 
 func TestExampleReconcilesAcrossReconnect(t *testing.T) {

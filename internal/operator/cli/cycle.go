@@ -160,6 +160,10 @@ func newCycleListCommand(connection *connectionFlags) *cobra.Command {
 		}
 		request.Status = pb.CycleStatus(status)
 		request.Selection = pb.CycleSelection(selection)
+		// RECENT has only one page.
+		if request.Selection == pb.CycleSelection_CYCLE_SELECTION_RECENT {
+			request.Selection = pb.CycleSelection_CYCLE_SELECTION_NEWEST_FIRST
+		}
 		request.Limit = getPageLimit(limit)
 		return cycleTable.printList(s, s.api.IterateCycles(s.ctx, request), limit)
 	})

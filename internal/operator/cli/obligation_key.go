@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cervane/cervane/client"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -22,21 +23,11 @@ func newObligationWriteCommand(
 ) *cobra.Command {
 	var requestID *requestIDFlag
 	command := newObligationKeyCommand(connection, use, summary, func(s *session, key *pb.GetObligationRequest) error {
-		isRepeatable, hasLedger := requestID.value != "", key.Ledger != 0
-		if isRepeatable && key.Debtor == "" {
-			identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
-			if err != nil {
-				return err
-			}
-			if isForEitherParty || identity.Role != pb.TokenRole_TOKEN_ROLE_PARTICIPANT {
-				return errors.New("--request-id needs --debtor, " +
-					"because a repetition could otherwise change another debtor's debt with the same ID")
-			}
-			key.Debtor = identity.Subject
-		}
-		found, err := completeObligationKey(s, key)
-		if err == nil && isRepeatable && !hasLedger {
-			err = checkExpiredObligations(s, found)
+		var err error
+		if requestID.value == "" {
+			_, err = completeObligationKey(s, key)
+		} else {
+			err = completeRepeatableKey(s, key, isForEitherParty)
 		}
 		if err != nil {
 			return err
@@ -50,6 +41,52 @@ func newObligationWriteCommand(
 	})
 	requestID = addRequestIDFlag(command, "request-id")
 	return command
+}
+
+var errDebtorRequired = errors.New(
+	"--request-id needs --debtor, because a repetition could otherwise change another debtor's debt with the same ID")
+
+// completeRepeatableKey is completeObligationKey, except that an expired obligation makes the ID ambiguous too.
+func completeRepeatableKey(s *session, key *pb.GetObligationRequest, isForEitherParty bool) error {
+	ledgers := s.listLedgers()
+	if key.Ledger != 0 {
+		ledgers = []uint32{key.Ledger}
+	}
+	if key.Debtor == "" {
+		switch identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{}); {
+		case err != nil:
+			return err
+		case identity.Role != pb.TokenRole_TOKEN_ROLE_PARTICIPANT:
+			if _, err := completeObligationKey(s, key); err != nil {
+				return err
+			}
+			return checkWholeHistory(s, ledgers)
+		case isForEitherParty:
+			return errDebtorRequired
+		default:
+			key.Debtor = identity.Subject
+		}
+	}
+	found, err := completeObligationKey(s, key)
+	if err != nil || found == nil {
+		return err
+	}
+	return checkExpiredObligations(s, found)
+}
+
+// checkWholeHistory fails if any history of ledgers has expired. No query finds an expired debt without its debtor.
+func checkWholeHistory(s *session, ledgers []uint32) error {
+	errHasGenesis := errors.New("the stream starts at genesis")
+	for _, ledger := range ledgers {
+		err := s.api.FollowLedger(s.ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger},
+			func(*pb.LedgerEventBatch) error { return errHasGenesis })
+		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
+			return errDebtorRequired
+		} else if !errors.Is(err, errHasGenesis) {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkExpiredObligations fails if the debtor of found has used its ID on another ledger.

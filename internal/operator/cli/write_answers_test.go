@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cervane/cervane/client"
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/require"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -28,6 +29,7 @@ type answeringGateway struct {
 	writeCount  atomic.Int64
 	lastLedger  atomic.Uint32
 	onWatchSent func()
+	isOperator  bool
 }
 
 var openDebt = &pb.Obligation{Ledger: 2, Debtor: "alice", Id: "1001", Creditor: "bob", Amount: 400}
@@ -53,6 +55,9 @@ func (g *answeringGateway) GetNetwork(context.Context, *pb.GetNetworkRequest) (*
 }
 
 func (g *answeringGateway) GetIdentity(context.Context, *pb.GetIdentityRequest) (*pb.Identity, error) {
+	if g.isOperator {
+		return &pb.Identity{Role: pb.TokenRole_TOKEN_ROLE_OPERATOR}, nil
+	}
 	return &pb.Identity{Role: pb.TokenRole_TOKEN_ROLE_PARTICIPANT, Subject: "alice"}, nil
 }
 
@@ -126,25 +131,44 @@ func (g *answeringGateway) WatchObligation(
 	return ctx.Err()
 }
 
-// runAgainstGateway returns the command's output, followed by its error.
-func runAgainstGateway(ctx context.Context, t *testing.T, gateway *answeringGateway, commandLine string) string {
+func (g *answeringGateway) StreamLedgerEvents(
+	context.Context, *pb.StreamLedgerEventsRequest, *connect.ServerStream[pb.LedgerEventBatch],
+) error {
+	return contract.EncodeError(pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED, "cursor=0 has expired"))
+}
+
+// ListCycles has two pages, except for a selection that has only one.
+func (g *answeringGateway) ListCycles(_ context.Context, request *pb.ListCyclesRequest) (*pb.ListCyclesResponse, error) {
+	response := &pb.ListCyclesResponse{Cycles: []*pb.Cycle{{SubmissionId: "page-" + request.PageToken}}}
+	if request.PageToken == "" && request.Selection != pb.CycleSelection_CYCLE_SELECTION_RECENT {
+		response.NextPageToken = "last"
+	}
+	return response, nil
+}
+
+func startGateway(t *testing.T, gateway cervanev1connect.ClearingServiceHandler) client.Config {
 	mux := http.NewServeMux()
 	mux.Handle(cervanev1connect.NewClearingServiceHandler(gateway))
 	server := httptest.NewUnstartedServer(mux)
 	server.EnableHTTP2 = true
 	server.StartTLS()
-	defer server.Close()
-	defer server.CloseClientConnections()
-	directory := t.TempDir()
-	caFile, debtsFile := filepath.Join(directory, "ca.pem"), filepath.Join(directory, "debts.csv")
+	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
+	caFile := filepath.Join(t.TempDir(), "ca.pem")
 	require.NoError(t, os.WriteFile(caFile,
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	return client.Config{Addresses: []string{server.Listener.Addr().String()}, CAFile: caFile}
+}
+
+// runAgainstGateway returns the command's output, followed by its error.
+func runAgainstGateway(ctx context.Context, t *testing.T, gateway *answeringGateway, commandLine string) string {
+	config, debtsFile := startGateway(t, gateway), filepath.Join(t.TempDir(), "debts.csv")
 	require.NoError(t, os.WriteFile(debtsFile, []byte("id,creditor,ledger,amount\nI-1,bob,2,4.00\n"), 0o600))
 
 	var output bytes.Buffer
 	root := newRootCommand(Extension{})
 	root.SetArgs(append(strings.Fields(strings.Replace(commandLine, "FILE", debtsFile, 1)),
-		"--address", server.Listener.Addr().String(), "--ca-file", caFile, "--token", "token"))
+		"--address", config.Addresses[0], "--ca-file", config.CAFile, "--token", "token"))
 	root.SetOut(&output)
 	root.SetErr(&output)
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -198,6 +222,11 @@ func TestRequestIDCannotReachAnotherDebt(t *testing.T) {
 			t.Errorf("%s: output=%q, expected %q", commandLine, output, expected)
 		}
 	}
+	output := runAgainstGateway(t.Context(), t, &answeringGateway{isOperator: true},
+		"obligation pay 1001 --in-full --ledger 2 --request-id run-1")
+	if !strings.Contains(output, "needs --debtor") {
+		t.Errorf("as an operator: output=%q, expected a refusal", output)
+	}
 }
 
 func TestLedgerFlagIsDecimal(t *testing.T) {
@@ -205,6 +234,13 @@ func TestLedgerFlagIsDecimal(t *testing.T) {
 	runAgainstGateway(t.Context(), t, gateway, "account transfer --payee bob --ledger 010 --amount 1")
 	if ledger := gateway.lastLedger.Load(); ledger != 10 {
 		t.Errorf("the transfer had ledger=%d, expected 10", ledger)
+	}
+}
+
+func TestListOfRecentCyclesHasEveryPage(t *testing.T) {
+	output := runAgainstGateway(t.Context(), t, &answeringGateway{}, "cycle list --select recent --limit 0 --json")
+	if !strings.Contains(output, "page-last") {
+		t.Errorf("output=%q, expected the last page", output)
 	}
 }
 
