@@ -516,9 +516,11 @@ type LedgerResult struct {
 	ObligationState ObligationState `protobuf:"varint,7,opt,name=obligation_state,json=obligationState,proto3,enum=cervane.v1.ObligationState" json:"obligation_state,omitempty"`
 	Day             *DayResult      `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// Set by the gateway, not by the ledger. See WriteResult.resent.
-	Resent        bool `protobuf:"varint,70,opt,name=resent,proto3" json:"resent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Resent bool `protobuf:"varint,70,opt,name=resent,proto3" json:"resent,omitempty"`
+	// For a duplicate in a configuration query: the ledger_count of the first command, or 0 if it is not known.
+	FirstLedgerCount uint32 `protobuf:"varint,71,opt,name=first_ledger_count,json=firstLedgerCount,proto3" json:"first_ledger_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerResult) Reset() {
@@ -612,6 +614,13 @@ func (x *LedgerResult) GetResent() bool {
 		return x.Resent
 	}
 	return false
+}
+
+func (x *LedgerResult) GetFirstLedgerCount() uint32 {
+	if x != nil {
+		return x.FirstLedgerCount
+	}
+	return 0
 }
 
 type PostCommand struct {
@@ -4099,7 +4108,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejectionB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xa5\x03\n" +
+	"J\x04\b\f\x10\r\"\xd3\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -4111,7 +4120,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\x0e2\x19.cervane.v1.RefusalReasonR\arefusal\x12F\n" +
 	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x16\n" +
-	"\x06resent\x18F \x01(\bR\x06resent\"\xb6\x02\n" +
+	"\x06resent\x18F \x01(\bR\x06resent\x12,\n" +
+	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +

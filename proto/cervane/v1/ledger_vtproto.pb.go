@@ -573,6 +573,13 @@ func (m *LedgerResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstLedgerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLedgerCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Resent {
 		i--
 		if m.Resent {
@@ -4176,6 +4183,9 @@ func (m *LedgerResult) SizeVT() (n int) {
 	if m.Resent {
 		n += 3
 	}
+	if m.FirstLedgerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLedgerCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6933,6 +6943,25 @@ func (m *LedgerResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resent = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLedgerCount", wireType)
+			}
+			m.FirstLedgerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLedgerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
