@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -159,14 +160,34 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 		return false, readError
 	}
 	if pb.DecodeCursor(f.cursor).AfterCursor > result.Cursor {
-		return false, pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s",
-			f.cursor, result.Cursor, ledger.name)
+		if err := ledger.checkLaterCursor(ctx, f.cursor, result.Cursor); err != nil {
+			return false, err
+		}
+		result.Cursor = f.cursor
 	}
 	if err := f.deliverBatches(result.EventBatches...); err != nil || len(result.NextPageToken) > 0 {
 		return false, err
 	}
 	f.cursor, f.startsAtTip = result.Cursor, false
 	return true, f.handle(&pb.LedgerEventBatch{Cursor: result.Cursor, TimeMs: result.TimeMs})
+}
+
+// checkLaterCursor refuses a cursor above the state machine's stateCursor, unless the ledger's log has it. The state
+// machine does not see the entries of elections and exclusions, whose cursors a stream's progress reports.
+func (l *ledgerGroup) checkLaterCursor(ctx context.Context, cursor, stateCursor uint64) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	err, errInLog := machine.ErrCursorExpired, errors.New("the log has the cursor")
+	if !pb.IsPartialCursor(cursor) {
+		err = l.client.Subscribe(ctx, machine.StreamEvents, cursor, func(uint64, int64, []byte) error { return errInLog })
+	}
+	switch {
+	case errors.Is(err, errInLog):
+		return nil
+	case errors.Is(err, machine.ErrCursorExpired):
+		return pb.NewError(codeInvalidArgument, "cursor=%d is beyond the cursor=%d of %s", cursor, stateCursor, l.name)
+	}
+	return l.convertError(err)
 }
 
 // deliverBatches skips the batches that both the history and the feed hold.
