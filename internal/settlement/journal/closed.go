@@ -133,7 +133,7 @@ func (v *ClosedView) VisitClosed(
 			return cmp.Or(err, readErr)
 		}
 		err = v.history.ReadRecords(machine.StreamEvents, afterCursor, func(cursor uint64, batch []byte) bool {
-			v.cost += len(batch)
+			v.cost += min(len(batch), maxReadCost/2)
 			return startBatch(cursor) && visitBatch(batch)
 		})
 		if !errors.Is(err, machine.ErrCursorExpired) {

@@ -104,7 +104,8 @@ func (l *Lookup) readBatch(cursor uint64) ([]byte, error) {
 	// The batches between this one and the last are taken to have its size. Those in one block are decoded once.
 	distance := int(min(max(cursor, l.lastReadCursor)-min(cursor, l.lastReadCursor), minBatchCost))
 	decodedBytes := max(len(batch), min(distance*len(batch), minBatchCost))
-	l.cost, l.lastReadCursor = l.cost+max(decodingFactor*decodedBytes, minBatchCost), cursor
+	// Each page of a large batch reads all of it, so the batch must leave the page a budget for its items.
+	l.cost, l.lastReadCursor = l.cost+min(max(decodingFactor*decodedBytes, minBatchCost), maxReadCost/2), cursor
 	return batch, err
 }
 
