@@ -1,0 +1,19 @@
+# A batch of over 2,097,152 events was streamed for ever
+
+**Found by** an independent test at high volume, on release 0.3.0.
+
+**Symptom.** The first entry after an outage released 2,160,000 legs. The stream's offset went from 2,084,224 back to 12,736, without end.
+
+**Cause.** A partial cursor has 47 bits for the log index and 16 for the offset, in units of 32 items. The offset wrapped.
+
+**Fix.** Up to item 2,097,120 a cursor is as before, so those that clients hold stay valid. A part always ends there. From then on, bit 46
+is set and the 16 bits count parts, which covers 256 GiB more. The gateway finds the offset by cutting those parts again. Stored batches
+do not change.
+
+**Not built:** a larger unit, because more than 32 of the largest items need not fit a message; and a bound on the timeouts of one
+entry, which leaves the existing batches unreadable.
+
+**Cost.** Log indexes must stay below 2^46, which a restore reaches in 2042 instead of 2064. A cursor that counts parts depends on the
+encoded sizes of the items. A release that changes those must give such cursors another form. A gateway of 0.3.0 refuses them.
+
+**Test.** `TestBatchOfAnySizeIsResumedAfterEachPart`.
