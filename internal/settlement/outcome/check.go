@@ -74,7 +74,7 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 		for pending := range t.waiters.iterateWaiters() {
 			dueAt := pending.startedAt.Add(firstTimeout)
 			if pending.needsCheck || isShardSilent || now.After(dueAt) {
-				due, dueAt = append(due, pending), now
+				due, dueAt, pending.isChecked = append(due, pending), now, true
 			}
 			if dueAt.Before(t.nextScanAt) {
 				t.nextScanAt = dueAt
@@ -121,12 +121,20 @@ func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expire
 				}
 			}
 		}
-		t.resubmitToShard(unknown)
+		t.resubmitToShard(t.selectUnanswered(unknown))
 	}
 	return expired
 }
 
+// selectUnanswered omits the waiters that have got their answer since they were listed.
+func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(waiters), func(pending *waiter) bool { return pending.isAnswered })
+}
+
 func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiters []*waiter) {
+	waiters = t.selectUnanswered(waiters)
 	derivations, submissions := make([]*derivation, len(waiters)), make([]*pb.CycleSubmission, len(waiters))
 	for index, pending := range waiters {
 		submission := pending.buildSubmission()
@@ -156,11 +164,17 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 	switch {
 	case cycle.Status.IsFinal() || !matchesSubmission(cycle, submission):
 		t.answerCycleLocked(pending, cycle, now)
-	case now.Sub(pending.startedAt) > t.getAnswerBound(submission, cycle):
+	case now.Sub(pending.startedAt) <= t.getAnswerBound(submission, cycle):
+		t.requestCheckLocked(pending)
+	case pending.isAccepted || cycle.CycleId != "":
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)
-	default:
-		t.requestCheckLocked(pending)
+	case !pending.isAnswered:
+		// No group is known to have the submission. The shard ignores this refusal if it has.
+		t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned})
+		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
+			"shard=%d did not answer, and no ledger has a result for submission_id=%q; repeat it with the same ID",
+			t.config.Shard, pending.id), now)
 	}
 	return pending.isAnswered
 }

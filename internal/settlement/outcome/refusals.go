@@ -26,6 +26,10 @@ func (t *Tracker) rememberRefusal(submission *pb.CycleSubmission, cycle *pb.Cycl
 func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.addRefusalLocked(refusal)
+}
+
+func (t *Tracker) addRefusalLocked(refusal *pb.DerivedRefusal) {
 	id := refusal.Submission.SubmissionId
 	if t.unloggedRefusals[id] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals {
 		t.unloggedRefusals[id] = refusal

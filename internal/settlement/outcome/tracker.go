@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -91,9 +92,14 @@ func (t *Tracker) trackWaiters(waiters []*waiter) {
 	if admittedCount == len(waiters) {
 		return
 	}
-	err := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	overload := pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 		"shard=%d has its maximum of %d unanswered submissions on this gateway", t.config.Shard, t.getWaiterLimit())
 	for _, pending := range waiters[admittedCount:] {
+		err := overload
+		if pending.isChecked {
+			// The tracker that has forwarded it may have written its markers.
+			err = pb.NewError(codeUnavailable, "%s; repeat submission_id=%q", overload.Message, pending.id)
+		}
 		pending.receiver.AddResult(&pb.SubmitResult{Index: pending.index, Error: err})
 	}
 }
@@ -159,22 +165,30 @@ func (t *Tracker) handleReply(
 		}
 		// The tracker's own resubmission is no duplicate to the client.
 		pending.isDuplicate = pending.isDuplicate || isFirstAttempt && result.GetDuplicate()
-		switch {
-		case err != nil && (err.Code == codeUnavailable || !isFirstAttempt):
+		switch rejection := cmp.Or(err, result.GetError()); {
+		case rejection != nil && !isRejectionFinal(pending, rejection):
 			t.requestCheckLocked(pending)
-		case err != nil:
-			t.answerLocked(pending, nil, err, now)
+		case rejection != nil || result.GetCycle() != nil:
+			t.answerLocked(pending, result.GetCycle(), rejection, now)
 		case result.GetWrongShard():
 			t.forwardWaiterLocked(pending, &forwarded, now)
-		case result.GetError().GetCode() == codeUnavailable:
-			t.requestCheckLocked(pending)
-		case result.GetError() != nil || result.GetCycle() != nil:
-			t.answerLocked(pending, result.Cycle, result.Error, now)
 		default:
 			pending.isAccepted = true
 		}
 	}
 	return forwarded
+}
+
+// isRejectionFinal reports whether rejection, of one attempt, proves that the waiter's submission has no effect.
+func isRejectionFinal(pending *waiter, rejection *pb.Error) bool {
+	switch rejection.Code {
+	case pb.ErrorCode_ERROR_CODE_ID_CONFLICT:
+		return true
+	case codeUnavailable, pb.ErrorCode_ERROR_CODE_INTERNAL:
+		return false
+	default:
+		return !pending.isChecked
+	}
 }
 
 // RestartStream precedes each subscription to the tip of the shard's event stream.

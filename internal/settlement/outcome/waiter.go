@@ -46,6 +46,9 @@ type waiter struct {
 	isDuplicate bool
 	// needsCheck is true if the shard's stream may never carry the outcome.
 	needsCheck bool
+	// isChecked is true once CheckWaiters may resubmit or abandon the submission. From then on, a rejection of
+	// one attempt does not prove that the submission has no effect.
+	isChecked  bool
 	isAnswered bool
 	// next is another waiter in the same bucket.
 	next *waiter
