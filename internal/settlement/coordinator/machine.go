@@ -67,6 +67,8 @@ type applyContext struct {
 	idKeys     []machine.IDKey
 	idHashes   []uint32
 	repeats    repeatReader
+	// deferredIDs is empty except in an entry of groupedIDsVersion.
+	deferredIDs []usedID
 }
 
 // NewMachine returns the genesis state of shard, which is numbered from 1.

@@ -48,7 +48,7 @@ func (m *Machine) indexOutcome(outcome *wire.Outcome, history machine.History, c
 	if isFinderID(outcome.ID) {
 		m.index.addKey(getSubmissionKey(outcome.ID))
 	} else {
-		storeUsedID(history, outcome, cursor, offset)
+		m.storeUsedID(history, outcome, cursor, offset)
 	}
 	m.index.addKey(getHashlockKey(outcome.Hashlock[:]))
 	for hashlock := range slices.Chunk(outcome.SupersededHashlocks, swap.SecretSize) {
@@ -65,6 +65,7 @@ func (m *Machine) appendOutcomes() {
 		return
 	}
 	m.eventCursor = m.cursor
+	m.flushIDs()
 	m.index.flushKeys(m.cursor, m.history)
 	m.history.Append(machine.StreamEvents, slices.Clone(m.events))
 	if m.notices != nil {

@@ -64,14 +64,14 @@ func computeDigest(submission *wire.Submission) uint64 {
 }
 
 // storeUsedID makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
-func storeUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
+func (m *Machine) storeUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
 	verdict := uint16(outcome.Status)<<reasonBits | uint16(outcome.Reason)
 	if outcome.NoWait {
 		verdict |= verdictNoWait
 	}
 	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
-	history.PutID(getIDKey(outcome.ID), record)
+	m.putID(history, getIDKey(outcome.ID), record)
 }
 
 // checkRepetition reports a conflict unless submission repeats the first use of its ID.

@@ -96,6 +96,7 @@ func (m *Machine) applySubmission(
 		return m.answerRepetitionInFlight(submission, record)
 	}
 	if idKey != nil {
+		m.flushIDs()
 		if used, isUsed := m.history.GetID(*idKey); isUsed {
 			return m.answerFinishedRepetition(submission, used)
 		}
