@@ -84,6 +84,9 @@ func (g *Gateway) LockLeg(ctx context.Context, request *pb.LockLegRequest) (*pb.
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Lock{Lock: &pb.LockCommand{
 		Hashlock: hashlock, LegIndex: request.LegIndex, Payer: request.Payer, SubmissionId: request.SubmissionId,
 	}}})
+	result = ledger.findEndedClaim(ctx, result, request.SubmissionId, hashlock, func(leg *pb.OpenLeg) bool {
+		return leg.Status.LegIndex == request.LegIndex && leg.Leg.Payer == request.Payer
+	})
 	if result.Error != nil {
 		return nil, result.Error
 	}
@@ -104,6 +107,9 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 	result := ledger.executeCommand(ctx, &pb.LedgerCommand{Kind: &pb.LedgerCommand_Claim{Claim: &pb.ClaimCommand{
 		Secret: request.Secret, NotAfterMs: request.NotAfterMs, SubmissionId: request.SubmissionId,
 	}}})
+	hashlock := sha256.Sum256(request.Secret)
+	result = ledger.findEndedClaim(ctx, result, request.SubmissionId, hashlock[:],
+		func(*pb.OpenLeg) bool { return true })
 	if result.Error != nil {
 		return nil, result.Error
 	}
@@ -111,6 +117,36 @@ func (g *Gateway) ClaimLeg(ctx context.Context, request *pb.ClaimLegRequest) (*p
 		return listClaimedLegs(ctx, ledger, request, client.claims.Subject)
 	}
 	return &pb.LegResponse{Legs: result.Legs}, nil
+}
+
+// findEndedClaim completes the result of a lock or a claim with the selected legs of hashlock, if those have been
+// claimed. The ledger does not search its journal for a command, because every other command would wait for that.
+// It answers NOT_FOUND, or reports claimed legs without their times.
+func (l *ledgerGroup) findEndedClaim(
+	ctx context.Context, result *pb.LedgerResult, submissionID string, hashlock []byte,
+	isSelected func(*pb.OpenLeg) bool,
+) *pb.LedgerResult {
+	lacksTimes := slices.ContainsFunc(result.Legs, func(leg *pb.LegStatus) bool {
+		return leg.State == pb.LegClaimed && leg.ReleasedAtMs == 0
+	})
+	if submissionID == "" || result.Error.GetCode() != codeNotFound && !lacksTimes {
+		return result
+	}
+	query := &pb.SubmissionsQuery{SubmissionIds: []string{submissionID}}
+	found, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+	if err != nil {
+		return &pb.LedgerResult{Error: err}
+	}
+	repeated := &pb.LedgerResult{Duplicate: true}
+	for _, leg := range listLegs(found.Submissions, "") {
+		if leg.Status.State == pb.LegClaimed && slices.Equal(leg.Terms.Hashlock, hashlock) && isSelected(leg) {
+			repeated.Legs = append(repeated.Legs, leg.Status)
+		}
+	}
+	if len(repeated.Legs) == 0 {
+		return result
+	}
+	return repeated
 }
 
 // listClaimedLegs returns a participant's own legs of the cycle that request has

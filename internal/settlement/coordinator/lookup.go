@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -27,6 +28,12 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 			"submission_ids has %d entries, expected at most %d", len(query.SubmissionIds), MaxSubmissions)
 	}
 	lookup := &cycleLookup{view: m.getInFlightView(), lastCursor: m.cursor}
+	if query.CursorsOnly {
+		return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) (err error) {
+			result.SubmissionCursors, err = listOutcomeCursors(history, query.SubmissionIds)
+			return err
+		}, nil
+	}
 	var searches []func() (*pb.Cycle, error)
 	for _, submissionID := range query.SubmissionIds {
 		searches = append(searches, m.prepareSubmissionSearch(lookup, submissionID))
@@ -40,8 +47,13 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 	}
 	return func(history machine.HistoryReader, result *pb.CoordinatorQueryResult) error {
 		lookup.history = history
-		for index, search := range searches {
-			cycle, err := search()
+		order, err := sortSearches(history, query.SubmissionIds, len(searches))
+		if err != nil {
+			return err
+		}
+		result.Cycles = make([]*pb.Cycle, len(searches))
+		for _, index := range order {
+			cycle, err := searches[index]()
 			if err == nil && cycle != nil && query.WithActors {
 				cycle.Actor, err = findSubmitter(history, cycle)
 			}
@@ -52,10 +64,42 @@ func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Erro
 			if index < len(query.SubmissionIds) {
 				unknown.SubmissionId = query.SubmissionIds[index]
 			}
-			result.Cycles = append(result.Cycles, cmp.Or(cycle, unknown))
+			result.Cycles[index] = cmp.Or(cycle, unknown)
 		}
 		return nil
 	}, nil
+}
+
+// listOutcomeCursors returns the cursor of the record with each client's outcome, or 0.
+func listOutcomeCursors(history machine.HistoryReader, submissionIDs []string) ([]uint64, error) {
+	cursors := make([]uint64, len(submissionIDs))
+	for index, submissionID := range submissionIDs {
+		used, _, err := history.GetID(getIDKey(submissionID))
+		if err != nil {
+			return nil, err
+		}
+		cursors[index] = used.Cursor
+	}
+	return cursors, nil
+}
+
+// sortSearches returns the indexes of the searches, of which the first are for
+// submissionIDs, in an order in which each record of outcomes is read once.
+func sortSearches(history machine.HistoryReader, submissionIDs []string, searchCount int) (order []int, err error) {
+	for index := range searchCount {
+		order = append(order, index)
+	}
+	if len(submissionIDs) < 2 {
+		return order, nil
+	}
+	cursors, err := listOutcomeCursors(history, submissionIDs)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(order[:len(cursors)], func(left, right int) int {
+		return cmp.Compare(cursors[left], cursors[right])
+	})
+	return order, nil
 }
 
 func (m *Machine) prepareSubmissionSearch(l *cycleLookup, submissionID string) func() (*pb.Cycle, error) {

@@ -227,9 +227,9 @@ func TestSubmissionBeforeThePolicyIsRetryable(t *testing.T) {
 }
 
 func TestRestoreRefusesUnknownFormatVersion(t *testing.T) {
-	err := coordinator.NewMachine(1).Restore(bytes.NewReader(pb.Encode(&pb.CoordinatorSnapshot{FormatVersion: 4})))
-	if err == nil || !strings.Contains(err.Error(), "format_version=4") {
-		t.Errorf("Restore returned %v, expected an error that names format_version=4", err)
+	err := coordinator.NewMachine(1).Restore(bytes.NewReader(pb.Encode(&pb.CoordinatorSnapshot{FormatVersion: 99})))
+	if err == nil || !strings.Contains(err.Error(), "format_version=99") {
+		t.Errorf("Restore returned %v, expected an error that names format_version=99", err)
 	}
 }
 

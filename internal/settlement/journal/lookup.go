@@ -159,55 +159,100 @@ func (r *Renderer) buildObligation(reader *Reader, o *Obligation) *pb.Obligation
 	return message
 }
 
+// ObligationKey names an obligation by its debtor's account number and its ID.
+type ObligationKey struct {
+	Debtor uint32
+	ID     string
+}
+
 // FindClosedObligation returns the obligation of debtor that the batch at cursor closed, or nil.
 func (l *Lookup) FindClosedObligation(cursor uint64, debtor uint32, id string) (found *pb.Obligation, err error) {
-	err = l.searchBatch(cursor, func(reader *Reader) bool {
-		if reader.Payer == debtor {
+	key := ObligationKey{debtor, id}
+	closed, err := l.FindClosedObligations(cursor, []ObligationKey{key})
+	return closed[key], err
+}
+
+// FindClosedObligations returns those obligations of keys that the batch at cursor closed, in one pass over it.
+func (l *Lookup) FindClosedObligations(cursor uint64, keys []ObligationKey) (map[ObligationKey]*pb.Obligation, error) {
+	found, missing, debtors := map[ObligationKey]*pb.Obligation{}, map[ObligationKey]bool{}, map[uint32]bool{}
+	for _, key := range keys {
+		missing[key], debtors[key.Debtor] = true, true
+	}
+	return found, l.searchBatch(cursor, func(reader *Reader) bool {
+		if debtors[reader.Payer] {
 			l.renderer.visitObligations(reader, func(o *Obligation, _ int64) {
-				if o.IsClosed && o.ID == id {
-					found = l.renderer.buildObligation(reader, o)
+				if key := (ObligationKey{reader.Payer, o.ID}); o.IsClosed && missing[key] {
+					closed := l.renderer.buildObligation(reader, o)
+					found[ObligationKey{reader.Payer, closed.Id}] = closed
+					delete(missing, key)
 				}
 			})
 		}
-		return found == nil
+		return len(missing) > 0
 	})
-	return found, err
+}
+
+// FindClaimCursor returns the cursor of the last batch that claimed a leg of a finder's submission, or 0.
+func (l *Lookup) FindClaimCursor(submissionID string) (uint64, error) {
+	return l.findClaimCursor(SplitSubmissionID(submissionID))
 }
 
 // FindClaimedSubmission returns the record of a submission whose legs on this
 // ledger were all claimed by one entry, or nil. The journal indexes a finder's
 // submissions. For a client's, clientCursor is the cursor of that entry.
 func (l *Lookup) FindClaimedSubmission(submissionID string, clientCursor uint64) (*pb.SubmissionRecord, error) {
-	id, cursor := SplitSubmissionID(submissionID), clientCursor
-	var err error
+	cursor := clientCursor
 	if strings.HasPrefix(submissionID, swap.FinderPrefix) {
-		cursor, err = l.findClaimCursor(id)
-		if err != nil {
+		var err error
+		if cursor, err = l.FindClaimCursor(submissionID); err != nil {
 			return nil, err
 		}
 	}
-	claimed, ownLegCount := &pb.SwapRecord{}, 0
+	records, err := l.FindClaimedSubmissions(cursor, []string{submissionID})
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil
+}
+
+// FindClaimedSubmissions returns, for each of submissionIDs, the record of its legs on this ledger
+// that the batch at cursor claimed, or nil. It makes one pass over the batch.
+func (l *Lookup) FindClaimedSubmissions(cursor uint64, submissionIDs []string) ([]*pb.SubmissionRecord, error) {
+	swaps := make(map[SubmissionID]*pb.SwapRecord, len(submissionIDs))
+	for _, id := range submissionIDs {
+		swaps[SplitSubmissionID(id)] = &pb.SwapRecord{}
+	}
+	incompleteCount := len(swaps)
 	var buildErr error
-	err = l.searchBatch(cursor, func(reader *Reader) bool {
+	err := l.searchBatch(cursor, func(reader *Reader) bool {
 		if reader.Kind != KindLeg {
 			return true
 		}
-		if candidate, state := reader.PeekLeg(); state != pb.LegClaimed || candidate != id {
+		id, state := reader.PeekLeg()
+		if state != pb.LegClaimed || swaps[id] == nil {
 			return true
 		}
 		var event *pb.LedgerEvent
 		event, buildErr = l.renderer.BuildEvent(reader)
-		leg := event.GetLeg()
+		claimed, leg := swaps[id], event.GetLeg()
 		claimed.Terms = leg.GetTerms()
 		claimed.Legs = append(claimed.Legs, &pb.LegRecord{Leg: leg.GetLeg(), Status: leg.GetStatus()})
-		ownLegCount = bytes.Count(l.renderer.leg.Terms.GetLedgers(), []byte{byte(l.renderer.Ledger)})
-		return buildErr == nil && len(claimed.Legs) < ownLegCount
+		if len(claimed.Legs) == bytes.Count(l.renderer.leg.Terms.GetLedgers(), []byte{byte(l.renderer.Ledger)}) {
+			incompleteCount--
+		}
+		return buildErr == nil && incompleteCount > 0
 	})
-	if err := cmp.Or(err, buildErr); err != nil || len(claimed.Legs) == 0 {
+	if err := cmp.Or(err, buildErr); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(claimed.Legs, func(left, right *pb.LegRecord) int {
-		return cmp.Compare(left.Status.LegIndex, right.Status.LegIndex)
-	})
-	return &pb.SubmissionRecord{SubmissionId: strings.Clone(submissionID), Swaps: []*pb.SwapRecord{claimed}}, nil
+	records := make([]*pb.SubmissionRecord, len(submissionIDs))
+	for index, id := range submissionIDs {
+		if claimed := swaps[SplitSubmissionID(id)]; len(claimed.Legs) > 0 {
+			slices.SortFunc(claimed.Legs, func(left, right *pb.LegRecord) int {
+				return cmp.Compare(left.Status.LegIndex, right.Status.LegIndex)
+			})
+			records[index] = &pb.SubmissionRecord{SubmissionId: strings.Clone(id), Swaps: []*pb.SwapRecord{claimed}}
+		}
+	}
+	return records, nil
 }

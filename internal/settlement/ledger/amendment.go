@@ -55,9 +55,8 @@ func (l *Ledger) amendObligation(command *pb.AmendCommand) *pb.LedgerResult {
 func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.LedgerResult {
 	found, target := l.findChangeable(command.Debtor, command.Id)
 	if target == nil {
-		// The state alone proves no cancellation: a reduced debt whose rest was paid is CANCELLED too.
-		if earlier, state := l.findObligation(command.Debtor, command.Id); earlier.GetCancelRequested() {
-			return &pb.LedgerResult{Duplicate: true, Obligation: earlier, ObligationState: state}
+		if repeated := l.repeatCancellation(command.Debtor, command.Id); repeated != nil {
+			return repeated
 		}
 		return l.rejectChange(command.Debtor, command.Id)
 	}
@@ -72,7 +71,9 @@ func (l *Ledger) cancelObligation(command *pb.CancelObligationCommand) *pb.Ledge
 		action: pb.ObligationAction_OBLIGATION_ACTION_CANCELLED, nettableChange: nettableChange,
 		operator: command.Operator,
 	})
-	return l.reportObligation(found)
+	result := l.reportObligation(found)
+	l.storeCancelled(result.Obligation)
+	return result
 }
 
 // isDisputed reports whether the creditor's hold forbids a change in the debtor's favor.

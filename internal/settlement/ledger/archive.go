@@ -31,16 +31,30 @@ func (l *Ledger) startHashlockLookup(hashlock wire.Hash) func(*journal.View) (st
 	}
 }
 
-// findClosedObligation is readClosedObligation during Apply.
+// findClosedObligation is readClosedObligation during Apply. From keyedLookupVersion on, it returns nil.
 func (l *Ledger) findClosedObligation(debtor, id string) *pb.Obligation {
+	if l.version >= keyedLookupVersion {
+		return nil
+	}
 	closed, _, err := readClosedObligation(l.drainJournal().GetLookup(), l.accounts.findNumber(debtor), debtor, id)
 	requireReadable(err)
 	return closed
 }
 
+// isClaimedInJournal reports whether a submission that findSubmission has not found ended with a claim of its legs.
+// Before keyedLookupVersion, findSubmission finds those too.
+func (l *Ledger) isClaimedInJournal(id string) bool {
+	if l.version < keyedLookupVersion {
+		return false
+	}
+	cursor, err := findClaimCursor(l.drainJournal().GetLookup(), id)
+	requireReadable(err)
+	return cursor != 0
+}
+
 // loadSubmission is readSubmission during Apply.
 func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionRecord {
-	if depth == searchKeys {
+	if depth == searchKeys || l.version >= keyedLookupVersion {
 		return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
 	}
 	record, err := readSubmission(l.drainJournal().GetLookup(), l.buildKey(keySubmission, id), id)
@@ -69,20 +83,35 @@ func readClosedObligation(
 
 // readSubmission returns a retained submission that has no open leg, or nil. key is its history key.
 func readSubmission(lookup *journal.Lookup, key []byte, id string) (*pb.SubmissionRecord, error) {
+	record, cursor, err := locateSubmission(lookup, key, id)
+	if cursor == 0 || err != nil {
+		return record, err
+	}
+	return lookup.FindClaimedSubmission(id, cursor)
+}
+
+// locateSubmission returns the record under key, or else the result of findClaimCursor.
+func locateSubmission(
+	lookup *journal.Lookup, key []byte, id string,
+) (record *pb.SubmissionRecord, cursor uint64, err error) {
 	value, err := lookup.Source.Get(key)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if value != nil {
-		record := &pb.SubmissionRecord{}
-		return record, record.UnmarshalVT(value)
+		record = &pb.SubmissionRecord{}
+		return record, 0, record.UnmarshalVT(value)
 	}
-	var used machine.IDRecord
-	if !isFinderID(id) {
-		used, _, err = lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id))
-		if used.Cursor == 0 {
-			return nil, err
-		}
+	cursor, err = findClaimCursor(lookup, id)
+	return nil, cursor, err
+}
+
+// findClaimCursor returns the cursor of the batch that claimed a submission without a history key, or 0.
+// The journal indexes a finder's submissions, and a client's has a used ID.
+func findClaimCursor(lookup *journal.Lookup, id string) (uint64, error) {
+	if isFinderID(id) {
+		return lookup.FindClaimCursor(id)
 	}
-	return lookup.FindClaimedSubmission(id, used.Cursor)
+	used, _, err := lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id))
+	return used.Cursor, err
 }

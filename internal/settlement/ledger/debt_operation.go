@@ -59,6 +59,7 @@ type closedID struct {
 	key        machine.IDKey
 	debtDigest uint64
 	state      pb.ObligationState
+	detail     uint32
 }
 
 func (b *debtBatch) addOperation(pairIndex int32, parts allocationParts, move allocationMove) *debtOperation {
@@ -126,7 +127,11 @@ func copyString(buffer *[]byte, value string) string {
 func (l *Ledger) archiveClosedIDs(list *[]closedID) {
 	for index := range *list {
 		closed := &(*list)[index]
-		l.history.PutID(closed.key, buildClosedRecord(closed.debtDigest, closed.state, l.cursor))
+		record := buildClosedRecord(closed.debtDigest, closed.state, l.cursor)
+		if l.version >= keyedLookupVersion {
+			record.Detail = closed.detail
+		}
+		l.history.PutID(closed.key, record)
 	}
 	*list = (*list)[:0]
 }

@@ -175,6 +175,7 @@ func (d *debtPartition) updateObligation(index, pairIndex int32, nettableBefore 
 	d.prefetchRemoval(hash, owner)
 	used := extendList(&d.output.closedIDs)
 	used.key, used.debtDigest, used.state = machine.IDKey(text), target.debtDigest, target.getClosedState()
+	used.detail = target.buildClosedDetail()
 }
 
 // removeClosedObligations frees the records of the closed obligations, and their pairs if those are empty. No queued

@@ -18,7 +18,7 @@ func (l *Ledger) holdObligation(command *pb.HoldObligationCommand) *pb.LedgerRes
 	if command.Party != command.Debtor {
 		flag = flagHeldByCreditor
 		// Another participant's obligation is reported as missing, so that a participant learns nothing about it.
-		if named, _ := l.findObligation(command.Debtor, command.Id); named.GetCreditor() != command.Party {
+		if !l.isCreditor(command.Party, command.Debtor, command.Id) {
 			return l.rejectMissing(command.Debtor, command.Id)
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	keySubmission = 's'
 	// keyHashlock, hashlock: the submission ID of a swap that timed out.
 	keyHashlock = 'h'
+	// keyCancelled, debtor, ID: a pb.Obligation that its cancellation has closed.
+	keyCancelled = 'x'
 )
 
 // appendKey appends the history key of kind and components to buffer.

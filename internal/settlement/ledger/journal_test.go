@@ -62,7 +62,7 @@ func TestEntryFindsWhatItHasClosed(t *testing.T) {
 	if result := f.decodeResult(claim, responses[1]); !result.Duplicate || result.Legs[0].State != pb.LegClaimed {
 		t.Errorf("the repeated claim has result={%v}, expected a duplicate with a CLAIMED leg", result)
 	}
-	expected := `id="x" of debtor="alice" was posted on ledger=1 with creditor="bob" and amount=100`
+	expected := `"alice" has used the ID "x" with other fields on ledger=1`
 	if actual := f.decodeResult(repost, responses[2]).Error.GetMessage(); actual != expected {
 		t.Errorf("the other post has message=%q, expected %q", actual, expected)
 	}

@@ -42,7 +42,7 @@ func (l *Ledger) findOpenObligation(debtor int32, id string) (found obligationRe
 }
 
 // findObligation returns the state of an open or closed obligation, or UNSPECIFIED.
-// The message is nil if the obligation has expired from history.
+// The message of a closed one is nil from keyedLookupVersion on, and before that if it has expired from history.
 func (l *Ledger) findObligation(debtor, id string) (*pb.Obligation, pb.ObligationState) {
 	if open, isOpen := l.findOpenObligation(l.accounts.findNumber(debtor), id); isOpen {
 		return l.describeObligation(open), pb.ObligationState_OBLIGATION_STATE_OPEN

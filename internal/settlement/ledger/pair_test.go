@@ -110,13 +110,19 @@ func TestEndedSwapNeverLocksAgain(t *testing.T) {
 		}
 		for _, step := range []func(){func() {}, f.restartLedger, func() { f.advanceTo(firstTimeoutMS + 2000) }} {
 			step()
-			f.expectReserve(claimed, pb.LegClaimed, 0, "")
 			f.expectReserve(cancelled, pb.LegRefunded, 0, "")
 			f.expectReserve(unseen, pb.LegRefused, contention, "")
-			result := f.requireAccepted(buildClaim(prefix + "1"))
-			if !result.Duplicate || len(result.Legs) != 1 || result.Legs[0].LegIndex != 1 ||
-				result.Legs[0].State != pb.LegClaimed {
-				t.Fatalf("repeated claim has result={%v}, expected a duplicate with leg 1 CLAIMED", result)
+			if f.timeMS >= leaseMS {
+				// Only a query reports the claim now.
+				f.expectCode(claimed, pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE)
+				f.expectCode(buildClaim(prefix+"1"), pb.ErrorCode_ERROR_CODE_NOT_FOUND)
+			} else {
+				f.expectReserve(claimed, pb.LegClaimed, 0, "")
+				result := f.requireAccepted(buildClaim(prefix + "1"))
+				if !result.Duplicate || len(result.Legs) != 1 || result.Legs[0].LegIndex != 1 ||
+					result.Legs[0].State != pb.LegClaimed {
+					t.Fatalf("repeated claim has result={%v}, expected a duplicate with leg 1 CLAIMED", result)
+				}
 			}
 			f.expectFunds("alice", 90, 0, 0)
 			f.expectLeg(prefix+"1", pb.LegClaimed)

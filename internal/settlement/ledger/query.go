@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"strings"
 
@@ -168,6 +167,9 @@ func (l *Ledger) listAccounts(query *pb.AccountsQuery, result *pb.LedgerQueryRes
 
 func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQueryResult) historyStep {
 	ids := query.SubmissionIds
+	if query.CursorsOnly {
+		return l.locateSubmissions(ids, result)
+	}
 	var findEnded func(*journal.View) (string, error)
 	if len(query.Hashlock) == swap.SecretSize {
 		if state := l.swaps.findSwap((*wire.Hash)(query.Hashlock)); state != nil {
@@ -195,17 +197,7 @@ func (l *Ledger) getSubmissions(query *pb.SubmissionsQuery, result *pb.LedgerQue
 			}
 			ids, result.Submissions = append(ids, id), append(result.Submissions, nil)
 		}
-		for index, id := range ids {
-			if result.Submissions[index] != nil {
-				continue
-			}
-			record, err := readSubmission(&view.Lookup, appendKey(nil, keySubmission, id), id)
-			if err != nil {
-				return err
-			}
-			result.Submissions[index] = cmp.Or(record, &pb.SubmissionRecord{})
-		}
-		return nil
+		return readEndedSubmissions(&view.Lookup, ids, result.Submissions)
 	}
 }
 

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/journal"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -54,12 +57,32 @@ func (l *Ledger) lookUpObligations(keys []*pb.ObligationKey, result *pb.LedgerQu
 		lookups[index] = l.startObligationLookup(view, key.Debtor, key.Id)
 	}
 	return func(history machine.HistoryReader) error {
+		view.SetHistory(history)
+		closedKeys := map[uint64][]journal.ObligationKey{}
 		for _, lookup := range lookups {
-			if err := lookup.finishLookup(history); err != nil {
-				return err
-			}
 			if lookup.found != nil {
 				result.Obligations = append(result.Obligations, lookup.found)
+				continue
+			}
+			record, _, err := history.GetID(machine.NewIDKey(idObligation, lookup.debtor, lookup.id))
+			if err != nil {
+				return err
+			}
+			if record.Cursor <= view.LastCursor {
+				key := journal.ObligationKey{Debtor: uint32(lookup.number), ID: lookup.id}
+				closedKeys[record.Cursor] = append(closedKeys[record.Cursor], key)
+			}
+		}
+		// Each batch is read once, in whatever order the keys are.
+		for _, cursor := range slices.Sorted(maps.Keys(closedKeys)) {
+			closed, err := view.FindClosedObligations(cursor, closedKeys[cursor])
+			if err != nil {
+				return err
+			}
+			for _, key := range closedKeys[cursor] {
+				if closed[key] != nil {
+					result.Obligations = append(result.Obligations, closed[key])
+				}
 			}
 		}
 		return nil

@@ -182,6 +182,11 @@ func (l *Ledger) applyLock(command *wire.Command, isPayer bool) swapResult {
 	state := l.findSwap(&command.Terms.Hashlock, command.Terms.SubmissionID)
 	if state != nil {
 		target = l.swaps.findLeg(state, command.LegIndex)
+	} else if !isPayer && l.isClaimedInJournal(command.Terms.SubmissionID) {
+		if leg := uint8(1) << command.LegIndex; l.tombstones.findClaimedLegs(&command.Terms.Hashlock)&leg != 0 {
+			return repeatClaimedLegs(leg)
+		}
+		return swapResult{err: errClaimedInJournal}
 	}
 	var payer string
 	if target != nil {

@@ -21,6 +21,7 @@ const (
 	searchMemory searchDepth = iota
 	// searchKeys finds every submission that did not end with a claim of all its legs.
 	searchKeys
+	// searchJournal finds those too, but from keyedLookupVersion on, only isClaimedInJournal tells of them.
 	searchJournal
 )
 
@@ -62,6 +63,10 @@ func (l *Ledger) findSwap(hashlock *wire.Hash, submissionID string) *swapState {
 	return l.swaps.findSwap(hashlock)
 }
 
+// errClaimedInJournal answers a shard's command for a submission of isClaimedInJournal. It is never modified.
+var errClaimedInJournal = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_LEG_STATE,
+	"the submission has ended with a claim, whose legs only a query reports")
+
 // openSwap returns the swap of terms, and creates it if it is unknown. mayHaveEnded is from tombstoneSet.findSwap.
 func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (*swapState, *pb.Error) {
 	depth := searchMemory
@@ -73,6 +78,10 @@ func (l *Ledger) openSwap(terms *wire.Terms, idHash uint64, mayHaveEnded bool) (
 		depth = searchKeys
 	}
 	first := l.openSubmission(terms.SubmissionID, idHash, depth)
+	if depth == searchJournal && !first.hasAttempt() && l.isClaimedInJournal(terms.SubmissionID) {
+		// A new record would hide the claim.
+		return nil, errClaimedInJournal
+	}
 	existing := l.swaps.findSwap(&terms.Hashlock)
 	if existing == nil {
 		first.owner.isChanged = true
@@ -142,8 +151,8 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 	}
 	first := l.openSubmission(id, compact.HashString(id), searchJournal)
 	target, isUnseen := &first.owner, !first.hasAttempt()
-	if isUnseen && l.hasJoinedSubmission(id) {
-		// Its history has expired. The cycle may have settled, and only its shard still knows.
+	if isUnseen && (l.hasJoinedSubmission(id) || l.isClaimedInJournal(id)) {
+		// Only the journal has the cycle, or its history has expired. It may have settled.
 		return &pb.LedgerResult{Refusal: target.refusal}
 	}
 	isCopy := command.Reason != noRefusal

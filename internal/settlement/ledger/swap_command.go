@@ -114,6 +114,12 @@ func (l *Ledger) appendResult(response *draftResponse, result swapResult) {
 		response.draft = appendClaimedLegs(response.draft, result.endedLegs)
 		return
 	}
+	if result.err == errClaimedInJournal {
+		// A shard takes a reservation or a lock without any leg for refused. It ignores a leg without a state.
+		response.draft = wire.AppendResult(response.draft, wire.Result{ErrorCode: result.err.Code, LegCount: 1})
+		response.draft = wire.AppendLegStatus(response.draft, &wire.LegStatus{})
+		return
+	}
 	legs := l.listReportedLegs(result, make([]*leg, 0, swap.MaxHops))
 	response.draft = wire.AppendResult(response.draft, wire.Result{
 		ErrorCode: result.err.GetCode(), Refusal: result.refusal, Duplicate: result.isDuplicate,
@@ -128,6 +134,10 @@ func (l *Ledger) describeResult(result swapResult) *pb.LedgerResult {
 	described := &pb.LedgerResult{Error: result.err, Duplicate: result.isDuplicate, Refusal: result.refusal}
 	for _, reported := range l.listReportedLegs(result, nil) {
 		described.Legs = append(described.Legs, reported.buildStatus())
+	}
+	for legs := result.endedLegs; legs != 0; legs &= legs - 1 {
+		status := &pb.LegStatus{LegIndex: uint32(bits.TrailingZeros8(legs)), State: pb.LegClaimed}
+		described.Legs = append(described.Legs, status)
 	}
 	return described
 }
@@ -148,6 +158,12 @@ func (l *Ledger) applyClaimMessage(message *pb.ClaimCommand) swapResult {
 			"secret has %d bytes, expected %d", len(message.Secret), swap.SecretSize)
 	}
 	hashlock := sha256.Sum256(message.Secret)
-	return l.claimSwap(l.findSwap(&hashlock, message.SubmissionId),
+	state := l.findSwap(&hashlock, message.SubmissionId)
+	if state == nil && message.SubmissionId != "" && l.version >= keyedLookupVersion {
+		if claimedLegs := l.tombstones.findClaimedLegs(&hashlock); claimedLegs != 0 {
+			return repeatClaimedLegs(claimedLegs)
+		}
+	}
+	return l.claimSwap(state,
 		&wire.Command{Secret: wire.Hash(message.Secret), NotAfterMS: message.NotAfterMs, FollowUp: message.FollowUp})
 }

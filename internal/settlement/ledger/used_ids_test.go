@@ -69,7 +69,7 @@ func TestObligationIDOutlivesHistory(t *testing.T) {
 	closed := pb.ErrorCode_ERROR_CODE_OBLIGATION_CLOSED
 	f.expectCode(&pb.AmendCommand{RequestId: "late-amend", Debtor: "alice", Id: "x", Amount: 200}, closed)
 	f.expectCode(&pb.CancelObligationCommand{RequestId: "late-cancel", Debtor: "alice", Id: "x"}, closed)
-	f.expectCode(&pb.CancelObligationCommand{RequestId: "second-cancel", Debtor: "alice", Id: "y"}, closed)
+	f.expectDuplicate(&pb.CancelObligationCommand{RequestId: "second-cancel", Debtor: "alice", Id: "y"}, 0)
 }
 
 func TestRequestIDOutlivesHistory(t *testing.T) {

@@ -13,8 +13,6 @@ import (
 const (
 	// CheckInterval is the pause between calls of Tracker.CheckWaiters.
 	CheckInterval = 500 * time.Millisecond
-	// maxIDsPerQuery keeps the time for which one query holds a group's state lock short.
-	maxIDsPerQuery = 1000
 	// maxConcurrentChunks keeps a backlog of queries from timing each other out.
 	maxConcurrentChunks = 4
 )
@@ -37,9 +35,10 @@ func (t *Tracker) CheckWaiters(ctx context.Context) {
 	if len(due) == 0 {
 		return
 	}
-	reachable, chunks := t.listReachableLedgers(ctx), slices.Collect(slices.Chunk(due, maxIDsPerQuery))
+	ledgers := &ledgerRound{timeout: queryTimeout, ledgers: t.listReachableLedgers(ctx)}
+	chunks := t.chunkForLedgers(ctx, ledgers, due)
 	t.environment.RunConcurrently(len(chunks), maxConcurrentChunks, func(index int) {
-		t.checkWithLedgers(ctx, reachable, chunks[index])
+		t.checkWithLedgers(ctx, ledgers, chunks[index])
 	})
 }
 
@@ -93,14 +92,10 @@ func (t *Tracker) listDueWaiters() (due []*waiter, hasRefusals bool) {
 // waiters that the shard has failed for too long to admit, to answer about or to resolve.
 func (t *Tracker) checkWithShard(ctx context.Context, waiters []*waiter) (expired []*waiter) {
 	hasFailed := false
-	for chunk := range slices.Chunk(waiters, maxIDsPerQuery) {
+	for _, chunk := range t.chunkForShard(ctx, waiters) {
 		var cycles []*pb.Cycle
 		if !hasFailed {
-			query := &pb.CyclesQuery{SubmissionIds: make([]string, len(chunk))}
-			for index, pending := range chunk {
-				query.SubmissionIds[index] = pending.id
-			}
-			cycles = t.queryCycles(ctx, t.config.Shard, query, queryTimeout)
+			cycles = t.queryCycles(ctx, t.config.Shard, &pb.CyclesQuery{SubmissionIds: listIDs(chunk)}, queryTimeout)
 			hasFailed = cycles == nil
 		}
 		var unknown []*waiter
@@ -133,7 +128,7 @@ func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 	return slices.DeleteFunc(slices.Clone(waiters), func(pending *waiter) bool { return pending.isAnswered })
 }
 
-func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers []uint32, waiters []*waiter) {
+func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, waiters []*waiter) {
 	waiters = t.selectUnanswered(waiters)
 	derivations, submissions := make([]*derivation, len(waiters)), make([]*pb.CycleSubmission, len(waiters))
 	for index, pending := range waiters {

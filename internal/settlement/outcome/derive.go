@@ -30,8 +30,8 @@ type derivation struct {
 
 // readSubmissions returns one element for each submission ID of query, then one
 // for its hashlock if that is set.
-func (r *Resolver) readSubmissions(ctx context.Context, ledgers []uint32, query *pb.SubmissionsQuery) []ledgerViews {
-	results := r.queryLedgers(ctx, ledgers, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Submissions{Submissions: query}})
+func (r *Resolver) readSubmissions(ctx context.Context, round *ledgerRound, query *pb.SubmissionsQuery) []ledgerViews {
+	ledgers, results := r.querySubmissions(ctx, round, query)
 	views := make([]ledgerViews, len(query.SubmissionIds)+min(len(query.Hashlock), 1))
 	for index := range views {
 		views[index] = make(ledgerViews, len(ledgers))
@@ -49,7 +49,7 @@ func (r *Resolver) readSubmissions(ctx context.Context, ledgers []uint32, query 
 // deriveCycles fills each of pending from ledgers (S6). It first copies a refusal to
 // each reachable ledger of its cycle, so that a later reader of any one of them, the
 // shard included, finds the same reason.
-func (r *Resolver) deriveCycles(ctx context.Context, ledgers []uint32, pending []*derivation) {
+func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pending []*derivation) {
 	pending = slices.Clone(pending)
 	for round := 0; len(pending) > 0; round++ {
 		query := &pb.SubmissionsQuery{SubmissionIds: make([]string, len(pending))}

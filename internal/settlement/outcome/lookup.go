@@ -35,7 +35,7 @@ func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *
 	if isConclusive {
 		return nil, true
 	}
-	views := r.readSubmissions(ctx, r.ledgers, &pb.SubmissionsQuery{Hashlock: hashlock})[0]
+	views := r.readSubmissions(ctx, newLedgerRound(r.ledgers), &pb.SubmissionsQuery{Hashlock: hashlock})[0]
 	for _, ledger := range r.ledgers {
 		if submissionID := views[ledger].Record.GetSubmissionId(); submissionID != "" {
 			return r.findInLedgers(ctx, submissionID, false)
@@ -46,7 +46,7 @@ func (r *Resolver) FindByHashlock(ctx context.Context, hashlock []byte) (cycle *
 
 func (r *Resolver) findInLedgers(ctx context.Context, submissionID string, isUnknownToShard bool) (*pb.Cycle, bool) {
 	found := &derivation{submissionID: submissionID}
-	r.deriveCycles(ctx, r.ledgers, []*derivation{found})
+	r.deriveCycles(ctx, newLedgerRound(r.ledgers), []*derivation{found})
 	haveAllAnswered := len(found.views) == len(r.ledgers)
 	// An earlier cycle with the ID of a marker may have settled on the unreachable ledgers.
 	if !isKnown(found.cycle) || isKnownByMarkerOnly(found.cycle) && !isUnknownToShard && !haveAllAnswered {
@@ -91,9 +91,9 @@ func (r *Resolver) addLegStatuses(ctx context.Context, cycle *pb.Cycle) *pb.Cycl
 	found := &derivation{submissionID: cycle.SubmissionId, ledgers: listLedgers(cycle)}
 	if cycle.Status.IsFinal() {
 		query := &pb.SubmissionsQuery{SubmissionIds: []string{cycle.SubmissionId}}
-		found.observeViews(r.readSubmissions(ctx, found.ledgers, query)[0])
+		found.observeViews(r.readSubmissions(ctx, newLedgerRound(found.ledgers), query)[0])
 	} else {
-		r.deriveCycles(ctx, found.ledgers, []*derivation{found})
+		r.deriveCycles(ctx, newLedgerRound(found.ledgers), []*derivation{found})
 	}
 	derived := found.cycle
 	if derived.GetCycleId() == cycle.CycleId {

@@ -56,18 +56,20 @@ func NewResolver(environment Environment, ledgerCount int, shards swap.Shards) *
 	return r
 }
 
-// queryLedgers returns each ledger's result, or nil for one that does not answer within probeTimeout.
-func (r *Resolver) queryLedgers(ctx context.Context, ledgers []uint32, query *pb.LedgerQuery) []*pb.LedgerQueryResult {
+// queryLedgers returns each ledger's result, or nil for one that does not answer within timeout.
+func (r *Resolver) queryLedgers(
+	ctx context.Context, ledgers []uint32, query *pb.LedgerQuery, timeout time.Duration,
+) []*pb.LedgerQueryResult {
 	results := make([]*pb.LedgerQueryResult, len(ledgers))
 	r.environment.RunConcurrently(len(ledgers), len(ledgers), func(index int) {
-		results[index] = r.environment.QueryLedger(ctx, ledgers[index], query, probeTimeout)
+		results[index] = r.environment.QueryLedger(ctx, ledgers[index], query, timeout)
 	})
 	return results
 }
 
 func (r *Resolver) listReachableLedgers(ctx context.Context) (reachable []uint32) {
 	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}}
-	for index, result := range r.queryLedgers(ctx, r.ledgers, query) {
+	for index, result := range r.queryLedgers(ctx, r.ledgers, query, probeTimeout) {
 		if result != nil {
 			reachable = append(reachable, r.ledgers[index])
 		}

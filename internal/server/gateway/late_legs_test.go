@@ -1,0 +1,38 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestLateLockAndClaimReportTheClaimedLeg(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	cycle := f.submitAndExpect(t, f.prepareCycle(t, "late", 10, 1, 2), pb.CycleStatus_CYCLE_STATUS_SETTLED)
+	leg := cycle.Legs[0]
+	payer := f.newParticipantClient(leg.Payer)
+	var claimed *pb.LegEvent
+	for _, event := range collectEvents(t, payer, &pb.StreamParticipantEventsRequest{}) {
+		if event.GetLeg().GetStatus().GetState() == pb.LegClaimed && event.GetLeg().Leg.Payer == leg.Payer {
+			claimed = event.GetLeg()
+		}
+	}
+	expected := &pb.LegResponse{Legs: []*pb.LegStatus{claimed.GetStatus()}}
+
+	lock := &pb.LockLegRequest{Ledger: leg.Ledger, CycleId: cycle.CycleId, SubmissionId: "late"}
+	locked, err := payer.LockLeg(ctx, lock)
+	if err != nil || !proto.Equal(locked, expected) {
+		t.Errorf("LockLeg returned {%v} and %v, expected {%v}", locked, err, expected)
+	}
+	expectError(t, getError(f.newParticipantClient(leg.Payee).LockLeg(ctx, lock)), codeNotFound)
+
+	claim := &pb.ClaimLegRequest{Ledger: leg.Ledger, Secret: claimed.GetSecret(), SubmissionId: "late"}
+	repeated, err := f.operator.ClaimLeg(ctx, claim)
+	if err != nil || !proto.Equal(repeated, expected) {
+		t.Errorf("ClaimLeg returned {%v} and %v, expected {%v}", repeated, err, expected)
+	}
+	claim.Secret = make([]byte, len(claim.Secret))
+	expectError(t, getError(payer.ClaimLeg(ctx, claim)), codeNotFound)
+}
