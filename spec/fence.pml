@@ -46,6 +46,10 @@
 #ifndef CONNECTS_BLOCKED
 #define CONNECTS_BLOCKED 0
 #endif
+/* With LOSES_ANY_DISKS, several members can have lost data at one time. A commit then counts while some log holds it. */
+#ifndef LOSES_ANY_DISKS
+#define LOSES_ANY_DISKS 0
+#endif
 #ifndef FLAW
 #define FLAW 0
 #endif
@@ -58,6 +62,7 @@
 #define VOTE_OF_BLOCKED 7
 #define TRUST_ANY_LOG 8
 #define SUSPEND_WITHOUT_MAJORITY 9
+#define TRUST_TWO_LOGS 10
 
 #define INCLUDED 0
 #define SUSPENDED 1
@@ -216,7 +221,8 @@ inline select_skipped() {
   if
   :: FLAW == SKIP_ANY_MEMBER || FLAW == TRUST_ANY_LOG && count > 0 -> skipped = BIT(MEMBER_COUNT)
   :: FLAW == SKIP_SUSPENDED && entries[best].standing == SUSPENDED -> skipped = BIT(entries[best].subject)
-  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || count >= 2) -> skipped = BIT(entries[best].subject)
+  :: entries[best].standing == EXCLUDED && (M.has_unfenced_answer || FLAW == TRUST_TWO_LOGS && count >= 2) ->
+     skipped = BIT(entries[best].subject)
   :: else -> skipped = 0
   fi
 }
@@ -246,12 +252,26 @@ inline restart_member() {
   clear_answers(m)
 }
 
+/* forget_lost_commits lowers committed to its last entry that some log holds, or to the initial entry. */
+inline forget_lost_commits() {
+  best = 1;
+  for (count : 2 .. entry_count - 1) {
+    for (member_id : 1 .. MEMBER_COUNT) {
+      best = (CONTAINS(committed, count) && CONTAINS(members[member_id].last, count) -> count : best)
+    }
+  }
+  committed = (LOSES_ANY_DISKS -> best : committed)
+}
+
+/* A majority without logs stays fenced by a rule that is not modelled, so a second disk is rolled back but not wiped. */
+#define CAN_LOSE_DATA(entry) (damaged == 0 || damaged == m || LOSES_ANY_DISKS && entry != 0)
 #define CAN_RESTART (restart_count < MAX_RESTART_COUNT && m <= LAST_RESTARTABLE && !IS_CONNECTED(m))
 /* ROLL_BACK leaves the log that ends at entry, and the term of that entry. */
 #define ROLL_BACK(entry) d_step { \
-  CAN_RESTART && (damaged == 0 || damaged == m) && entry < entry_count && \
+  CAN_RESTART && CAN_LOSE_DATA(entry) && entry < entry_count && \
     (entry == 0 || CONTAINS(M.last, entry)) -> \
-  restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; M.has_voted = false }
+  restart_member(); damaged = m; M.last = entry; M.term = entries[entry].term; M.has_voted = false; \
+  forget_lost_commits() }
 
 proctype run_member(byte m) provided (!has_checked_liveness) {
 end:

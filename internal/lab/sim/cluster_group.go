@@ -30,6 +30,7 @@ func newGroupControl(cluster *Cluster, g *group, ledger uint32) groupControl {
 	g.config.CommitDelay, g.config.BatchWindow, g.config.ClockDriftPPM = 0, 0, 0
 	// Without peers, the heartbeats of a shorter timeout would only cost CPU time.
 	g.config.ElectionTimeout = time.Minute
+	g.config.FollowsClockSteps = true
 	return control
 }
 

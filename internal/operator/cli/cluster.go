@@ -14,5 +14,6 @@ func newClusterCommand(extension Extension) *cobra.Command {
 		newClusterBackupCommand(),
 		newClusterRestoreCommand(),
 		newClusterReapplyCommand(),
+		newClusterAcceptLossCommand(),
 	)
 }

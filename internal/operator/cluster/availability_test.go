@@ -72,8 +72,8 @@ func TestRestartsWhileOneMemberOfEveryGroupIsDown(t *testing.T) {
 	}
 	restartNodes(second, false)
 	restartNodes(first, true)
-	restartNodes(slices.Concat(first, second), false)
-
+	// Two members that restart together wait for the third.
+	killNodes(started, slices.Concat(first, second))()
 	releaseThird()
 	started.RequireReady()
 	killNodes(started, first)

@@ -161,7 +161,8 @@ func (a *Access) writeAddedNode(node config.Node, file config.NodeFile) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node))
+	return errors.Join(a.layout.writeNodeFile(node, file), a.layout.issueNodeCredentials(authority, node),
+		a.layout.writePermits(config.GenesisPermitName, node))
 }
 
 // chooseHosts returns nodeCount distinct hosts: the requested ones, or else those with the fewest nodes.

@@ -27,6 +27,7 @@ const (
 //	credentials/             the authority, the token keys and the admin's certificate
 //	nodes/NAME/node.toml
 //	nodes/NAME/credentials/
+//	nodes/NAME/permits/      of a replica, until its group has served
 //	nodes/NAME/data/         in a local cluster
 //	nodes/NAME/node.log      in a local cluster
 //

@@ -26,12 +26,18 @@ func (l *Local) prepareDirectory(layout layout) error {
 	if err != nil {
 		return err
 	}
+	needsPermits := isNew || layout.hasNoLocalNodes()
 	l.lockFile, err = lockDirectory(layout.getDirectory())
 	if err != nil {
 		return err
 	}
 	if err := l.reserveAddresses(cluster); err != nil {
 		return err
+	}
+	if needsPermits {
+		if err := layout.writePermits(config.GenesisPermitName, cluster.Nodes...); err != nil {
+			return err
+		}
 	}
 	return writeLocalFiles(layout, cluster, isNew)
 }

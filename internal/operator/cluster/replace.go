@@ -82,7 +82,7 @@ func (a *Access) writeSuccessors(cluster *config.Cluster) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(a.layout.writeNodeFile(successor, *file),
+		if err := errors.Join(a.layout.removePermits(predecessor), a.layout.writeNodeFile(successor, *file),
 			a.layout.issueNodeCredentials(authority, successor)); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -178,6 +179,13 @@ func TestLedgerOneDayAheadIsRefused(t *testing.T) {
 	api := started.NewOperatorClient()
 	startLoad(t, api).stop()
 	started.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/3", ValueMS: 24 * 3_600_000})
+	// A group takes up so large a step only if it starts while no other node runs.
+	aheadID := config.NodeID{Role: config.RoleLedger, Group: 3, Member: 1}
+	releaseOthers := killNodes(started, slices.DeleteFunc(started.Config.Settings.ListNodeIDs(),
+		func(id config.NodeID) bool { return id == aheadID }))
+	started.StopProcess(aheadID, false)()
+	clustertest.WaitUntil(t, func() error { return started.WaitUntilReady(t.Context(), aheadID) })
+	releaseOthers()
 	clustertest.WaitUntil(t, func() error {
 		cycle, err := submitNewCycle(t, api)
 		if cycle.GetReason() != pb.RefusalReason_REFUSAL_REASON_LEDGER_UNAVAILABLE {

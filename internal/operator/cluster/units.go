@@ -35,6 +35,7 @@ PrivateDevices=yes
 %s
 ProtectSystem=strict
 ReadWritePaths=%s
+ReadWritePaths=-/etc/cervane/nodes/%%i/permits
 `
 
 // targetTemplate takes one Wants line for each node.

@@ -116,6 +116,9 @@ func (c *Client) receiveReplies(stream pb.GroupService_SubmitClient) error {
 		if err != nil {
 			return err
 		}
+		if c.config.OnCommitted != nil {
+			c.config.OnCommitted(batch.GetAppliedTimeMs())
+		}
 		for _, reply := range batch.GetReplies() {
 			if reply.GetCode() == pb.GroupReplyCode_GROUP_REPLY_CODE_NOT_LEADER {
 				return status.Error(codes.Unavailable, "member is not the leader")

@@ -40,7 +40,21 @@ type Caller struct {
 	Role machine.Role
 	// Group is the Config.Group of a ledger or coordinator process, else empty.
 	Group string
+	// Generation is the number of times that the caller's predecessors have been replaced.
+	Generation uint32
 }
+
+// Permit states how the operator has created a group that has not served yet.
+type Permit uint8
+
+const (
+	// PermitNone is for a group that may have served. It never starts from an empty log.
+	PermitNone Permit = iota
+	// PermitGenesis lets a new group start from an empty log.
+	PermitGenesis
+	// PermitRestore lets a restored group start from a snapshot that is older than what other groups know of it.
+	PermitRestore
+)
 
 // Hooks connect a role to its state machine. Each may be nil. They run under
 // the state lock, so they may read the state machine and call Node.Submit or
@@ -97,7 +111,7 @@ type Config struct {
 	// of this member is not used.
 	Members []grpc.ClientConnInterface
 	// Directory holds the member's data, on FS or, if FS is nil, on the
-	// operating system's file system. The member also creates an empty file
+	// operating system's file system. The member also creates a file
 	// beside it, with the suffix ".initialized".
 	Directory    string
 	FS           vfs.FS
@@ -107,6 +121,12 @@ type Config struct {
 	Hooks     Hooks
 	// Identify authenticates the sender of an incoming RPC.
 	Identify func(ctx context.Context) (Caller, error)
+	// Permit is ignored once the member has served.
+	Permit Permit
+	// Successors may be nil if no member is ever replaced.
+	Successors Successors
+	// QueryWitnesses, which may be nil, returns what nodes outside the group know of it. Its duration is bounded.
+	QueryWitnesses func(ctx context.Context) *pb.WitnessReport
 
 	// CommitDelay is the minimum time from a command's arrival to its effect.
 	CommitDelay time.Duration
@@ -153,6 +173,7 @@ func (c *Config) validateAndFillDefaults() error {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, defaultElectionTimeout)
 	c.Retention = cmp.Or(c.Retention, defaultRetention)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
+	c.Successors = cmp.Or[Successors](c.Successors, noSuccessors{})
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return nil
@@ -173,6 +194,8 @@ type ClientConfig struct {
 	// SubmitTimeout bounds the wait for a command's reply, over any number of
 	// failovers. It must exceed the commit delay. The default is 3 s.
 	SubmitTimeout time.Duration
+	// OnCommitted, which may be nil, precedes replies. It receives a time that the group has committed with them.
+	OnCommitted func(timeMS int64)
 	// Faults.GetCopyCount applies to batches of submitted commands.
 	Faults Faults
 }

@@ -40,6 +40,9 @@ func (n *Node) driveCore(input func(now core.Instant)) bool {
 	for _, transfer := range output.Transfers {
 		n.peers[transfer.To].startTransfer(transfer)
 	}
+	if output.NeedsWitnessReport {
+		n.workers.Go(n.queryWitnesses)
+	}
 
 	// A timer that fires too early is harmless, and cheaper than a reset for each message.
 	if deadline := n.core.GetDeadline(); deadline < n.timerDeadline || n.timerDeadline <= now.Monotonic {
@@ -151,6 +154,7 @@ func (n *Node) runTask(task core.Task, pacer *snapshotPacer) (position core.Posi
 	n.withApplier(func() (err error) {
 		complete, err = n.applier.Run(task)
 		position = n.applier.GetPosition()
+		n.appliedTimeMS.Store(position.TimeMS)
 		if !n.applier.IsSnapshotDue() {
 			pacer.observeNotDue(time.Now())
 		} else if pacer.admitSnapshot(time.Now(), position.Index, n.store.Log.GetBytesAfter) {

@@ -175,6 +175,7 @@ func (g *testGroup) startMember(member *testMember) {
 		Directory:    member.directory,
 		StateMachine: member.state,
 		Identify:     identifyByMetadata,
+		Permit:       PermitGenesis,
 		Logger:       slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("member", id),
 		Faults: Faults{
 			GetClockOffset: func() time.Duration { return time.Duration(member.clockOffset.Load()) },

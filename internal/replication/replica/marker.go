@@ -1,41 +1,54 @@
 package replica
 
 import (
-	"errors"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cervane/cervane/internal/replication/storage/disk"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// markerSuffix names an empty file beside the data directory, which records that
-// the group has existed. Members that are all empty look like a new group, which
-// would answer with zero balances. With one marker among them they stay fenced.
+// markerSuffix names a file beside the data directory, which records that the group has existed, and so ends the
+// member's Permit. It also keeps the last report of the witnesses, which may restart and forget.
 const markerSuffix = ".initialized"
 
-func (n *Node) getMarkerPath() string { return filepath.Clean(n.config.Directory) + markerSuffix }
+var markerFormat = disk.Format{Name: "cervane-marker", Version: 1}
+
+func (n *Node) locateMarker() (directory disk.Directory, name string) {
+	path := filepath.Clean(n.config.Directory) + markerSuffix
+	return disk.Directory{FS: n.config.FS, Path: filepath.Dir(path)}, filepath.Base(path)
+}
 
 func (n *Node) hasMarker() bool {
-	_, err := n.config.FS.Stat(n.getMarkerPath())
+	directory, name := n.locateMarker()
+	_, err := directory.FS.Stat(directory.GetPath(name))
 	return err == nil
 }
 
-// writeMarker only logs a failure: the next start tries again, and the peers'
-// markers serve meanwhile.
+// readMarkerTimeMS returns 0 for a marker that is absent, damaged, or empty like that of release 0.3.0.
+func (n *Node) readMarkerTimeMS() int64 {
+	directory, name := n.locateMarker()
+	report := &pb.WitnessReport{}
+	if _, err := directory.ReadMessage(name, markerFormat, report); err != nil {
+		return 0
+	}
+	return report.CommittedTimeMs
+}
+
 func (n *Node) writeMarker() {
-	if n.hasMarker() {
-		return
+	n.markerMutex.Lock()
+	defer n.markerMutex.Unlock()
+	if !n.hasMarker() {
+		n.replaceMarker(0)
 	}
-	file, err := n.config.FS.Create(n.getMarkerPath(), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err == nil {
-		file, err = n.config.FS.OpenDir(filepath.Dir(n.getMarkerPath()))
-	}
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
+}
+
+// replaceMarker only logs a failure: the next start tries again, and the peers' markers serve meanwhile. The caller
+// holds markerMutex.
+func (n *Node) replaceMarker(committedTimeMS int64) {
+	directory, name := n.locateMarker()
+	err := directory.WriteMessage(name, markerFormat, &pb.WitnessReport{CommittedTimeMs: committedTimeMS})
 	if err != nil {
-		n.config.Logger.Warn("cannot record that the group is initialized", "path", n.getMarkerPath(), "error", err)
+		n.config.Logger.Warn("cannot record that the group is initialized",
+			"path", directory.GetPath(name), "error", err)
 	}
 }

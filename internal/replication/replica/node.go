@@ -53,6 +53,13 @@ type Node struct {
 	leadership        *pb.GroupLeadership
 	leadershipChanged chan struct{}
 
+	// generationSum is that of the successors at the last message. coreMutex guards it.
+	generationSum uint32
+
+	// markerMutex serializes the writes of the marker.
+	markerMutex   sync.Mutex
+	appliedTimeMS atomic.Int64
+
 	isCaughtUp  atomic.Bool
 	peers       map[uint64]*peerLink
 	writes      *queue[core.Write]
@@ -121,7 +128,10 @@ func (n *Node) openStorage() (err error) {
 	}, n.store)
 	if err == nil {
 		coreConfig := config.buildCoreConfig()
-		coreConfig.HasServedBefore = n.hasMarker()
+		if n.hasMarker() {
+			config.Permit = PermitNone
+		}
+		coreConfig.HasServedBefore, coreConfig.CommittedTimeMS = config.Permit != PermitGenesis, n.readMarkerTimeMS()
 		n.core, err = core.New(coreConfig, n.store, n.applier.GetPosition(), n.readClocks())
 	}
 	if err != nil {
@@ -146,6 +156,7 @@ func (c *Config) buildCoreConfig() core.Config {
 		ClockSkew:       c.ClockSkew,
 		ClockDriftPPM:   c.ClockDriftPPM,
 		MaxVersion:      machine.NewestVersion,
+		HasWitnesses:    c.QueryWitnesses != nil,
 		Entropy:         rand.Reader,
 		Logger:          c.Logger,
 	}

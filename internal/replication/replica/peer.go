@@ -76,7 +76,10 @@ func (l *peerLink) runStream(messages []core.Message) error {
 	}
 	for ; messages != nil; messages = l.messages.waitForItems(ctx) {
 		for len(messages) > 0 {
-			batch := &pb.PeerMessageBatch{FromMemberId: l.node.config.MemberID, ToMemberId: l.id}
+			batch := &pb.PeerMessageBatch{
+				FromMemberId: l.node.config.MemberID, ToMemberId: l.id,
+				Successors: l.node.config.Successors.ListSuccessors(),
+			}
 			// Send has copied the previous batch out of the buffer.
 			l.buffer = l.buffer[:0]
 			for ; len(messages) > 0 && len(l.buffer) < targetMessageBytes; messages = messages[1:] {
@@ -128,7 +131,7 @@ func decodePeerMessages(batch *pb.PeerMessageBatch) ([]core.Message, error) {
 // Exchange implements the group service.
 func (s *service) Exchange(stream pb.GroupService_ExchangeServer) error {
 	n := s.node
-	return s.serveCall(stream.Context(), s.allowMembers, func(context.Context, Caller) error {
+	return s.serveCall(stream.Context(), s.allowMembers, func(_ context.Context, caller Caller) error {
 		var sender *peerLink
 		for {
 			batch, err := stream.Recv()
@@ -151,9 +154,12 @@ func (s *service) Exchange(stream pb.GroupService_ExchangeServer) error {
 			if err := core.ReadAhead(n.store, messages); err != nil {
 				n.cancel(err)
 			}
+			n.config.Successors.AdoptSuccessors(batch.GetSuccessors())
 			n.driveCore(func(now core.Instant) {
-				for _, message := range messages {
-					n.core.Receive(now, message)
+				if n.admitSender(now, sender.id, caller, batch.GetSuccessors()) {
+					for _, message := range messages {
+						n.core.Receive(now, message)
+					}
 				}
 			})
 		}

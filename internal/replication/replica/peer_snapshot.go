@@ -61,7 +61,7 @@ func (l *peerLink) sendSnapshot(ctx context.Context, cancel context.CancelFunc, 
 // InstallSnapshot implements the group service.
 func (s *service) InstallSnapshot(stream pb.GroupService_InstallSnapshotServer) error {
 	n := s.node
-	return s.serveCall(stream.Context(), s.allowMembers, func(context.Context, Caller) error {
+	return s.serveCall(stream.Context(), s.allowMembers, func(_ context.Context, caller Caller) error {
 		first, err := stream.Recv()
 		if err != nil {
 			return err
@@ -84,7 +84,8 @@ func (s *service) InstallSnapshot(stream pb.GroupService_InstallSnapshotServer) 
 		}
 		isAccepted = false
 		n.driveCore(func(now core.Instant) {
-			isAccepted = n.core.ReceiveSnapshot(now, first.GetFromMemberId(), first.GetTerm(), staged)
+			isAccepted = n.admitSender(now, first.GetFromMemberId(), caller, nil) &&
+				n.core.ReceiveSnapshot(now, first.GetFromMemberId(), first.GetTerm(), staged)
 		})
 		if !isAccepted {
 			staged.Discard()

@@ -101,7 +101,8 @@ func (s *submitSession) sendReplies(ctx context.Context) error {
 			for bytes := 0; count < len(replies) && bytes < targetMessageBytes; count++ {
 				bytes += replies[count].SizeVT()
 			}
-			if err := s.stream.Send(&pb.GroupReplyBatch{Replies: replies[:count]}); err != nil {
+			batch := &pb.GroupReplyBatch{Replies: replies[:count], AppliedTimeMs: s.node.appliedTimeMS.Load()}
+			if err := s.stream.Send(batch); err != nil {
 				return err
 			}
 			replies = replies[count:]

@@ -20,6 +20,7 @@ var errStopRequested = errors.New("the admin requested a stop")
 
 func (e *Environment) registerAdminServices() {
 	pb.RegisterAdminServiceServer(e.Server, &adminServer{environment: e})
+	pb.RegisterWitnessServiceServer(e.Server, e.witness)
 	if e.options.EnableFaults {
 		e.Logger.Warn("this node accepts injected faults")
 		pb.RegisterFaultServiceServer(e.Server, &faultServer{faults: e.options.Faults})
@@ -35,9 +36,15 @@ func (e *Environment) getReadiness() error {
 		return errors.New("stopping")
 	}
 	if e.replica != nil {
+		if err := e.permit.getRemovalError(); err != nil {
+			return err
+		}
 		switch status := e.replica.GetStatus(); {
 		case len(status.AwaitedMemberIds) > 0:
 			return fmt.Errorf("fenced until members %v answer", status.AwaitedMemberIds)
+		case status.DataLoss != "":
+			return fmt.Errorf(`fenced because the group has lost data (%s); restore a backup, `+
+				`or run "cervane cluster accept-loss %s"`, status.DataLoss, e.ID.GetGroupName())
 		case status.Fenced:
 			return errors.New("fenced until it has caught up")
 		case status.LeaderId == 0:

@@ -45,6 +45,9 @@ type Environment struct {
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	tasks        sync.WaitGroup
+	permit       *permitFiles
+	witness      *witnessServer
+	successors   *successorTracker
 
 	// The role's start function sets these, before isStarted.
 	replica        *replica.Node
@@ -78,6 +81,8 @@ func newEnvironment(ctx context.Context, options Options) (*Environment, error) 
 	if err := e.createNetwork(); err != nil {
 		return nil, err
 	}
+	e.successors = newSuccessorTracker(e)
+	e.permit, e.witness = &permitFiles{directory: config.GetPermitDirectory(options.ConfigFile)}, newWitnessServer(e)
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	return e, nil
 }

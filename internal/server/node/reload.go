@@ -24,6 +24,8 @@ func (e *Environment) reloadPeriodically(ctx context.Context) error {
 	// The first pass always reloads, in case a file changed during the start.
 	var previousFingerprint, previousFailure string
 	for wait.SleepUntilMultiple(ctx, reloadInterval) {
+		e.witness.readSteadyTime()
+		e.permit.removeIfUsed()
 		fingerprint := e.getFileFingerprint()
 		// A failure is retried, because its cure may be a change of owner or the passing of time.
 		if fingerprint == previousFingerprint && previousFailure == "" {
@@ -72,7 +74,7 @@ func (e *Environment) reloadCluster() error {
 	if err := e.GetSettings().ValidateGrowth(cluster.Settings); err != nil {
 		return err
 	}
-	e.network.SetCluster(cluster)
+	e.successors.observeFile(cluster)
 	e.settings.observeFile(cluster.Settings)
 	return nil
 }

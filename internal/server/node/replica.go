@@ -36,6 +36,13 @@ func (e *Environment) StartReplica(
 	// A follower has few threads, and a new leader starts with a backlog.
 	hooks.OnElected = e.threadScaler.AddAllThreads
 	hooks.OnSettings = e.settings.observeStored
+	onApplied := hooks.OnApplied
+	hooks.OnApplied = func(entry *machine.Entry) {
+		e.permit.observeEntry()
+		if onApplied != nil {
+			onApplied(entry)
+		}
+	}
 	replicaConfig := e.buildReplicaConfig(stateMachine, hooks)
 	replicaConfig.Migration = migration
 	member, err := replica.Start(replicaConfig)
@@ -43,6 +50,7 @@ func (e *Environment) StartReplica(
 		return nil, err
 	}
 	e.replica = member
+	e.witness.watermarks, _ = stateMachine.(watermarkReader)
 	if e.ID.Role == config.RoleCoordinator {
 		// A new leader of a shard would otherwise begin with a TLS handshake with every replica of every ledger.
 		for _, ledger := range e.GetLedgerClients() {
@@ -111,6 +119,7 @@ func (e *Environment) newClient(group config.NodeID) *replica.Client {
 		Group:         group.GetGroupName(),
 		Members:       e.network.GetGroupConnections(group.Role, group.Group),
 		SubmitTimeout: submitTimeout + commitDelay,
+		OnCommitted:   func(timeMS int64) { e.witness.observeCommit(group, timeMS) },
 		Faults:        e.getReplicaFaults(),
 	})
 }
@@ -141,6 +150,10 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 		Faults:        e.getReplicaFaults(),
 		Logger:        e.Logger,
 		Registerer:    e.Metrics,
+
+		Permit:         e.permit.readKind(),
+		Successors:     e.successors,
+		QueryWitnesses: e.queryWitnesses,
 	}
 	e.setGroupSettings(&replicaConfig, e.Cluster.Settings)
 	if e.options.EnableFaults {
@@ -151,7 +164,7 @@ func (e *Environment) buildReplicaConfig(stateMachine machine.StateMachine, hook
 
 func identifyCaller(ctx context.Context) (replica.Caller, error) {
 	identity, err := auth.GetPeerIdentity(ctx)
-	caller := replica.Caller{Role: identity.Role.GetMachineRole()}
+	caller := replica.Caller{Role: identity.Role.GetMachineRole(), Generation: identity.Generation}
 	if identity.Role.IsReplicated() {
 		caller.Group = identity.GetGroupName()
 	}

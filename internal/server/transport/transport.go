@@ -82,11 +82,16 @@ func (n *Network) GetConnection(peer config.NodeID) *grpc.ClientConn {
 	if connection, found := n.connections[peer]; found {
 		return connection
 	}
+	n.connections[peer] = n.NewConnection(peer)
+	return n.connections[peer]
+}
+
+// NewConnection returns a connection to peer that is not shared. The caller closes it.
+func (n *Network) NewConnection(peer config.NodeID) *grpc.ClientConn {
 	connection, err := grpc.NewClient("passthrough:///"+peer.String(), n.buildDialOptions(peer)...)
 	if err != nil {
 		panic(fmt.Sprintf("invalid dial options for %s: %v", peer, err))
 	}
-	n.connections[peer] = connection
 	return connection
 }
 

@@ -132,6 +132,60 @@ func (MemberRole) EnumDescriptor() ([]byte, []int) {
 	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
+type WitnessReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group is known to have committed an entry with this time or a later one. 0 if nothing is known.
+	CommittedTimeMs int64 `protobuf:"varint,1,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
+	// The node's wall clock, without the large steps that it has made since the node started.
+	SteadyTimeNs  int64 `protobuf:"varint,2,opt,name=steady_time_ns,json=steadyTimeNs,proto3" json:"steady_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WitnessReport) GetCommittedTimeMs() int64 {
+	if x != nil {
+		return x.CommittedTimeMs
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetSteadyTimeNs() int64 {
+	if x != nil {
+		return x.SteadyTimeNs
+	}
+	return 0
+}
+
 type GroupEmpty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -140,7 +194,7 @@ type GroupEmpty struct {
 
 func (x *GroupEmpty) Reset() {
 	*x = GroupEmpty{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	mi := &file_cervane_v1_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +206,7 @@ func (x *GroupEmpty) String() string {
 func (*GroupEmpty) ProtoMessage() {}
 
 func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[0]
+	mi := &file_cervane_v1_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +219,7 @@ func (x *GroupEmpty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEmpty.ProtoReflect.Descriptor instead.
 func (*GroupEmpty) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{0}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
 type GroupChunk struct {
@@ -177,7 +231,7 @@ type GroupChunk struct {
 
 func (x *GroupChunk) Reset() {
 	*x = GroupChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[1]
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +243,7 @@ func (x *GroupChunk) String() string {
 func (*GroupChunk) ProtoMessage() {}
 
 func (x *GroupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[1]
+	mi := &file_cervane_v1_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +256,7 @@ func (x *GroupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChunk.ProtoReflect.Descriptor instead.
 func (*GroupChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{1}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GroupChunk) GetData() []byte {
@@ -224,7 +278,7 @@ type GroupCommand struct {
 
 func (x *GroupCommand) Reset() {
 	*x = GroupCommand{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +290,7 @@ func (x *GroupCommand) String() string {
 func (*GroupCommand) ProtoMessage() {}
 
 func (x *GroupCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[2]
+	mi := &file_cervane_v1_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +303,7 @@ func (x *GroupCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommand.ProtoReflect.Descriptor instead.
 func (*GroupCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupCommand) GetId() uint64 {
@@ -284,7 +338,7 @@ type GroupCommandBatch struct {
 
 func (x *GroupCommandBatch) Reset() {
 	*x = GroupCommandBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +350,7 @@ func (x *GroupCommandBatch) String() string {
 func (*GroupCommandBatch) ProtoMessage() {}
 
 func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[3]
+	mi := &file_cervane_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +363,7 @@ func (x *GroupCommandBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommandBatch.ProtoReflect.Descriptor instead.
 func (*GroupCommandBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupCommandBatch) GetCommands() []*GroupCommand {
@@ -337,7 +391,7 @@ type GroupReply struct {
 
 func (x *GroupReply) Reset() {
 	*x = GroupReply{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +403,7 @@ func (x *GroupReply) String() string {
 func (*GroupReply) ProtoMessage() {}
 
 func (x *GroupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[4]
+	mi := &file_cervane_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +416,7 @@ func (x *GroupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReply.ProtoReflect.Descriptor instead.
 func (*GroupReply) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupReply) GetId() uint64 {
@@ -387,15 +441,17 @@ func (x *GroupReply) GetResponse() []byte {
 }
 
 type GroupReplyBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*GroupReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*GroupReply          `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The time of an entry that the member has applied, no earlier than the entries of the replies.
+	AppliedTimeMs int64 `protobuf:"varint,2,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReplyBatch) Reset() {
 	*x = GroupReplyBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +463,7 @@ func (x *GroupReplyBatch) String() string {
 func (*GroupReplyBatch) ProtoMessage() {}
 
 func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[5]
+	mi := &file_cervane_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +476,7 @@ func (x *GroupReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplyBatch.ProtoReflect.Descriptor instead.
 func (*GroupReplyBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupReplyBatch) GetReplies() []*GroupReply {
@@ -428,6 +484,13 @@ func (x *GroupReplyBatch) GetReplies() []*GroupReply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *GroupReplyBatch) GetAppliedTimeMs() int64 {
+	if x != nil {
+		return x.AppliedTimeMs
+	}
+	return 0
 }
 
 type GroupQuery struct {
@@ -440,7 +503,7 @@ type GroupQuery struct {
 
 func (x *GroupQuery) Reset() {
 	*x = GroupQuery{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +515,7 @@ func (x *GroupQuery) String() string {
 func (*GroupQuery) ProtoMessage() {}
 
 func (x *GroupQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[6]
+	mi := &file_cervane_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +528,7 @@ func (x *GroupQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupQuery.ProtoReflect.Descriptor instead.
 func (*GroupQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupQuery) GetPayload() []byte {
@@ -498,7 +561,7 @@ type GroupSubscription struct {
 
 func (x *GroupSubscription) Reset() {
 	*x = GroupSubscription{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +573,7 @@ func (x *GroupSubscription) String() string {
 func (*GroupSubscription) ProtoMessage() {}
 
 func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[7]
+	mi := &file_cervane_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +586,7 @@ func (x *GroupSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSubscription.ProtoReflect.Descriptor instead.
 func (*GroupSubscription) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSubscription) GetStream() uint32 {
@@ -568,7 +631,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +643,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[8]
+	mi := &file_cervane_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +656,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupRecord) GetCursor() uint64 {
@@ -633,7 +696,7 @@ type GroupRecordBatch struct {
 
 func (x *GroupRecordBatch) Reset() {
 	*x = GroupRecordBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +708,7 @@ func (x *GroupRecordBatch) String() string {
 func (*GroupRecordBatch) ProtoMessage() {}
 
 func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[9]
+	mi := &file_cervane_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +721,7 @@ func (x *GroupRecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecordBatch.ProtoReflect.Descriptor instead.
 func (*GroupRecordBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupRecordBatch) GetRecords() []*GroupRecord {
@@ -679,7 +742,7 @@ type GroupLeadership struct {
 
 func (x *GroupLeadership) Reset() {
 	*x = GroupLeadership{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +754,7 @@ func (x *GroupLeadership) String() string {
 func (*GroupLeadership) ProtoMessage() {}
 
 func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[10]
+	mi := &file_cervane_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +767,7 @@ func (x *GroupLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLeadership.ProtoReflect.Descriptor instead.
 func (*GroupLeadership) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupLeadership) GetTerm() uint64 {
@@ -755,14 +818,16 @@ type MemberStatus struct {
 	// The members that take part in no quorum: those that are excluded, or one step from exclusion or readmission.
 	BlockedMemberIds []uint64 `protobuf:"varint,18,rep,packed,name=blocked_member_ids,json=blockedMemberIds,proto3" json:"blocked_member_ids,omitempty"`
 	// The group's settings at applied_index. Absent until the group has logged them.
-	Settings      *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *GroupSettings `protobuf:"bytes,20,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The evidence that the group has lost committed entries, or empty. It keeps the member fenced.
+	DataLoss      string `protobuf:"bytes,40,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +839,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[11]
+	mi := &file_cervane_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +852,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberStatus) GetMemberId() uint64 {
@@ -923,6 +988,13 @@ func (x *MemberStatus) GetSettings() *GroupSettings {
 	return nil
 }
 
+func (x *MemberStatus) GetDataLoss() string {
+	if x != nil {
+		return x.DataLoss
+	}
+	return ""
+}
+
 // MemberReport asks for, or answers with, a member's log position and wall clock.
 type MemberReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -955,13 +1027,19 @@ type MemberReport struct {
 	RequestsThrottling bool `protobuf:"varint,18,opt,name=requests_throttling,json=requestsThrottling,proto3" json:"requests_throttling,omitempty"`
 	// Set in an answer by a member that has applied no settings: those of its configuration.
 	InitialSettings *GroupSettings `protobuf:"bytes,20,opt,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in an answer: the latest time of an entry in the sender's log. Release 0.3.0 omits it.
+	LoggedTimeMs *int64 `protobuf:"varint,40,opt,name=logged_time_ms,json=loggedTimeMs,proto3,oneof" json:"logged_time_ms,omitempty"`
+	// Set in an answer: the latest time that the sender knows the group to have committed.
+	CommittedTimeMs int64 `protobuf:"varint,41,opt,name=committed_time_ms,json=committedTimeMs,proto3" json:"committed_time_ms,omitempty"`
+	// Set in an answer: the sender has set its clock from its survey.
+	HasInitializedClock bool `protobuf:"varint,42,opt,name=has_initialized_clock,json=hasInitializedClock,proto3" json:"has_initialized_clock,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1051,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[12]
+	mi := &file_cervane_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1064,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberReport) GetIsAnswer() bool {
@@ -1122,6 +1200,27 @@ func (x *MemberReport) GetInitialSettings() *GroupSettings {
 	return nil
 }
 
+func (x *MemberReport) GetLoggedTimeMs() int64 {
+	if x != nil && x.LoggedTimeMs != nil {
+		return *x.LoggedTimeMs
+	}
+	return 0
+}
+
+func (x *MemberReport) GetCommittedTimeMs() int64 {
+	if x != nil {
+		return x.CommittedTimeMs
+	}
+	return 0
+}
+
+func (x *MemberReport) GetHasInitializedClock() bool {
+	if x != nil {
+		return x.HasInitializedClock
+	}
+	return false
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -1135,7 +1234,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1246,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[13]
+	mi := &file_cervane_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1259,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1206,17 +1305,19 @@ func (*PeerMessage_Raft) isPeerMessage_Body() {}
 func (*PeerMessage_Report) isPeerMessage_Body() {}
 
 type PeerMessageBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromMemberId  uint64                 `protobuf:"varint,1,opt,name=from_member_id,json=fromMemberId,proto3" json:"from_member_id,omitempty"`
-	ToMemberId    uint64                 `protobuf:"varint,2,opt,name=to_member_id,json=toMemberId,proto3" json:"to_member_id,omitempty"`
-	Messages      []*PeerMessage         `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FromMemberId uint64                 `protobuf:"varint,1,opt,name=from_member_id,json=fromMemberId,proto3" json:"from_member_id,omitempty"`
+	ToMemberId   uint64                 `protobuf:"varint,2,opt,name=to_member_id,json=toMemberId,proto3" json:"to_member_id,omitempty"`
+	Messages     []*PeerMessage         `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The members that the sender knows to have been replaced.
+	Successors    []*MemberSuccessor `protobuf:"bytes,4,rep,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessageBatch) Reset() {
 	*x = PeerMessageBatch{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1329,7 @@ func (x *PeerMessageBatch) String() string {
 func (*PeerMessageBatch) ProtoMessage() {}
 
 func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[14]
+	mi := &file_cervane_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1342,7 @@ func (x *PeerMessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessageBatch.ProtoReflect.Descriptor instead.
 func (*PeerMessageBatch) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerMessageBatch) GetFromMemberId() uint64 {
@@ -1265,6 +1366,83 @@ func (x *PeerMessageBatch) GetMessages() []*PeerMessage {
 	return nil
 }
 
+func (x *PeerMessageBatch) GetSuccessors() []*MemberSuccessor {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+// MemberSuccessor is the latest replacement of a member.
+type MemberSuccessor struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MemberId   uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Address    string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The sender has this from a peer, and not from its cluster file, so it forgets it when it restarts.
+	IsAdopted     bool `protobuf:"varint,4,opt,name=is_adopted,json=isAdopted,proto3" json:"is_adopted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberSuccessor) Reset() {
+	*x = MemberSuccessor{}
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSuccessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSuccessor) ProtoMessage() {}
+
+func (x *MemberSuccessor) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSuccessor.ProtoReflect.Descriptor instead.
+func (*MemberSuccessor) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MemberSuccessor) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *MemberSuccessor) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *MemberSuccessor) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MemberSuccessor) GetIsAdopted() bool {
+	if x != nil {
+		return x.IsAdopted
+	}
+	return false
+}
+
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first chunk names the leader and its term.
@@ -1277,7 +1455,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1467,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[15]
+	mi := &file_cervane_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1480,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetFromMemberId() uint64 {
@@ -1337,7 +1515,7 @@ type LoggedRequest struct {
 
 func (x *LoggedRequest) Reset() {
 	*x = LoggedRequest{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1527,7 @@ func (x *LoggedRequest) String() string {
 func (*LoggedRequest) ProtoMessage() {}
 
 func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[16]
+	mi := &file_cervane_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1540,7 @@ func (x *LoggedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedRequest.ProtoReflect.Descriptor instead.
 func (*LoggedRequest) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoggedRequest) GetCaller() uint32 {
@@ -1395,7 +1573,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1585,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[17]
+	mi := &file_cervane_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1598,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetTimeMs() int64 {
@@ -1488,7 +1666,7 @@ type GroupSettings struct {
 
 func (x *GroupSettings) Reset() {
 	*x = GroupSettings{}
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1678,7 @@ func (x *GroupSettings) String() string {
 func (*GroupSettings) ProtoMessage() {}
 
 func (x *GroupSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_replica_proto_msgTypes[18]
+	mi := &file_cervane_v1_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1691,7 @@ func (x *GroupSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSettings.ProtoReflect.Descriptor instead.
 func (*GroupSettings) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupSettings) GetRevision() uint64 {
@@ -1605,7 +1783,10 @@ var File_cervane_v1_replica_proto protoreflect.FileDescriptor
 const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18cervane/v1/replica.proto\x12\n" +
-	"cervane.v1\"\f\n" +
+	"cervane.v1\"a\n" +
+	"\rWitnessReport\x12*\n" +
+	"\x11committed_time_ms\x18\x01 \x01(\x03R\x0fcommittedTimeMs\x12$\n" +
+	"\x0esteady_time_ns\x18\x02 \x01(\x03R\fsteadyTimeNs\"\f\n" +
 	"\n" +
 	"GroupEmpty\" \n" +
 	"\n" +
@@ -1622,9 +1803,10 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"GroupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1a.cervane.v1.GroupReplyCodeR\x04code\x12\x1a\n" +
-	"\bresponse\x18\x03 \x01(\fR\bresponse\"C\n" +
+	"\bresponse\x18\x03 \x01(\fR\bresponse\"k\n" +
 	"\x0fGroupReplyBatch\x120\n" +
-	"\areplies\x18\x01 \x03(\v2\x16.cervane.v1.GroupReplyR\areplies\"G\n" +
+	"\areplies\x18\x01 \x03(\v2\x16.cervane.v1.GroupReplyR\areplies\x12&\n" +
+	"\x0fapplied_time_ms\x18\x02 \x01(\x03R\rappliedTimeMs\"G\n" +
 	"\n" +
 	"GroupQuery\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1f\n" +
@@ -1644,7 +1826,7 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x17.cervane.v1.GroupRecordR\arecords\"B\n" +
 	"\x0fGroupLeadership\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xb9\x05\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\"\xd6\x05\n" +
 	"\fMemberStatus\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.cervane.v1.MemberRoleR\x04role\x12\x12\n" +
@@ -1666,7 +1848,8 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x15digest_mismatch_count\x18\x10 \x01(\x04R\x13digestMismatchCount\x12.\n" +
 	"\x13excluded_member_ids\x18\x11 \x03(\x04R\x11excludedMemberIds\x12,\n" +
 	"\x12blocked_member_ids\x18\x12 \x03(\x04R\x10blockedMemberIds\x125\n" +
-	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\"\xe8\x05\n" +
+	"\bsettings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\bsettings\x12\x1b\n" +
+	"\tdata_loss\x18( \x01(\tR\bdataLoss\"\x86\a\n" +
 	"\fMemberReport\x12\x1b\n" +
 	"\tis_answer\x18\x01 \x01(\bR\bisAnswer\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12+\n" +
@@ -1690,16 +1873,31 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x13median_wall_time_ns\x18\x10 \x01(\x03R\x10medianWallTimeNs\x12%\n" +
 	"\x0eabsent_members\x18\x11 \x01(\rR\rabsentMembers\x12/\n" +
 	"\x13requests_throttling\x18\x12 \x01(\bR\x12requestsThrottling\x12D\n" +
-	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\"_\n" +
+	"\x10initial_settings\x18\x14 \x01(\v2\x19.cervane.v1.GroupSettingsR\x0finitialSettings\x12)\n" +
+	"\x0elogged_time_ms\x18( \x01(\x03H\x00R\floggedTimeMs\x88\x01\x01\x12*\n" +
+	"\x11committed_time_ms\x18) \x01(\x03R\x0fcommittedTimeMs\x122\n" +
+	"\x15has_initialized_clock\x18* \x01(\bR\x13hasInitializedClockB\x11\n" +
+	"\x0f_logged_time_ms\"_\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.cervane.v1.MemberReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x8f\x01\n" +
+	"\x04body\"\xcc\x01\n" +
 	"\x10PeerMessageBatch\x12$\n" +
 	"\x0efrom_member_id\x18\x01 \x01(\x04R\ffromMemberId\x12 \n" +
 	"\fto_member_id\x18\x02 \x01(\x04R\n" +
 	"toMemberId\x123\n" +
-	"\bmessages\x18\x03 \x03(\v2\x17.cervane.v1.PeerMessageR\bmessages\"]\n" +
+	"\bmessages\x18\x03 \x03(\v2\x17.cervane.v1.PeerMessageR\bmessages\x12;\n" +
+	"\n" +
+	"successors\x18\x04 \x03(\v2\x1b.cervane.v1.MemberSuccessorR\n" +
+	"successors\"\x87\x01\n" +
+	"\x0fMemberSuccessor\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"is_adopted\x18\x04 \x01(\bR\tisAdopted\"]\n" +
 	"\rSnapshotChunk\x12$\n" +
 	"\x0efrom_member_id\x18\x01 \x01(\x04R\ffromMemberId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1738,16 +1936,19 @@ const file_cervane_v1_replica_proto_rawDesc = "" +
 	"\x14MEMBER_ROLE_FOLLOWER\x10\x01\x12\x19\n" +
 	"\x15MEMBER_ROLE_CANDIDATE\x10\x02\x12\x1c\n" +
 	"\x18MEMBER_ROLE_LEADER_ELECT\x10\x03\x12\x16\n" +
-	"\x12MEMBER_ROLE_LEADER\x10\x042\xb8\x04\n" +
+	"\x12MEMBER_ROLE_LEADER\x10\x042\xfa\x04\n" +
 	"\fGroupService\x12H\n" +
 	"\x06Submit\x12\x1d.cervane.v1.GroupCommandBatch\x1a\x1b.cervane.v1.GroupReplyBatch(\x010\x01\x129\n" +
 	"\x05Query\x12\x16.cervane.v1.GroupQuery\x1a\x16.cervane.v1.GroupChunk0\x01\x12J\n" +
 	"\tSubscribe\x12\x1d.cervane.v1.GroupSubscription\x1a\x1c.cervane.v1.GroupRecordBatch0\x01\x12H\n" +
 	"\x0fWatchLeadership\x12\x16.cervane.v1.GroupEmpty\x1a\x1b.cervane.v1.GroupLeadership0\x01\x12=\n" +
 	"\tGetStatus\x12\x16.cervane.v1.GroupEmpty\x1a\x18.cervane.v1.MemberStatus\x12B\n" +
-	"\x0eExportSnapshot\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupChunk0\x01\x12B\n" +
+	"\x0eExportSnapshot\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupChunk0\x01\x12@\n" +
+	"\x0eAcceptDataLoss\x12\x16.cervane.v1.GroupEmpty\x1a\x16.cervane.v1.GroupEmpty\x12B\n" +
 	"\bExchange\x12\x1c.cervane.v1.PeerMessageBatch\x1a\x16.cervane.v1.GroupEmpty(\x01\x12F\n" +
-	"\x0fInstallSnapshot\x12\x19.cervane.v1.SnapshotChunk\x1a\x16.cervane.v1.GroupEmpty(\x01B\x9e\x01\n" +
+	"\x0fInstallSnapshot\x12\x19.cervane.v1.SnapshotChunk\x1a\x16.cervane.v1.GroupEmpty(\x012W\n" +
+	"\x0eWitnessService\x12E\n" +
+	"\x10GetWitnessReport\x12\x16.cervane.v1.GroupEmpty\x1a\x19.cervane.v1.WitnessReportB\x9e\x01\n" +
 	"\x0ecom.cervane.v1B\fReplicaProtoP\x01Z5github.com/cervane/cervane/proto/cervane/v1;cervanev1\xa2\x02\x03CXX\xaa\x02\n" +
 	"Cervane.V1\xca\x02\n" +
 	"Cervane\\V1\xe2\x02\x16Cervane\\V1\\GPBMetadata\xea\x02\vCervane::V1b\x06proto3"
@@ -1765,63 +1966,70 @@ func file_cervane_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_cervane_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cervane_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cervane_v1_replica_proto_goTypes = []any{
 	(GroupReplyCode)(0),       // 0: cervane.v1.GroupReplyCode
 	(MemberRole)(0),           // 1: cervane.v1.MemberRole
-	(*GroupEmpty)(nil),        // 2: cervane.v1.GroupEmpty
-	(*GroupChunk)(nil),        // 3: cervane.v1.GroupChunk
-	(*GroupCommand)(nil),      // 4: cervane.v1.GroupCommand
-	(*GroupCommandBatch)(nil), // 5: cervane.v1.GroupCommandBatch
-	(*GroupReply)(nil),        // 6: cervane.v1.GroupReply
-	(*GroupReplyBatch)(nil),   // 7: cervane.v1.GroupReplyBatch
-	(*GroupQuery)(nil),        // 8: cervane.v1.GroupQuery
-	(*GroupSubscription)(nil), // 9: cervane.v1.GroupSubscription
-	(*GroupRecord)(nil),       // 10: cervane.v1.GroupRecord
-	(*GroupRecordBatch)(nil),  // 11: cervane.v1.GroupRecordBatch
-	(*GroupLeadership)(nil),   // 12: cervane.v1.GroupLeadership
-	(*MemberStatus)(nil),      // 13: cervane.v1.MemberStatus
-	(*MemberReport)(nil),      // 14: cervane.v1.MemberReport
-	(*PeerMessage)(nil),       // 15: cervane.v1.PeerMessage
-	(*PeerMessageBatch)(nil),  // 16: cervane.v1.PeerMessageBatch
-	(*SnapshotChunk)(nil),     // 17: cervane.v1.SnapshotChunk
-	(*LoggedRequest)(nil),     // 18: cervane.v1.LoggedRequest
-	(*LogEntry)(nil),          // 19: cervane.v1.LogEntry
-	(*GroupSettings)(nil),     // 20: cervane.v1.GroupSettings
+	(*WitnessReport)(nil),     // 2: cervane.v1.WitnessReport
+	(*GroupEmpty)(nil),        // 3: cervane.v1.GroupEmpty
+	(*GroupChunk)(nil),        // 4: cervane.v1.GroupChunk
+	(*GroupCommand)(nil),      // 5: cervane.v1.GroupCommand
+	(*GroupCommandBatch)(nil), // 6: cervane.v1.GroupCommandBatch
+	(*GroupReply)(nil),        // 7: cervane.v1.GroupReply
+	(*GroupReplyBatch)(nil),   // 8: cervane.v1.GroupReplyBatch
+	(*GroupQuery)(nil),        // 9: cervane.v1.GroupQuery
+	(*GroupSubscription)(nil), // 10: cervane.v1.GroupSubscription
+	(*GroupRecord)(nil),       // 11: cervane.v1.GroupRecord
+	(*GroupRecordBatch)(nil),  // 12: cervane.v1.GroupRecordBatch
+	(*GroupLeadership)(nil),   // 13: cervane.v1.GroupLeadership
+	(*MemberStatus)(nil),      // 14: cervane.v1.MemberStatus
+	(*MemberReport)(nil),      // 15: cervane.v1.MemberReport
+	(*PeerMessage)(nil),       // 16: cervane.v1.PeerMessage
+	(*PeerMessageBatch)(nil),  // 17: cervane.v1.PeerMessageBatch
+	(*MemberSuccessor)(nil),   // 18: cervane.v1.MemberSuccessor
+	(*SnapshotChunk)(nil),     // 19: cervane.v1.SnapshotChunk
+	(*LoggedRequest)(nil),     // 20: cervane.v1.LoggedRequest
+	(*LogEntry)(nil),          // 21: cervane.v1.LogEntry
+	(*GroupSettings)(nil),     // 22: cervane.v1.GroupSettings
 }
 var file_cervane_v1_replica_proto_depIdxs = []int32{
-	4,  // 0: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
+	5,  // 0: cervane.v1.GroupCommandBatch.commands:type_name -> cervane.v1.GroupCommand
 	0,  // 1: cervane.v1.GroupReply.code:type_name -> cervane.v1.GroupReplyCode
-	6,  // 2: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
-	10, // 3: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
+	7,  // 2: cervane.v1.GroupReplyBatch.replies:type_name -> cervane.v1.GroupReply
+	11, // 3: cervane.v1.GroupRecordBatch.records:type_name -> cervane.v1.GroupRecord
 	1,  // 4: cervane.v1.MemberStatus.role:type_name -> cervane.v1.MemberRole
-	20, // 5: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
-	20, // 6: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
-	14, // 7: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
-	15, // 8: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
-	18, // 9: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
-	20, // 10: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
-	5,  // 11: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
-	8,  // 12: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
-	9,  // 13: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
-	2,  // 14: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
-	2,  // 15: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
-	2,  // 16: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
-	16, // 17: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
-	17, // 18: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
-	7,  // 19: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
-	3,  // 20: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
-	11, // 21: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
-	12, // 22: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
-	13, // 23: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
-	3,  // 24: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
-	2,  // 25: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
-	2,  // 26: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	22, // 5: cervane.v1.MemberStatus.settings:type_name -> cervane.v1.GroupSettings
+	22, // 6: cervane.v1.MemberReport.initial_settings:type_name -> cervane.v1.GroupSettings
+	15, // 7: cervane.v1.PeerMessage.report:type_name -> cervane.v1.MemberReport
+	16, // 8: cervane.v1.PeerMessageBatch.messages:type_name -> cervane.v1.PeerMessage
+	18, // 9: cervane.v1.PeerMessageBatch.successors:type_name -> cervane.v1.MemberSuccessor
+	20, // 10: cervane.v1.LogEntry.requests:type_name -> cervane.v1.LoggedRequest
+	22, // 11: cervane.v1.LogEntry.settings:type_name -> cervane.v1.GroupSettings
+	6,  // 12: cervane.v1.GroupService.Submit:input_type -> cervane.v1.GroupCommandBatch
+	9,  // 13: cervane.v1.GroupService.Query:input_type -> cervane.v1.GroupQuery
+	10, // 14: cervane.v1.GroupService.Subscribe:input_type -> cervane.v1.GroupSubscription
+	3,  // 15: cervane.v1.GroupService.WatchLeadership:input_type -> cervane.v1.GroupEmpty
+	3,  // 16: cervane.v1.GroupService.GetStatus:input_type -> cervane.v1.GroupEmpty
+	3,  // 17: cervane.v1.GroupService.ExportSnapshot:input_type -> cervane.v1.GroupEmpty
+	3,  // 18: cervane.v1.GroupService.AcceptDataLoss:input_type -> cervane.v1.GroupEmpty
+	17, // 19: cervane.v1.GroupService.Exchange:input_type -> cervane.v1.PeerMessageBatch
+	19, // 20: cervane.v1.GroupService.InstallSnapshot:input_type -> cervane.v1.SnapshotChunk
+	3,  // 21: cervane.v1.WitnessService.GetWitnessReport:input_type -> cervane.v1.GroupEmpty
+	8,  // 22: cervane.v1.GroupService.Submit:output_type -> cervane.v1.GroupReplyBatch
+	4,  // 23: cervane.v1.GroupService.Query:output_type -> cervane.v1.GroupChunk
+	12, // 24: cervane.v1.GroupService.Subscribe:output_type -> cervane.v1.GroupRecordBatch
+	13, // 25: cervane.v1.GroupService.WatchLeadership:output_type -> cervane.v1.GroupLeadership
+	14, // 26: cervane.v1.GroupService.GetStatus:output_type -> cervane.v1.MemberStatus
+	4,  // 27: cervane.v1.GroupService.ExportSnapshot:output_type -> cervane.v1.GroupChunk
+	3,  // 28: cervane.v1.GroupService.AcceptDataLoss:output_type -> cervane.v1.GroupEmpty
+	3,  // 29: cervane.v1.GroupService.Exchange:output_type -> cervane.v1.GroupEmpty
+	3,  // 30: cervane.v1.GroupService.InstallSnapshot:output_type -> cervane.v1.GroupEmpty
+	2,  // 31: cervane.v1.WitnessService.GetWitnessReport:output_type -> cervane.v1.WitnessReport
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_replica_proto_init() }
@@ -1829,7 +2037,8 @@ func file_cervane_v1_replica_proto_init() {
 	if File_cervane_v1_replica_proto != nil {
 		return
 	}
-	file_cervane_v1_replica_proto_msgTypes[13].OneofWrappers = []any{
+	file_cervane_v1_replica_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cervane_v1_replica_proto_msgTypes[14].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 	}
@@ -1839,9 +2048,9 @@ func file_cervane_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_replica_proto_rawDesc), len(file_cervane_v1_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_cervane_v1_replica_proto_goTypes,
 		DependencyIndexes: file_cervane_v1_replica_proto_depIdxs,

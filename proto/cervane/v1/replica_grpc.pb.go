@@ -28,6 +28,7 @@ const (
 	GroupService_WatchLeadership_FullMethodName = "/cervane.v1.GroupService/WatchLeadership"
 	GroupService_GetStatus_FullMethodName       = "/cervane.v1.GroupService/GetStatus"
 	GroupService_ExportSnapshot_FullMethodName  = "/cervane.v1.GroupService/ExportSnapshot"
+	GroupService_AcceptDataLoss_FullMethodName  = "/cervane.v1.GroupService/AcceptDataLoss"
 	GroupService_Exchange_FullMethodName        = "/cervane.v1.GroupService/Exchange"
 	GroupService_InstallSnapshot_FullMethodName = "/cervane.v1.GroupService/InstallSnapshot"
 )
@@ -48,6 +49,8 @@ type GroupServiceClient interface {
 	GetStatus(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*MemberStatus, error)
 	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only.
 	ExportSnapshot(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[GroupChunk], error)
+	// AcceptDataLoss lets a member that reports data_loss continue without the lost entries. It is for the admin role only.
+	AcceptDataLoss(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupEmpty, error)
 	// Exchange carries Raft traffic in one direction. It is for members of the group only.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerMessageBatch, GroupEmpty], error)
 	// InstallSnapshot delivers the leader's snapshot. It is for members of the group only.
@@ -161,6 +164,16 @@ func (c *groupServiceClient) ExportSnapshot(ctx context.Context, in *GroupEmpty,
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GroupService_ExportSnapshotClient = grpc.ServerStreamingClient[GroupChunk]
 
+func (c *groupServiceClient) AcceptDataLoss(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*GroupEmpty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupEmpty)
+	err := c.cc.Invoke(ctx, GroupService_AcceptDataLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *groupServiceClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerMessageBatch, GroupEmpty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &GroupService_ServiceDesc.Streams[5], GroupService_Exchange_FullMethodName, cOpts...)
@@ -203,6 +216,8 @@ type GroupServiceServer interface {
 	GetStatus(context.Context, *GroupEmpty) (*MemberStatus, error)
 	// ExportSnapshot takes a snapshot and streams it. It is for the admin role only.
 	ExportSnapshot(*GroupEmpty, grpc.ServerStreamingServer[GroupChunk]) error
+	// AcceptDataLoss lets a member that reports data_loss continue without the lost entries. It is for the admin role only.
+	AcceptDataLoss(context.Context, *GroupEmpty) (*GroupEmpty, error)
 	// Exchange carries Raft traffic in one direction. It is for members of the group only.
 	Exchange(grpc.ClientStreamingServer[PeerMessageBatch, GroupEmpty]) error
 	// InstallSnapshot delivers the leader's snapshot. It is for members of the group only.
@@ -234,6 +249,9 @@ func (UnimplementedGroupServiceServer) GetStatus(context.Context, *GroupEmpty) (
 }
 func (UnimplementedGroupServiceServer) ExportSnapshot(*GroupEmpty, grpc.ServerStreamingServer[GroupChunk]) error {
 	return status.Error(codes.Unimplemented, "method ExportSnapshot not implemented")
+}
+func (UnimplementedGroupServiceServer) AcceptDataLoss(context.Context, *GroupEmpty) (*GroupEmpty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptDataLoss not implemented")
 }
 func (UnimplementedGroupServiceServer) Exchange(grpc.ClientStreamingServer[PeerMessageBatch, GroupEmpty]) error {
 	return status.Error(codes.Unimplemented, "method Exchange not implemented")
@@ -331,6 +349,24 @@ func _GroupService_ExportSnapshot_Handler(srv interface{}, stream grpc.ServerStr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type GroupService_ExportSnapshotServer = grpc.ServerStreamingServer[GroupChunk]
 
+func _GroupService_AcceptDataLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupEmpty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).AcceptDataLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_AcceptDataLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).AcceptDataLoss(ctx, req.(*GroupEmpty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GroupService_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(GroupServiceServer).Exchange(&grpc.GenericServerStream[PeerMessageBatch, GroupEmpty]{ServerStream: stream})
 }
@@ -355,6 +391,10 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _GroupService_GetStatus_Handler,
+		},
+		{
+			MethodName: "AcceptDataLoss",
+			Handler:    _GroupService_AcceptDataLoss_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -395,5 +435,113 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
+	Metadata: "cervane/v1/replica.proto",
+}
+
+const (
+	WitnessService_GetWitnessReport_FullMethodName = "/cervane.v1.WitnessService/GetWitnessReport"
+)
+
+// WitnessServiceClient is the client API for WitnessService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// WitnessService is served by every node. A group whose majority has restarted checks its log and its clock against it.
+type WitnessServiceClient interface {
+	// GetWitnessReport concerns the caller's group.
+	GetWitnessReport(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*WitnessReport, error)
+}
+
+type witnessServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewWitnessServiceClient(cc grpc.ClientConnInterface) WitnessServiceClient {
+	return &witnessServiceClient{cc}
+}
+
+func (c *witnessServiceClient) GetWitnessReport(ctx context.Context, in *GroupEmpty, opts ...grpc.CallOption) (*WitnessReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WitnessReport)
+	err := c.cc.Invoke(ctx, WitnessService_GetWitnessReport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// WitnessServiceServer is the server API for WitnessService service.
+// All implementations must embed UnimplementedWitnessServiceServer
+// for forward compatibility.
+//
+// WitnessService is served by every node. A group whose majority has restarted checks its log and its clock against it.
+type WitnessServiceServer interface {
+	// GetWitnessReport concerns the caller's group.
+	GetWitnessReport(context.Context, *GroupEmpty) (*WitnessReport, error)
+	mustEmbedUnimplementedWitnessServiceServer()
+}
+
+// UnimplementedWitnessServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedWitnessServiceServer struct{}
+
+func (UnimplementedWitnessServiceServer) GetWitnessReport(context.Context, *GroupEmpty) (*WitnessReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetWitnessReport not implemented")
+}
+func (UnimplementedWitnessServiceServer) mustEmbedUnimplementedWitnessServiceServer() {}
+func (UnimplementedWitnessServiceServer) testEmbeddedByValue()                        {}
+
+// UnsafeWitnessServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to WitnessServiceServer will
+// result in compilation errors.
+type UnsafeWitnessServiceServer interface {
+	mustEmbedUnimplementedWitnessServiceServer()
+}
+
+func RegisterWitnessServiceServer(s grpc.ServiceRegistrar, srv WitnessServiceServer) {
+	// If the following call panics, it indicates UnimplementedWitnessServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&WitnessService_ServiceDesc, srv)
+}
+
+func _WitnessService_GetWitnessReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupEmpty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServiceServer).GetWitnessReport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: WitnessService_GetWitnessReport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServiceServer).GetWitnessReport(ctx, req.(*GroupEmpty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// WitnessService_ServiceDesc is the grpc.ServiceDesc for WitnessService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var WitnessService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "cervane.v1.WitnessService",
+	HandlerType: (*WitnessServiceServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetWitnessReport",
+			Handler:    _WitnessService_GetWitnessReport_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "cervane/v1/replica.proto",
 }

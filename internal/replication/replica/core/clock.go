@@ -21,27 +21,67 @@ func (p *peer) observeWallTime(answer *pb.MemberReport, now time.Duration) {
 	p.wallOffset = min(max(p.wallOffset, lowest), highest)
 }
 
-// adoptMedianWallTime substitutes the median of an unfenced source for the clock
-// of each peer that has never answered.
-func (c *Core) adoptMedianWallTime(source *peer) {
-	if source.answer == nil || source.answer.GetIsFenced() {
-		return
+// observePeerClock ignores the unchecked wall clock of a starting peer once this member has a better source.
+func (c *Core) observePeerClock(sender *peer, answer *pb.MemberReport) {
+	isInitialized := hasInitializedClock(answer)
+	if isInitialized || !c.isClockInitialized {
+		sender.observeWallTime(answer, c.now.Monotonic)
+		sender.hasInitializedClock = isInitialized
 	}
-	offset := source.wallOffset + time.Duration(source.answer.GetMedianWallTimeNs()-source.answer.GetWallTimeNs())
+}
+
+// hasInitializedClock covers an unfenced member of release 0.3.0, which does not set the field.
+func hasInitializedClock(answer *pb.MemberReport) bool {
+	return answer.GetHasInitializedClock() || !answer.GetIsFenced()
+}
+
+// initializeClock starts the member's steady clock at the end of its first survey, so that a restart during a step of
+// the wall clocks does not adopt the step. The same value stands in for each peer that has no steady clock yet.
+func (c *Core) initializeClock() {
+	var offsets []time.Duration
+	for _, source := range c.peers {
+		if answer := source.answer; answer != nil && hasInitializedClock(answer) {
+			offsets = append(offsets, source.wallOffset+time.Duration(answer.MedianWallTimeNs-answer.WallTimeNs))
+		}
+	}
+	if len(offsets) == 0 {
+		offsets = append(offsets, c.getMedianWallTime()-c.now.Monotonic)
+		if c.loss.witnessClockOffset != 0 {
+			offsets = append(offsets, c.loss.witnessClockOffset)
+		}
+	}
+	// The group's clock cannot take back an excess.
+	offset := slices.Min(offsets)
+	c.clock, c.isClockInitialized = NewSteadyClock(Instant{c.now.Monotonic, c.now.Monotonic + offset}), true
 	for _, other := range c.peers {
-		if !other.hasWallOffset {
+		if !other.hasInitializedClock {
 			other.wallOffset, other.hasWallOffset = offset, true
 		}
 	}
 }
 
-// getMedianWallTime returns the median of the members' wall clocks, which a
+// updateClock also restarts a steady clock that is far behind the log, and so is known to be wrong. A machine that has
+// booted without the date then takes it as soon as its wall clock has it.
+func (c *Core) updateClock() {
+	if c.convertToGroupTimeMS(c.clock.Update(c.now)) < c.getLoggedTimeMS()-2*maxClockStep.Milliseconds() {
+		c.clock = NewSteadyClock(c.now)
+	}
+}
+
+// getSteadyTime returns the reading of this member's clock that enters the median.
+func (c *Core) getSteadyTime() time.Duration {
+	if !c.isClockInitialized || c.config.FollowsClockSteps {
+		return c.now.Wall
+	}
+	clock := c.clock
+	return clock.Update(c.now)
+}
+
+// getMedianWallTime returns the median of the members' steady clocks, which a
 // minority of wrong clocks cannot move outside the range of the right ones. The
-// estimate for a silent peer runs on with this member's monotonic clock. A leader
-// lacks one only if the whole group has restarted without an excluded peer. It then
-// takes the earlier of the two middle clocks, because an excess cannot be taken back.
+// estimate for a silent peer runs on with this member's monotonic clock.
 func (c *Core) getMedianWallTime() time.Duration {
-	wallTimes := append(make([]time.Duration, 0, 8), c.now.Wall)
+	wallTimes := append(make([]time.Duration, 0, 8), c.getSteadyTime())
 	for _, other := range c.peers {
 		if other.hasWallOffset {
 			wallTimes = append(wallTimes, c.now.Monotonic+other.wallOffset)
@@ -53,13 +93,17 @@ func (c *Core) getMedianWallTime() time.Duration {
 
 // getTimeMSAt returns the group's clock at a monotonic time near c.now.
 func (c *Core) getTimeMSAt(monotonic time.Duration) int64 {
+	return max(c.convertToGroupTimeMS(c.getMedianWallTime()+monotonic-c.now.Monotonic), c.applied.TimeMS)
+}
+
+// convertToGroupTimeMS adds the group's skew and drift to wallTime.
+func (c *Core) convertToGroupTimeMS(wallTime time.Duration) int64 {
 	settings := c.getSettings()
-	wallTime := c.getMedianWallTime() + monotonic - c.now.Monotonic
 	timeMS := (wallTime + time.Duration(settings.ClockSkewNs)).Milliseconds() + settings.AccumulatedDriftMs
 	if originMS := getDriftOriginMS(settings, c.applied); originMS != 0 {
 		timeMS += (timeMS - originMS) * settings.ClockDriftPpm / partsPerMillion
 	}
-	return max(timeMS, c.applied.TimeMS)
+	return timeMS
 }
 
 // GetTimeMS estimates the time of an entry that a leader applies at now.

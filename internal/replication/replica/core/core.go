@@ -67,6 +67,10 @@ type Core struct {
 	backlog    backlog
 	settings   settingsState
 	digests    digestState
+	loss       lossEvidence
+
+	clock              SteadyClock
+	isClockInitialized bool
 }
 
 // peer is what a member knows about another member.
@@ -75,6 +79,8 @@ type peer struct {
 	// wallOffset estimates the peer's wall clock less this member's monotonic clock.
 	wallOffset    time.Duration
 	hasWallOffset bool
+	// hasInitializedClock is true once wallOffset stems from a clock that the peer has set from its survey.
+	hasInitializedClock bool
 	// incarnation is that of the peer's latest answer.
 	incarnation uint64
 	// answer is the peer's answer in the fence's current survey.
@@ -115,6 +121,7 @@ func New(config Config, store *storage.Store, applied Position, now Instant) (*C
 		applied:   applied,
 		progress:  newProgress(now.Monotonic),
 		settings:  newSettingsState(config),
+		loss:      lossEvidence{committedTimeMS: config.CommittedTimeMS},
 	}
 	for id := uint64(1); id <= uint64(config.MemberCount); id++ {
 		if id != config.MemberID {
@@ -202,6 +209,7 @@ func (c *Core) ReportUnreachable(now Instant, peerID uint64) {
 // After an error the member must stop.
 func (c *Core) Advance(now Instant) (Output, error) {
 	c.now = now
+	c.updateClock()
 	c.drainRaft()
 	c.updateProgress()
 	c.updateThrottling()
@@ -260,6 +268,7 @@ func (c *Core) GetStatus(now Instant) *pb.MemberStatus {
 		Settings:            c.applied.Settings,
 		Version:             uint32(c.applied.Version),
 		DigestMismatchCount: c.digests.mismatchCount,
+		DataLoss:            c.getDataLoss(),
 	}
 }
 

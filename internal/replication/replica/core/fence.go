@@ -45,11 +45,12 @@ type fence struct {
 // not answer from its state.
 func (c *Core) IsFenced() bool { return !c.fence.isLifted }
 
+// HasLog reports whether the member has an entry or a snapshot.
+func (c *Core) HasLog() bool { return c.last.term != 0 }
+
 func (c *Core) startFence(incarnation uint64) {
 	c.fence = fence{incarnation: incarnation, surveyStartedAt: c.now.Monotonic, nextQuestionAt: c.now.Monotonic}
-	if len(c.peers) == 0 {
-		c.completeSurvey()
-	}
+	c.evaluateSurvey()
 }
 
 // AcceptsTerm reports whether the fence lets the member take part in term.
@@ -115,7 +116,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		}
 		c.answerQuestion(sender, report)
 	case report.GetAskerIncarnation() == c.fence.incarnation:
-		sender.observeWallTime(report, c.now.Monotonic)
+		c.observePeerClock(sender, report)
 		c.observeInitialSettings(sender, report.GetInitialSettings())
 		sender.maxVersion = uint8(report.GetMaxVersion())
 		c.compareDigests(sender, report)
@@ -142,12 +143,16 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 			AbsentMembers:    uint32(c.selectPeers(c.isAbsent)),
 			IsFenced:         c.IsFenced(),
 			MedianWallTimeNs: int64(c.getMedianWallTime()),
-			WallTimeNs:       int64(c.now.Wall),
+			WallTimeNs:       int64(c.getSteadyTime()),
 			InitialSettings:  c.getReportedSettings(),
 			MaxVersion:       uint32(c.config.MaxVersion),
 			CheckpointIndex:  c.getLastCheckpoint().Index,
 			CheckpointDigest: c.getLastCheckpoint().Digest,
 			ConfirmedIndex:   c.getConfirmedIndex(),
+
+			LoggedTimeMs:        new(c.getLoggedTimeMS()),
+			CommittedTimeMs:     c.getCommittedTimeMS(),
+			HasInitializedClock: c.isClockInitialized,
 		}})
 	requiredTerm := question.GetRequiredTerm()
 	switch {
@@ -164,20 +169,37 @@ func (c *Core) answerQuestion(asker *peer, question *pb.MemberReport) {
 // leader can commit an entry that is not on its own disk, and then restart
 // without it; the other peers must be asked after that restart.
 func (c *Core) recordAnswer(sender *peer, answer *pb.MemberReport) {
+	c.loss.committedTimeMS = max(c.loss.committedTimeMS, answer.GetCommittedTimeMs())
 	if answer.GetIncarnation() != sender.incarnation {
 		sender.incarnation = answer.GetIncarnation()
-		c.fence.surveyStartedAt, c.fence.isSurveyComplete = c.now.Monotonic, false
-		c.fence.nextQuestionAt = c.now.Monotonic + time.Millisecond
-		for _, other := range c.peers {
-			other.answer = nil
-		}
+		c.RestartSurvey(c.now)
 		return
 	}
 	if c.fence.isSurveyComplete || time.Duration(answer.GetAskedAtNs()) <= c.fence.surveyStartedAt {
 		return
 	}
 	sender.answer = answer
-	if c.selectAwaited() == 0 {
+	c.evaluateSurvey()
+}
+
+// RestartSurvey discards the answers that a fenced member has, because a peer has restarted or has been replaced.
+func (c *Core) RestartSurvey(now Instant) {
+	c.now = now
+	c.fence.surveyStartedAt, c.fence.isSurveyComplete = now.Monotonic, false
+	c.fence.nextQuestionAt = now.Monotonic + time.Millisecond
+	c.loss.hasWitnessReport = false
+	for _, other := range c.peers {
+		other.answer = nil
+	}
+}
+
+// evaluateSurvey completes the survey if every answer is there and none shows a loss. Until then later answers replace
+// earlier ones, so a loss that only their different ages suggest does not last.
+func (c *Core) evaluateSurvey() {
+	if c.fence.isLifted || c.fence.isSurveyComplete || c.selectAwaited() != 0 || c.requestWitnessReport() {
+		return
+	}
+	if !c.detectDataLoss() {
 		c.completeSurvey()
 	}
 }
@@ -187,33 +209,31 @@ func getAnsweredLog(answer *pb.MemberReport) logPosition {
 }
 
 // selectAwaited returns the peers that have not answered, less those that the most complete log excludes. That log may
-// have been rolled back, so an exclusion also needs an answer from an unfenced member, or a second log that has it.
+// have been rolled back, like that of any fenced member, so an exclusion also needs an answer from an unfenced member.
 func (c *Core) selectAwaited() memberSet {
 	bestLog, excluded := c.last, c.exclusions.getLast().excluded
-	excludedByAny := excluded
-	var silent, corroborated memberSet
+	var silent memberSet
+	hasUnfencedAnswer := false
 	for _, other := range c.peers {
 		if other.answer == nil {
 			silent |= selectMember(other.id)
 			continue
 		}
-		reported := memberSet(other.answer.GetExcludedMembers())
 		if position := getAnsweredLog(other.answer); position.coversLog(bestLog) {
-			bestLog, excluded = position, reported
+			bestLog, excluded = position, memberSet(other.answer.GetExcludedMembers())
 		}
-		corroborated |= excludedByAny & reported
-		excludedByAny |= reported
-		if !other.answer.GetIsFenced() {
-			corroborated = ^memberSet(0)
-		}
+		hasUnfencedAnswer = hasUnfencedAnswer || !other.answer.GetIsFenced()
 	}
-	return silent &^ (excluded & corroborated)
+	if !hasUnfencedAnswer {
+		return silent
+	}
+	return silent &^ excluded
 }
 
 // getMinimumLog returns a position that any log but an empty one covers, if the
 // group is known to have existed.
 func (c *Core) getMinimumLog() logPosition {
-	if c.config.HasServedBefore {
+	if c.config.HasServedBefore && !c.loss.isAccepted {
 		return logPosition{index: 1}
 	}
 	return logPosition{}
@@ -221,25 +241,21 @@ func (c *Core) getMinimumLog() logPosition {
 
 func (c *Core) completeSurvey() {
 	highestTerm := c.hardState.GetTerm()
-	c.fence.requiredLog, c.fence.isSurveyComplete = c.getMinimumLog(), true
+	c.fence.requiredLog, c.fence.isSurveyComplete = logPosition{}, true
 	for _, other := range c.peers {
 		highestTerm = max(highestTerm, other.answer.GetTerm())
-		if position := getAnsweredLog(other.answer); position.coversLog(c.fence.requiredLog) {
+		if position := getAnsweredLog(other.answer); position.term != 0 && position.coversLog(c.fence.requiredLog) {
 			c.fence.requiredLog = position
 		}
-		c.adoptMedianWallTime(other)
 	}
 	if c.fence.requiredTerm != 0 {
 		return
 	}
+	c.initializeClock()
 	c.fence.requiredTerm = highestTerm + 1
 	c.fence.nextQuestionAt = c.now.Monotonic
 	c.raiseTerm(highestTerm)
 	c.scheduleEarlyElection()
-	if c.fence.requiredLog.term == 0 && !c.fenceAllowsCampaign() {
-		c.config.Logger.Error("every member of the group has lost its data; " +
-			"the group stays fenced until a backup is restored")
-	}
 	c.config.Logger.Info("completed the survey", "required_term", c.fence.requiredTerm,
 		"required_index", c.fence.requiredLog.index, "last_index", c.last.index)
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -37,6 +39,16 @@ func decodeEntry(data []byte) (*pb.LogEntry, error) {
 		return nil, fmt.Errorf("entry has %d bytes of entropy, expected %d", len(logEntry.GetEntropy()), entropyBytes)
 	}
 	return logEntry, nil
+}
+
+// decodeEntryTimeMS reads only the first field of the output of encodeEntry. It returns 0 for an entry without a time.
+func decodeEntryTimeMS(data []byte) int64 {
+	const timeTag = 1<<3 | byte(protowire.VarintType)
+	if len(data) < 3 || data[0] == exclusionEntryTag || data[1] != timeTag {
+		return 0
+	}
+	timeMS, _ := protowire.ConsumeVarint(data[2:])
+	return int64(timeMS)
 }
 
 // snapshotHeader precedes the state machine's bytes in a snapshot. After version 1,

@@ -70,6 +70,8 @@ type testGroup struct {
 	now            time.Duration
 	members        []*testMember
 	allowsFailures bool
+	// wallErrors holds the error of each member's wall clock, by member ID - 1.
+	wallErrors [3]time.Duration
 	// observe sees each message, and returns false to lose it.
 	observe func(Message) bool
 }
@@ -132,6 +134,7 @@ func (g *testGroup) runFor(duration time.Duration) {
 
 func (g *testGroup) stepMember(m *testMember) []Message {
 	now := g.getInstant()
+	now.Wall += g.wallErrors[m.getID()-1]
 	for _, message := range m.inbox {
 		m.core.Receive(now, message)
 	}

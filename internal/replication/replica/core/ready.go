@@ -59,6 +59,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 	if count := len(ready.Entries); count > 0 {
 		c.last = logPosition{term: ready.Entries[count-1].GetTerm(), index: ready.Entries[count-1].GetIndex()}
 		c.holdEntries(ready.Entries)
+		c.loss.observeEntries(ready.Entries)
 		c.exclusions.appendEntries(ready.Entries, c.hardState.GetCommit())
 	}
 	if count := len(ready.CommittedEntries); count > 0 {

@@ -50,9 +50,14 @@ type Config struct {
 	SettingValues   []string
 	// MaxVersion is the newest state-machine version that the member supports.
 	MaxVersion uint8
-	// HasServedBefore is true if there is evidence, outside the store, that the
-	// group has existed. It then never starts again from an empty log.
+	// HasServedBefore is false only if the group is known to be new. Otherwise it never starts from an empty log.
 	HasServedBefore bool
+	// CommittedTimeMS is a time that the group is known, from outside the store, to have committed, or 0.
+	CommittedTimeMS int64
+	// HasWitnesses is true if the driver answers Output.NeedsWitnessReport.
+	HasWitnesses bool
+	// FollowsClockSteps makes the member believe every step of Instant.Wall, by which a script sets the time.
+	FollowsClockSteps bool
 	// Entropy supplies the entries' entropy, the incarnation and election jitter.
 	// It must not fail.
 	Entropy io.Reader
@@ -111,6 +116,8 @@ type Output struct {
 	Transfers []SnapshotTransfer
 	Writes    []Write
 	Tasks     []Task
+	// NeedsWitnessReport asks the driver to query nodes outside the group, and then to call ReceiveWitnessReport.
+	NeedsWitnessReport bool
 }
 
 // Position describes the last entry that an Applier has applied.

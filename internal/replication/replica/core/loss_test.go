@@ -1,0 +1,127 @@
+package core
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func (g *testGroup) copyDisk(m *testMember) vfs.FS {
+	copied := vfs.NewMem()
+	_, err := vfs.Clone(m.disk, copied, "data", "data")
+	g.requireNoError(err)
+	return copied
+}
+
+// expectDataLoss requires that each member is fenced, and reports a loss whose description contains expected.
+func (g *testGroup) expectDataLoss(expected string, members ...*testMember) {
+	g.t.Helper()
+	for _, m := range members {
+		if status := m.core.GetStatus(g.getInstant()); !status.Fenced || !strings.Contains(status.DataLoss, expected) {
+			g.t.Fatalf("member %d has fenced=%t and data_loss=%q, expected true and %q",
+				m.getID(), status.Fenced, status.DataLoss, expected)
+		}
+	}
+}
+
+// runWithWitnesses runs the group for two seconds, in the middle of which it answers every request for a report.
+func (g *testGroup) runWithWitnesses(committedTimeMS int64) {
+	g.runFor(time.Second)
+	for _, m := range g.members {
+		if m.core.loss.isWitnessReportPending {
+			m.core.ReceiveWitnessReport(g.getInstant(),
+				&pb.WitnessReport{CommittedTimeMs: committedTimeMS, SteadyTimeNs: int64(testEpoch + g.now)})
+		}
+	}
+	g.runFor(time.Second)
+}
+
+func TestTwoRolledBackLogsDoNotSkipTheMemberWithACommit(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, followers := g.getRoles()
+	holder, other := followers[0], followers[1]
+	g.crashMember(holder)
+	g.runFor(time.Second)
+	leaderDisk, otherDisk := g.copyDisk(leader), g.copyDisk(other)
+	holder = g.startMember(holder.getID(), holder.disk)
+	g.runFor(time.Second)
+	g.commitCommand()
+
+	holder.isPaused = true
+	leader, other = g.startMember(leader.getID(), leaderDisk), g.startMember(other.getID(), otherDisk)
+	g.runFor(2 * time.Second)
+	g.expectAwaited(leader, holder.getID())
+	g.expectAwaited(other, holder.getID())
+	g.startMember(holder.getID(), holder.disk)
+	g.runFor(2 * time.Second)
+	g.expectServing(1, g.members...)
+}
+
+func TestEmptyMajorityStaysFencedUntilTheLossIsAccepted(t *testing.T) {
+	g := startGroup(t, Config{})
+	g.commitCommand()
+	leader, followers := g.getRoles()
+	stale := followers[0]
+	g.crashMember(stale)
+	g.commitCommand()
+	g.startMember(leader.getID(), vfs.NewMem())
+	g.startMember(followers[1].getID(), vfs.NewMem())
+	g.startMember(stale.getID(), stale.disk)
+	g.runFor(3 * time.Second)
+	g.expectDataLoss("2 of 3 members have no log", g.members...)
+
+	for _, m := range g.members {
+		if !m.core.AcceptDataLoss(g.getInstant()) {
+			t.Fatalf("member %d has no loss to accept", m.getID())
+		}
+	}
+	g.runFor(2 * time.Second)
+	g.commitCommand()
+	g.expectServing(2, g.members...)
+}
+
+// The wiped member hears the only other holder of a commit, which then loses it too.
+func TestEvidenceOfACommitOutlastsThePeerThatGaveIt(t *testing.T) {
+	g := startGroup(t, Config{})
+	leader, followers := g.getRoles()
+	oldDisk, staleID := g.copyDisk(leader), followers[1].getID()
+	g.observe = func(message Message) bool { return message.To != staleID || message.Raft == nil }
+	g.commitCommand()
+	g.observe = func(message Message) bool { return message.Raft == nil }
+	wiped := g.startMember(followers[0].getID(), vfs.NewMem())
+	g.runFor(100 * time.Millisecond)
+
+	rolledBack := g.startMember(leader.getID(), oldDisk)
+	g.observe = func(Message) bool { return true }
+	g.runFor(3 * time.Second)
+	g.expectDataLoss("but the group has committed", wiped, rolledBack)
+}
+
+func TestWitnessRevealsARollbackOfEveryMember(t *testing.T) {
+	for _, isRolledBack := range []bool{true, false} {
+		g := startGroup(t, Config{})
+		var disks []vfs.FS
+		for _, m := range g.members {
+			disks = append(disks, g.copyDisk(m))
+		}
+		g.commitCommand()
+		leader, _ := g.getRoles()
+		g.config.HasWitnesses = true
+		for index, m := range g.members {
+			if !isRolledBack {
+				disks[index] = m.disk
+			}
+			g.startMember(m.getID(), disks[index])
+		}
+		g.runWithWitnesses(leader.applier.GetPosition().TimeMS)
+		if isRolledBack {
+			g.expectDataLoss("but the group has committed", g.members...)
+		} else {
+			g.expectServing(1, g.members...)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/config"
+)
+
+// permitFiles are a replica's permits. They are deleted before its first reply, and again whenever a distribution of
+// the operator's files has brought them back.
+type permitFiles struct {
+	directory string
+	// isUsed is true once the replica has applied an entry.
+	isUsed       atomic.Bool
+	removalError atomic.Pointer[error]
+}
+
+func (p *permitFiles) readKind() replica.Permit {
+	hasFile := func(name string) bool {
+		_, err := os.Stat(filepath.Join(p.directory, name))
+		return err == nil
+	}
+	switch {
+	case hasFile(config.RestorePermitName):
+		return replica.PermitRestore
+	case hasFile(config.GenesisPermitName):
+		return replica.PermitGenesis
+	default:
+		return replica.PermitNone
+	}
+}
+
+// observeEntry runs before the replies to an entry's commands.
+func (p *permitFiles) observeEntry() {
+	if !p.isUsed.Swap(true) {
+		p.removeIfUsed()
+	}
+}
+
+func (p *permitFiles) removeIfUsed() {
+	if p.isUsed.Load() {
+		p.removalError.Store(new(config.RemovePermits(p.directory)))
+	}
+}
+
+// getRemovalError keeps the node from being ready while the loss of its data directory would go unnoticed.
+func (p *permitFiles) getRemovalError() error {
+	if err := p.removalError.Load(); err != nil && *err != nil {
+		return fmt.Errorf("the group has started; delete the files in %s: %w", p.directory, *err)
+	}
+	return nil
+}
