@@ -14,7 +14,7 @@ an added ledger a suspended member could post and withdraw, and a member without
 | Nowhere: inherit what any ledger has | Spreads a control that was meant for one ledger. |
 | **One bit for each control in the account** | Chosen. It changes in the same command as the control, and fits in the account's cache line. |
 
-A cap has no value in a new currency. Dropping it fails open and a cap of one minor unit stops the member, so it keeps its face value.
+A cap has no value in a new currency. Dropping it fails open, so it becomes one minor unit; see [bug-cap-in-new-currency.md](bug-cap-in-new-currency.md).
 
 ## The order
 

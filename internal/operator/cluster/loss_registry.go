@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -18,15 +19,49 @@ type registryLoss struct {
 	RemovedMembers []string `json:"removed_members"`
 }
 
+// memberList is the content of a registry.
+type memberList struct {
+	// names is in registration order. A removed member keeps its index, with an empty name.
+	names           []string
+	removalSequence uint64
+}
+
+func (m memberList) listNames() []string { return subtractNames(m.names, []string{""}) }
+
+// checkDescent fails unless additions and removals can have turned earlier into m.
+func (m memberList) checkDescent(earlier memberList) error {
+	isDescendant, minSequence := len(m.names) >= len(earlier.names), earlier.removalSequence
+	for index := 0; isDescendant && index < len(earlier.names); index++ {
+		switch name, earlierName := m.names[index], earlier.names[index]; {
+		case name == earlierName || earlierName == "":
+		case name == "":
+			minSequence++
+		default:
+			isDescendant = false
+		}
+	}
+	if isDescendant && m.removalSequence >= minSequence {
+		return nil
+	}
+	return fmt.Errorf("the registry, with member_count=%d and removal_sequence=%d, does not continue the backup's, "+
+		"with %d and %d: it has lost its data", len(m.names), m.removalSequence, len(earlier.names),
+		earlier.removalSequence)
+}
+
 func (a *Access) measureRegistryLoss(ctx context.Context, backup *Backup, directory string, report *lossReport) error {
-	kept, err := backup.listMembers(directory)
+	stored, err := backup.listMembers(directory)
 	if err != nil {
 		return err
 	}
+	kept := stored.listNames()
 	// A restored cluster takes the name of any account for a member, also that of one that was added and removed.
 	slices.Sort(report.openedNames)
 	known := slices.Concat(kept, subtractNames(slices.Compact(report.openedNames), kept))
-	previous, err := a.listMembers(ctx)
+	surviving, err := a.listMembers(ctx)
+	if err == nil {
+		err = surviving.checkDescent(stored)
+	}
+	previous := surviving.listNames()
 	if err != nil {
 		report.UnreadRegistry, previous = err.Error(), known
 	}
@@ -46,7 +81,7 @@ func subtractNames(names, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isExcluded[name] })
 }
 
-func (a *Access) listMembers(ctx context.Context) ([]string, error) {
+func (a *Access) listMembers(ctx context.Context) (memberList, error) {
 	shard := a.NewGroupClient(config.RoleCoordinator, registry.HostShard)
 	defer shard.Close()
 	return readMembers(func(query []byte) ([]byte, error) {
@@ -64,46 +99,45 @@ func (skippedMachine) Restore(reader io.Reader) error {
 	return err
 }
 
-func (b *Backup) listMembers(temporaryDirectory string) (names []string, err error) {
+func (b *Backup) listMembers(temporaryDirectory string) (members memberList, err error) {
 	// Format 1 had no registry.
 	if b.Version == 1 {
-		return nil, nil
+		return members, nil
 	}
 	entry := b.Groups[b.Settings.LedgerCount+registry.HostShard-1]
 	file, err := os.Open(entry.getPath(b.directory))
 	if err != nil {
-		return nil, err
+		return members, err
 	}
 	defer file.Close()
 	host := registry.NewHost(skippedMachine{})
 	err = withSnapshotCopy(file, entry.Group, temporaryDirectory, host, func(copied snapshotCopy) (err error) {
-		names, err = readMembers(func(query []byte) ([]byte, error) {
+		members, err = readMembers(func(query []byte) ([]byte, error) {
 			return host.Query(machine.Request{Caller: machine.RoleAdmin,
 				Payload: query})(copied.store.History.GetReader())
 		})
 		return err
 	})
-	return names, err
+	return members, err
 }
 
-func readMembers(executeQuery func(query []byte) ([]byte, error)) (names []string, err error) {
+func readMembers(executeQuery func(query []byte) ([]byte, error)) (members memberList, err error) {
 	for {
-		query := &pb.RegistryQuery{Kind: &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: uint32(len(names))}}
-		answer, err := executeQuery(registry.EncodeRequest(query))
+		kind := &pb.RegistryQuery_MembersFromIndex{MembersFromIndex: uint32(len(members.names))}
+		answer, err := executeQuery(registry.EncodeRequest(&pb.RegistryQuery{Kind: kind}))
 		if err != nil {
-			return nil, err
+			return members, err
 		}
 		var page pb.RegistryResult
 		if err := page.UnmarshalVT(answer); err != nil {
-			return nil, err
+			return members, err
 		}
 		if page.Error != nil {
-			return nil, page.Error
+			return members, page.Error
 		}
-		names = append(names, page.Members...)
-		if len(names) >= int(page.MemberCount) {
-			// A removed member keeps its index, with an empty name.
-			return subtractNames(names, []string{""}), nil
+		members = memberList{names: append(members.names, page.Members...), removalSequence: page.RemovalSequence}
+		if len(members.names) >= int(page.MemberCount) {
+			return members, nil
 		}
 	}
 }

@@ -66,6 +66,8 @@ func (c *writeCollector) collectBatch(cursor uint64, batch []byte) error {
 	if len(batch) > 0 && !c.hasEvents {
 		c.hasEvents, c.hasGap = true, reader.Header.PreviousCursor > c.backupCursor
 	}
+	// A cut-off covers its whole log entry, so it follows the entry's other writes.
+	var cutOffs []*LostWrite
 	reader.ResetWithRequests(batch)
 	for recordIndex := 0; reader.ReadRecord(); recordIndex++ {
 		fallbackID := ""
@@ -78,9 +80,15 @@ func (c *writeCollector) collectBatch(cursor uint64, batch []byte) error {
 		}
 		for _, command := range commands {
 			actor := strings.Clone(reader.Actor.Subject)
-			c.addWrite(&LostWrite{Cursor: cursor, TimeMS: reader.TimeMS, Actor: actor, Command: command})
+			write := &LostWrite{Cursor: cursor, TimeMS: reader.TimeMS, Actor: actor, Command: command}
+			if command.GetDay().GetAdvance() != nil {
+				cutOffs = append(cutOffs, write)
+			} else {
+				c.addWrite(write)
+			}
 		}
 	}
+	c.queue = append(c.queue, cutOffs...)
 	c.flushWrites()
 	return reader.GetError()
 }
@@ -113,8 +121,11 @@ func (c *writeCollector) collectRecord(reader *journal.Reader, fallbackID string
 		c.collectLeg(leg)
 		return nil, nil
 	}
-	// An account's event without an actor is the ledger's own record of a missed or resumed lock.
-	if fallbackID == "" || event.GetAccount() != nil && reader.Actor == (journal.Actor{}) {
+	// Format 1 logged no actor. Otherwise an account's event without one is the ledger's own record of a missed or
+	// resumed lock, or has the controls that an added ledger inherits.
+	isOwnRecord := event.GetAccount() != nil && reader.Actor == (journal.Actor{}) &&
+		(event.GetAccount().LockRecord != nil || c.backupCursor == 0)
+	if fallbackID == "" || isOwnRecord {
 		return nil, nil
 	}
 	return deriveCommands(event, fallbackID), nil

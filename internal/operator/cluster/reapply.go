@@ -95,7 +95,12 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		return nil, err
 	}
 	result := &ReapplyResult{Loss: report.Loss}
-	if err := a.checkOrigin(report); err != nil {
+	origin, err := a.checkOrigin(report)
+	if err != nil {
+		return nil, err
+	}
+	isAnyPaused, err := a.hasPausedLedger(ctx, origin.countLedgers())
+	if err != nil {
 		return nil, err
 	}
 	presentIDs, err := a.compareSettings(ctx, report, directory, result)
@@ -112,6 +117,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 				IsAdded: int(id) > a.Config.Settings.GetInitialLedgerCount(),
 			},
 			group: group, directory: directory, writeCount: report.WriteCounts[id],
+			needsPause: isAnyPaused && int(id) > origin.countLedgers(),
 		})
 	}
 	// A simulation holds a whole ledger in memory.
@@ -120,7 +126,7 @@ func (a *Access) ReapplyWrites(ctx context.Context, directory string, isDryRun b
 		return nil, fmt.Errorf("%w; nothing was applied", err)
 	}
 	if !isDryRun {
-		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).submitWrites)
+		err = runOnLedgers(ctx, ledgers, len(ledgers), (*ledgerReapplication).submitWhilePaused)
 	}
 	if err == nil {
 		err = a.reapplyRegistry(ctx, report.Registry, filepath.Join(directory, lossFileName), isDryRun, result)
@@ -150,18 +156,18 @@ func runOnLedgers(
 }
 
 // checkOrigin keeps the report's deposits out of any cluster but those restored from its backup.
-func (a *Access) checkOrigin(report *lossReport) error {
-	var origin Manifest
-	err := loadJSON(filepath.Join(a.layout.getDirectory(), originFileName), &origin)
+// It returns that backup's manifest.
+func (a *Access) checkOrigin(report *lossReport) (origin Manifest, err error) {
+	err = loadJSON(filepath.Join(a.layout.getDirectory(), originFileName), &origin)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return origin, err
 	}
 	if origin.ClusterID != report.ClusterID || !origin.CapturedAt.Equal(report.CapturedAt) {
-		return fmt.Errorf("%s was not restored from the backup with cluster_id=%s and captured_at=%s; "+
+		return origin, fmt.Errorf("%s was not restored from the backup with cluster_id=%s and captured_at=%s; "+
 			"name the restored cluster with --cluster", a.ClusterFile, report.ClusterID,
 			report.CapturedAt.Format(time.RFC3339))
 	}
-	return nil
+	return origin, nil
 }
 
 // compareSettings lists the previous cluster's other settings, and returns the ledgers whose writes can be applied.

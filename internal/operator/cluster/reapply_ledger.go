@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -33,8 +35,12 @@ type ledgerReapplication struct {
 	// resumeCommand is nil unless the ledger's payments are still suspended.
 	resumeCommand *pb.LedgerCommand
 	// isNew is indexed by line number less one, and is true for each write that the copy has applied.
-	isNew  []bool
-	result ReapplyResult
+	isNew []bool
+	// holdChanges has the commands of updateHold, by the number of the line that they follow.
+	holdChanges map[int]*pb.LedgerCommand
+	// isPaused is the ledger's state before the run. needsPause is true for a ledger that the restore could not pause.
+	isPaused, needsPause bool
+	result               ReapplyResult
 }
 
 func (r *ledgerReapplication) getPath() string { return getLostWritesPath(r.directory, r.config.ID) }
@@ -45,6 +51,7 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.isPaused, r.holdChanges = status.Paused, map[int]*pb.LedgerCommand{}
 	if status.PaymentsSuspended {
 		resume := &pb.SetPausedCommand{RequestId: "reapply-" + rand.Text(), Paused: true, ResumePayments: true}
 		r.resumeCommand = &pb.LedgerCommand{Kind: &pb.LedgerCommand_SetPaused{SetPaused: resume}}
@@ -62,22 +69,21 @@ func (r *ledgerReapplication) simulateWrites(ctx context.Context) error {
 				return err
 			}
 		}
-		return r.classifyWrites(ctx, execute)
+		findObligation := func(key obligationKey) (*pb.Obligation, error) { return copied.findObligation(state, key) }
+		return r.classifyWrites(ctx, ledgerCopy{execute: execute, findObligation: findObligation})
 	})
 }
 
 // classifyWrites also rejects what follows a rejected write of the same obligation. Otherwise a
 // cancellation would write off the part that a rejected payment should have settled.
-func (r *ledgerReapplication) classifyWrites(
-	ctx context.Context, execute func(*pb.LedgerCommand) (*pb.LedgerResult, error),
-) error {
+func (r *ledgerReapplication) classifyWrites(ctx context.Context, state ledgerCopy) error {
 	rejectedLines := map[obligationKey]int{}
 	return readLostWrites(r.getPath(), r.writeCount, func(lineNumber int, command *pb.LedgerCommand) (err error) {
 		key, result := getObligationKey(command), &pb.LedgerResult{}
 		if earlierLine := rejectedLines[key]; earlierLine != 0 {
 			result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				"it follows line %d, a rejected write of the same obligation", earlierLine)
-		} else if result, err = execute(command); err != nil {
+		} else if result, err = state.execute(command); err != nil {
 			return err
 		} else if result.Error != nil && key != (obligationKey{}) {
 			rejectedLines[key] = lineNumber
@@ -85,7 +91,7 @@ func (r *ledgerReapplication) classifyWrites(
 		isNew := result.Error == nil && !result.Duplicate
 		r.isNew = append(r.isNew, isNew)
 		r.result.addWrite(r.getPath(), lineNumber, command, result)
-		return ctx.Err()
+		return errors.Join(r.updateHold(state, lineNumber, command, result), ctx.Err())
 	})
 }
 
@@ -127,6 +133,24 @@ func (c *snapshotCopy) executeCommand(state *ledger.Ledger, command *pb.LedgerCo
 	return results[0], nil
 }
 
+// findObligation returns nil unless state, the copy's ledger, has the obligation.
+func (c *snapshotCopy) findObligation(state *ledger.Ledger, key obligationKey) (*pb.Obligation, error) {
+	keys := &pb.ObligationKeysQuery{Keys: []*pb.ObligationKey{{Debtor: key.debtor, Id: key.id}}}
+	query := pb.Encode(&pb.LedgerQuery{Kind: &pb.LedgerQuery_ObligationKeys{ObligationKeys: keys}})
+	answer, err := state.Query(machine.Request{Caller: machine.RoleAdmin, Payload: query})(c.store.History.GetReader())
+	if err != nil {
+		return nil, err
+	}
+	var result pb.LedgerQueryResult
+	if err := result.UnmarshalVT(answer); err != nil {
+		return nil, err
+	}
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	return cmp.Or(result.Obligations...), nil
+}
+
 func encodeWrites(commands ...*pb.LedgerCommand) []byte {
 	batch := wire.StartWrites(nil, reapplyActor)
 	for _, command := range commands {
@@ -164,8 +188,11 @@ func (r *ledgerReapplication) submitWrites(ctx context.Context) error {
 		if lineNumber <= len(r.isNew) && r.isNew[lineNumber-1] {
 			batch = append(batch, command)
 		}
+		if change := r.holdChanges[lineNumber]; change != nil {
+			batch = append(batch, change)
+		}
 		// A cut-off is the end of a log entry, so the next day's writes need another.
-		isFull := len(batch) == reapplyBatchSize || command.GetDay() != nil
+		isFull := len(batch) >= reapplyBatchSize || command.GetDay() != nil
 		if len(batch) == 0 || !isFull && lineNumber < r.writeCount {
 			return nil
 		}

@@ -16,10 +16,11 @@ type memberChange func(ctx context.Context, api *client.Client, names []string) 
 func (a *Access) reapplyRegistry(
 	ctx context.Context, loss registryLoss, path string, isDryRun bool, result *ReapplyResult,
 ) error {
-	present, err := a.listMembers(ctx)
+	members, err := a.listMembers(ctx)
 	if err != nil {
 		return err
 	}
+	present := members.listNames()
 	clientConfig, err := a.NewClientConfig()
 	if err != nil {
 		return err
