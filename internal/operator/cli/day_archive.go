@@ -2,10 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -103,6 +105,32 @@ func selectDates(closedDates []string, fromDate, throughDate string) ([]string, 
 	return closedDates[first:end], nil
 }
 
+// selectCompletePeriod is selectDates for an archive that may lack closed days. It fails if the period may have one.
+func selectCompletePeriod(
+	ctx context.Context, source archive.Source, closedDates []string, fromDate, throughDate string,
+) ([]string, error) {
+	dates, selectError := selectDates(closedDates, fromDate, throughDate)
+	if rejection, _ := errors.AsType[*pb.Error](selectError); rejection.GetCode() ==
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+		return nil, selectError
+	}
+	throughDate = cmp.Or(throughDate, fromDate, cmp.Or(dates...))
+	fromDate = cmp.Or(fromDate, throughDate)
+	// Each day names its predecessor, so the first day from throughDate on shows a gap at the end of the period.
+	first, _ := slices.BinarySearch(closedDates, fromDate)
+	last, _ := slices.BinarySearch(closedDates, throughDate)
+	for _, date := range closedDates[first:min(last+1, len(closedDates))] {
+		day, err := source.ReadIndex(ctx, date, 1)
+		if err != nil {
+			return nil, err
+		}
+		if previous := day.PreviousDate; previous >= fromDate && !slices.Contains(closedDates, previous) {
+			return nil, fmt.Errorf("the archive lacks the closed day %s", previous)
+		}
+	}
+	return dates, selectError
+}
+
 func newDayStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement [PARTICIPANT]",
@@ -139,20 +167,9 @@ func newDayStatementCommand() *cobra.Command {
 func writeExportedStatement(
 	command *cobra.Command, request *pb.GetDayStatementRequest, source archive.Source, closedDates []string,
 ) error {
-	dates, err := selectDates(closedDates, request.FromDate, request.ThroughDate)
+	dates, err := selectCompletePeriod(command.Context(), source, closedDates, request.FromDate, request.ThroughDate)
 	if err != nil {
 		return err
-	}
-	// An export may lack days, which would leave a gap in the statement.
-	for index, date := range dates {
-		day, err := source.ReadIndex(command.Context(), date, 1)
-		if err != nil {
-			return err
-		}
-		if previous := day.PreviousDate; previous != "" && previous >= cmp.Or(request.FromDate, dates[0]) &&
-			!slices.Contains(dates[:index], previous) {
-			return fmt.Errorf("the archive lacks the closed day %s", previous)
-		}
 	}
 	parts, lastDate := source.IterateStatements(command.Context(), dates, request.Participant), dates[len(dates)-1]
 	partCount, err := statement.WriteFile(command.OutOrStdout(), statement.GetRenderer(request.Format), parts, lastDate)
@@ -169,7 +186,7 @@ func newDayUnpaidCommand() *cobra.Command {
 	}
 	flags := addArchiveFlags(command)
 	command.RunE = flags.withArchive(func(arguments []string, source archive.Source, dates []string) error {
-		dates, err := selectDates(dates, cmp.Or(arguments...), "")
+		dates, err := selectCompletePeriod(command.Context(), source, dates, cmp.Or(arguments...), "")
 		if err != nil {
 			return err
 		}
@@ -195,7 +212,7 @@ func newDayUnpaidCommand() *cobra.Command {
 
 func newDayExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export DIRECTORY", Short: "Copy the closed days that a directory lacks into it, and verify them",
+		Use: "export DIRECTORY", Short: "Copy the closed days that a directory lacks into it, and verify each day",
 		Args: cobra.ExactArgs(1),
 	}
 	var fromDate string
@@ -208,19 +225,27 @@ func newDayExportCommand() *cobra.Command {
 			return err
 		}
 		directory, exported := &dayexport.Directory{Path: s.getArgument(0), Verifier: verifier}, []string{}
+		// A damaged day does not keep the later ones from being exported.
+		var verifyErrors []error
 		for _, date := range dates {
 			signed, err := s.api.GetArchiveSignature(s.ctx, &pb.GetArchiveSignatureRequest{Date: date})
 			if err != nil {
 				return err
 			}
 			isNew, err := directory.ExportDay(s.ctx, s.api.ReadArchive, date, signed)
-			if err == nil && isNew {
-				exported = append(exported, date)
-				_, err = days.VerifyDays(s.ctx, directory.ReadContent, []string{date})
-			}
 			if err != nil {
-				return err
+				return errors.Join(append(verifyErrors, err)...)
 			}
+			if isNew {
+				exported = append(exported, date)
+			}
+			if _, err := days.VerifyDays(s.ctx, directory.ReadContent, []string{date}); err != nil {
+				verifyErrors = append(verifyErrors, fmt.Errorf("verify %s: %w; move it away and export it again",
+					filepath.Join(directory.Path, date), err))
+			}
+		}
+		if err := errors.Join(verifyErrors...); err != nil {
+			return err
 		}
 		return printResult(command, map[string][]string{"exported_dates": exported}, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Exported %d of %d closed days to %s.\n", len(exported), len(dates), directory.Path)
