@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,8 +13,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxCachedIndexes holds two months of 14 ledgers, in about 100 MB at 3 million obligations a day.
-const maxCachedIndexes = 1024
+const (
+	// maxCachedIndexes holds two months of 14 ledgers, in about 100 MB at 3 million obligations a day.
+	maxCachedIndexes = 1024
+	// archivePageBytes keeps a response below a client's default limit of 4 MiB, also in base64.
+	archivePageBytes = 2 << 20
+)
 
 type indexKey struct {
 	date   string
@@ -58,21 +63,50 @@ func (a *dayArchive) listClosedDays(
 
 // readContent is an archive.Source.
 func (a *dayArchive) readContent(ctx context.Context, date string, ledger uint32, blockNumber int) ([]byte, error) {
-	location, err := a.findLocation(ctx, date, ledger, blockNumber)
-	if err != nil {
-		return nil, err
+	locations, rejection := a.findLocations(ctx, date, ledger, blockNumber)
+	if rejection != nil {
+		return nil, rejection
 	}
-	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: location}}}
-	result, err := a.environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: query})
-	if err != nil {
-		return nil, err
-	}
-	return result.Day.GetContent(), nil
+	response, err := a.readRange(ctx, ledger, locations, 0, math.MaxUint64)
+	return response.GetContent(), err
 }
 
-func (a *dayArchive) findLocation(
+// readRange returns up to maxBytes, from offset on, of the concatenated content of locations.
+func (a *dayArchive) readRange(
+	ctx context.Context, ledger uint32, locations []*pb.ArchiveLocation, offset, maxBytes uint64,
+) (*pb.GetArchiveBlockResponse, error) {
+	response := &pb.GetArchiveBlockResponse{}
+	var totalBytes uint64
+	for _, location := range locations {
+		skippedBytes := min(offset-min(offset, totalBytes), uint64(location.Size))
+		size := min(uint64(location.Size)-skippedBytes, maxBytes-uint64(len(response.Content)))
+		totalBytes += uint64(location.Size)
+		if size == 0 {
+			continue
+		}
+		part := &pb.ArchiveLocation{
+			Cursor: location.Cursor, Offset: location.Offset + uint32(skippedBytes), Size: uint32(size),
+		}
+		query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: part}}}
+		result, err := a.environment.QueryLedger(ctx, ledger, &pb.LedgerQuery{Kind: query})
+		if err != nil {
+			return nil, err
+		}
+		response.Content = append(response.Content, result.Day.GetContent()...)
+	}
+	if offset > totalBytes {
+		return nil, pb.NewError(codeInvalidArgument, "offset=%d, expected at most %d", offset, totalBytes)
+	}
+	if end := offset + uint64(len(response.Content)); end < totalBytes {
+		response.NextOffset = end
+	}
+	return response, nil
+}
+
+// findLocations returns the consecutive parts of a block or of the index.
+func (a *dayArchive) findLocations(
 	ctx context.Context, dateText string, ledger uint32, blockNumber int,
-) (*pb.ArchiveLocation, *pb.Error) {
+) ([]*pb.ArchiveLocation, *pb.Error) {
 	if blockNumber != archive.IndexNumber {
 		index, err := a.getIndex(ctx, dateText, ledger)
 		if err != nil {
@@ -81,7 +115,7 @@ func (a *dayArchive) findLocation(
 		if blockNumber >= len(index.Blocks) {
 			return nil, pb.NewError(codeNotFound, "block=%d, expected less than %d", blockNumber, len(index.Blocks))
 		}
-		return index.Blocks[blockNumber].Location, nil
+		return []*pb.ArchiveLocation{index.Blocks[blockNumber].Location}, nil
 	}
 	seals, err := a.listSeals(ctx, dateText)
 	if err == nil {
@@ -90,7 +124,7 @@ func (a *dayArchive) findLocation(
 	if err != nil {
 		return nil, err
 	}
-	return seals[ledger-1].Index, nil
+	return archive.ListIndexParts(seals[ledger-1]), nil
 }
 
 // listSeals returns the seal of each ledger of a closed day.
@@ -149,11 +183,15 @@ func (g *Gateway) GetArchiveBlock(
 	if request.Block != nil {
 		blockNumber = int(*request.Block)
 	}
-	content, err := g.archive.readContent(ctx, request.Date, request.Ledger, blockNumber)
+	locations, err := g.archive.findLocations(ctx, request.Date, request.Ledger, blockNumber)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.GetArchiveBlockResponse{Content: content}, nil
+	var maxBytes uint64 = math.MaxUint64
+	if request.Offset != nil {
+		maxBytes = archivePageBytes
+	}
+	return g.archive.readRange(ctx, request.Ledger, locations, request.GetOffset(), maxBytes)
 }
 
 // GetArchiveSignature implements ClearingService.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/replication/replica"
@@ -86,19 +88,53 @@ func (e closingEnvironment) ExecuteOnShard(ctx context.Context, number int, requ
 
 // advanceClosesPeriodically returns when ctx ends.
 func (g *Gateway) advanceClosesPeriodically(ctx context.Context) {
+	failureCount := promauto.With(g.config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "cervane_gateway_close_failures_total", Help: "Errors of a close of day that are not retryable.",
+	})
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { g.recordDayActionsPeriodically(ctx) })
+	cutOffs := make(chan struct{}, 1)
+	tasks.Go(func() {
+		closer := closing.NewCloser(closingEnvironment{g}, g.config.Name)
+		g.repeatCloseStep(ctx, g.closeRequests, failureCount, func() (bool, *pb.Error) {
+			isInProgress, err := closer.AdvanceCutOffs(ctx)
+			if isInProgress && err == nil {
+				wait.NotifyWaiter(cutOffs)
+			}
+			return isInProgress, err
+		})
+	})
 	closer := closing.NewCloser(closingEnvironment{g}, g.config.Name)
-	for ctx.Err() == nil {
-		isInProgress, err := closer.AdvanceCloses(ctx)
+	g.repeatCloseStep(ctx, cutOffs, failureCount, func() (bool, *pb.Error) {
+		isInProgress, err := closer.AdvanceStatements(ctx)
 		g.metrics.closedDate.Set(float64(int64(closer.GetClosedDate()) * swap.DayMS / 1000))
+		return isInProgress, err
+	})
+}
+
+// repeatCloseStep calls step periodically and after each of requests, until ctx ends.
+func (g *Gateway) repeatCloseStep(
+	ctx context.Context, requests <-chan struct{}, failureCount prometheus.Counter,
+	step func() (isInProgress bool, err *pb.Error),
+) {
+	var lastFailure string
+	for ctx.Err() == nil {
 		interval := idleCloseInterval
-		if isInProgress && err == nil {
+		switch isInProgress, err := step(); {
+		case !isInProgress:
+		case err == nil:
 			interval = activeCloseInterval
-		} else if isInProgress {
+		case err.Retryable:
 			g.config.Logger.Warn("the close of a day is delayed", "error", err)
+		case err.Message != lastFailure:
+			lastFailure = err.Message
+			failureCount.Inc()
+			g.config.Logger.Error("the close of a day has failed", "error", err)
 		}
 		select {
 		case <-ctx.Done():
-		case <-g.closeRequests:
+		case <-requests:
 		case <-time.After(interval):
 		}
 	}
@@ -116,13 +152,12 @@ func (g *Gateway) CloseDay(ctx context.Context, request *pb.CloseDayRequest) (*p
 		return nil, err
 	}
 	wait.NotifyWaiter(g.closeRequests)
+	var newAction *pb.OperatorAction
 	if isNew {
 		g.logAction(ctx, "close of day begun", "request", request.String())
-		g.recordActions(ctx, &pb.OperatorAction{
-			Kind:    pb.ActionKind_ACTION_KIND_CLOSE_DAY,
-			Details: fmt.Sprintf("date=%s pay_due=%t", swap.FormatDate(date), request.PayDue),
-		})
+		newAction = swap.DescribeClose(begun)
 	}
+	g.recordDayActions(ctx, newAction)
 	calendar, err := closing.ReadCalendar(ctx, closingEnvironment{g}, date)
 	if err != nil {
 		return nil, err
@@ -165,7 +200,8 @@ func (g *Gateway) ListDays(ctx context.Context, request *pb.ListDaysRequest) (*p
 func (g *Gateway) SetCloseSchedule(
 	ctx context.Context, request *pb.SetCloseScheduleRequest,
 ) (*pb.SetCloseScheduleResponse, error) {
-	err := getFirstError(swap.ValidateID("request_id", request.RequestId), closing.ValidateSchedule(request.Schedule))
+	err := getFirstError(swap.ValidateNewID("request_id", request.RequestId),
+		closing.ValidateSchedule(request.Schedule))
 	if err != nil {
 		return nil, err
 	}
@@ -175,13 +211,10 @@ func (g *Gateway) SetCloseSchedule(
 		return nil, result.Error
 	}
 	g.logAction(ctx, "close schedule changed", "request", request.String())
+	var newAction *pb.OperatorAction
 	if !result.Duplicate {
-		action := &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_SCHEDULE_CLOSE, Details: "off"}
-		if schedule := request.Schedule; schedule != nil {
-			action.Details = fmt.Sprintf("time=%s time_zone=%s weekdays=%v pay_due=%t",
-				schedule.Time, cmp.Or(schedule.TimeZone, "UTC"), schedule.Weekdays, schedule.PayDue)
-		}
-		g.recordActions(ctx, action)
+		newAction = swap.DescribeSchedule(request.Schedule)
 	}
+	g.recordDayActions(ctx, newAction)
 	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate}, nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -11,6 +12,8 @@ const (
 	blockBytes = 128 << 10
 	// recordBytes of blocks are stored together, because each record costs its ledger one commit.
 	recordBytes = 1 << 20
+	// indexPartBytes keeps each record of an index below the limit of a command.
+	indexPartBytes = 4 << 20
 	// fieldAccounts is a field number of ArchiveBlock, and the others of AccountStatement.
 	fieldAccounts = 1
 	fieldEntries  = 8
@@ -118,13 +121,30 @@ func (w *Writer) flushRecord() {
 	w.record, w.unstored = nil, nil
 }
 
-// FinishDay stores the remaining blocks and then the index. It returns the first error of any store.
-func (w *Writer) FinishDay() (location *pb.ArchiveLocation, indexDigest []byte, err error) {
+// FinishDay stores the remaining blocks and then the index, whose location and digest it sets in seal.
+// It returns the first error of any store.
+func (w *Writer) FinishDay(seal *pb.DaySeal) error {
 	w.finishPart()
 	w.finishBlock()
 	w.flushRecord()
-	w.record = pb.Encode(w.index)
-	digest, location := sha256.Sum256(w.record), w.addLocation(0)
-	w.flushRecord()
-	return location, digest[:], w.err
+	content := pb.Encode(w.index)
+	digest := sha256.Sum256(content)
+	seal.IndexSha256 = digest[:]
+	for part := range slices.Chunk(content, indexPartBytes) {
+		w.record = part
+		seal.IndexParts = append(seal.IndexParts, w.addLocation(0))
+		w.flushRecord()
+	}
+	if len(seal.IndexParts) == 1 {
+		seal.Index, seal.IndexParts = seal.IndexParts[0], nil
+	}
+	return w.err
+}
+
+// ListIndexParts returns the consecutive locations of the index that FinishDay has stored.
+func ListIndexParts(seal *pb.DaySeal) []*pb.ArchiveLocation {
+	if seal.Index != nil {
+		return []*pb.ArchiveLocation{seal.Index}
+	}
+	return seal.IndexParts
 }

@@ -23,6 +23,14 @@ type Closer struct {
 	name string
 	// Every day up to closedDate is known to be closed.
 	closedDate uint32
+	// failures is indexed by ledger - 1.
+	failures []statementFailure
+}
+
+// statementFailure is an error that is not retryable. The closer does not build the statements of date again.
+type statementFailure struct {
+	date uint32
+	err  *pb.Error
 }
 
 // NewCloser returns a closer, which does nothing until AdvanceCloses is called.
@@ -36,29 +44,58 @@ func (c *Closer) GetClosedDate() uint32 { return c.closedDate }
 // AdvanceCloses does what can be done without waiting, and reports whether a close is in progress.
 // It is called periodically, also after an error.
 func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.Error) {
-	calendar, err := ReadCalendar(ctx, c.environment, c.closedDate+1)
+	if isInProgress, err := c.AdvanceCutOffs(ctx); isInProgress || err != nil {
+		return isInProgress, err
+	}
+	return c.AdvanceStatements(ctx)
+}
+
+// progress is the state of the closes in one calendar.
+type progress struct {
+	calendar *Calendar
+	unclosed []*pb.LedgerDay
+	// uncut is the first day that a ledger has yet to cut off, or nil.
+	uncut      *pb.LedgerDay
+	cutOffDate uint32
+}
+
+func (c *Closer) readProgress(ctx context.Context) (p progress, err *pb.Error) {
+	p.calendar, err = ReadCalendar(ctx, c.environment, c.closedDate+1)
+	if err != nil {
+		return p, err
+	}
+	for _, date := range p.calendar.listDates() {
+		day := p.calendar.mergeDay(date)
+		if day.Phase == pb.DayClosed && len(p.unclosed) == 0 {
+			c.closedDate = max(c.closedDate, date)
+		} else if date > c.closedDate {
+			p.unclosed = append(p.unclosed, day)
+		}
+		if day.Phase >= pb.DayCutOff {
+			p.cutOffDate = date
+		}
+	}
+	for _, day := range p.unclosed {
+		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.
+		isFenced := p.calendar.States[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
+		if day.Phase < pb.DayCutOff || !isFenced && int(day.LedgerCount) < len(p.calendar.States) {
+			p.uncut = day
+			break
+		}
+	}
+	return p, nil
+}
+
+// AdvanceCutOffs is the part of AdvanceCloses that begins the scheduled closes and cuts days off. With a closer of
+// its own, it waits neither for an unreachable shard nor for the statements of an earlier day.
+func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb.Error) {
+	p, err := c.readProgress(ctx)
 	if err != nil {
 		return false, err
 	}
-	var unclosed []*pb.LedgerDay
-	var cutOffDate uint32
-	for _, date := range calendar.listDates() {
-		day := calendar.mergeDay(date)
-		if day.Phase == pb.DayClosed && len(unclosed) == 0 {
-			c.closedDate = max(c.closedDate, date)
-		} else if date > c.closedDate {
-			unclosed = append(unclosed, day)
-		}
-		if day.Phase >= pb.DayCutOff {
-			cutOffDate = date
-		}
-	}
-	for _, day := range unclosed {
-		// A day covers the ledgers that are added before it is fenced, because its cycles may use them.
-		isFenced := calendar.States[0].FindDay(day.Date).GetPhase() >= pb.DayFenced
-		if day.Phase < pb.DayCutOff || !isFenced && int(day.LedgerCount) < len(calendar.States) {
-			return true, c.cutOffDay(ctx, calendar, day)
-		}
+	calendar := p.calendar
+	if p.uncut != nil {
+		return true, c.cutOffDay(ctx, calendar, p.uncut)
 	}
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
 	date := findDueDate(calendar.States[0], calendar.timeMS)
@@ -67,15 +104,21 @@ func (c *Closer) AdvanceCloses(ctx context.Context) (isInProgress bool, err *pb.
 		_, err := BeginClose(ctx, c.environment, due)
 		return true, err
 	}
-	if cutOffDate == 0 {
-		return false, nil
+	return false, nil
+}
+
+// AdvanceStatements is the rest of AdvanceCloses. It waits while a day lacks its cut-off.
+func (c *Closer) AdvanceStatements(ctx context.Context) (isInProgress bool, err *pb.Error) {
+	p, err := c.readProgress(ctx)
+	if err != nil || p.uncut != nil || p.cutOffDate == 0 {
+		return p.uncut != nil, err
 	}
 	// An added or restored group has missed the earlier closes.
-	err = cmp.Or(c.raiseBusinessDates(ctx, cutOffDate), c.retainHistories(ctx, calendar))
-	if len(unclosed) == 0 {
+	err = cmp.Or(c.raiseBusinessDates(ctx, p.cutOffDate), c.retainHistories(ctx, p.calendar))
+	if len(p.unclosed) == 0 {
 		return false, err
 	}
-	return true, cmp.Or(c.finishDay(ctx, calendar, unclosed[0]), err)
+	return true, cmp.Or(c.finishDay(ctx, p.calendar, p.unclosed[0]), err)
 }
 
 func (c *Closer) forEachLedger(day *pb.LedgerDay, limit int, run func(ledger uint32) *pb.Error) *pb.Error {
@@ -163,10 +206,14 @@ func (c *Closer) finishDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 	if day.Phase < pb.DayFenced {
 		return c.fenceDay(ctx, calendar, day)
 	}
+	c.failures = append(c.failures, make([]statementFailure, max(int(day.LedgerCount)-len(c.failures), 0))...)
 	return c.forEachLedger(day, maxConcurrentLedgers, func(ledger uint32) *pb.Error {
-		state := calendar.States[ledger-1]
+		state, failure := calendar.States[ledger-1], &c.failures[ledger-1]
 		if state.FindDay(day.Date).GetPhase() == pb.DayClosed {
 			return nil
+		}
+		if failure.date == day.Date {
+			return failure.err
 		}
 		query := &pb.DayQuery{Kind: &pb.DayQuery_OpenLegsDate{OpenLegsDate: day.Date}}
 		result, err := queryDay(ctx, c.environment, ledger, query)
@@ -179,7 +226,13 @@ func (c *Closer) finishDay(ctx context.Context, calendar *Calendar, day *pb.Ledg
 		if err != nil || leased.LeaseHolder != c.name {
 			return err
 		}
-		return c.writeStatements(ctx, ledger, leased, state.FindPreviousDay(day.Date))
+		err = c.writeStatements(ctx, ledger, leased, state.FindPreviousDay(day.Date))
+		if err != nil && !err.Retryable {
+			err = pb.NewError(err.Code, "the statements of date=%s and ledger=%d are not built again until the "+
+				"gateway restarts: %s", swap.FormatDate(day.Date), ledger, err.Message)
+			*failure = statementFailure{date: day.Date, err: err}
+		}
+		return err
 	})
 }
 

@@ -150,15 +150,19 @@ func (f *fixture) readCalendar() *closing.Calendar {
 
 func (f *fixture) readArchive(ctx context.Context, dateText string, number uint32, blockNumber int) ([]byte, error) {
 	date, _ := swap.ParseDate("date", dateText)
-	location := f.readCalendar().States[number-1].FindDay(date).Seal.Index
+	locations := archive.ListIndexParts(f.readCalendar().States[number-1].FindDay(date).Seal)
 	if blockNumber != archive.IndexNumber {
 		index, err := archive.Source(f.readArchive).ReadIndex(ctx, dateText, number)
 		require.NoError(f.t, err)
-		location = index.Blocks[blockNumber].Location
+		locations = []*pb.ArchiveLocation{index.Blocks[blockNumber].Location}
 	}
-	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: location}}}
-	result, _ := f.QueryLedger(ctx, number, &pb.LedgerQuery{Kind: query})
-	return result.Day.Content, nil
+	var content []byte
+	for _, location := range locations {
+		query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_Archive{Archive: location}}}
+		result, _ := f.QueryLedger(ctx, number, &pb.LedgerQuery{Kind: query})
+		content = append(content, result.Day.Content...)
+	}
+	return content, nil
 }
 
 func (f *fixture) ListLedgers() (ledgers []*pb.LedgerDescription) {

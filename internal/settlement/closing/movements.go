@@ -53,6 +53,8 @@ type dayCollector struct {
 	references map[obligationKey]debtReferences
 	paidCount  uint64
 	paidAmount money.Total
+	// postedCount is day.PostedCount with the posts that followed the cut-off in its log entry.
+	postedCount uint64
 	// nextAfterCursor and nextFromMS are the fields of pb.DaySeal.
 	nextAfterCursor uint64
 	nextFromMS      int64
@@ -68,7 +70,7 @@ func newDayCollector(day, previous *pb.LedgerDay, accountCount int) *dayCollecto
 		day: day, previous: previous, lastCursor: previous.GetSeal().GetNextAfterCursor(),
 		changes: make([]int64, accountCount), laterChanges: make([]int64, accountCount),
 		laterPayments: map[obligationKey]*laterPayments{}, references: map[obligationKey]debtReferences{},
-		nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs,
+		nextAfterCursor: day.CutOffCursor, nextFromMS: day.CutOffAtMs, postedCount: day.PostedCount,
 	}
 }
 
@@ -78,6 +80,8 @@ func (c *dayCollector) collectBatch(cursor uint64, batch []byte) error {
 		case journal.KindLeg:
 			if _, state := c.reader.PeekLeg(); state == pb.LegClaimed {
 				c.collectClaim(cursor)
+			} else if !swap.IsOpen(state) {
+				c.collectRelease()
 			}
 		case journal.KindTransfer:
 			c.collectTransfer(cursor)
@@ -123,6 +127,16 @@ func (c *dayCollector) collectClaim(cursor uint64) {
 	}
 }
 
+// collectRelease covers a leg that ends unpaid, which closes a debt that was cancelled meanwhile.
+func (c *dayCollector) collectRelease() {
+	leg := &c.leg
+	c.reader.DecodeLeg(leg)
+	c.reader.DecodeAllocations(leg)
+	for index := range leg.Allocations {
+		c.collectClosing(leg.Payer, leg.Payee, &leg.Allocations[index].Obligation)
+	}
+}
+
 func (c *dayCollector) collectTransfer(cursor uint64) {
 	var transfer journal.Transfer
 	c.reader.DecodeTransfer(&transfer)
@@ -153,6 +167,9 @@ func (c *dayCollector) collectTransfer(cursor uint64) {
 func (c *dayCollector) collectChange(cursor uint64) {
 	var change journal.ObligationChange
 	c.reader.DecodeObligation(&change)
+	if cursor == c.day.CutOffCursor {
+		c.postedCount = max(c.postedCount, change.Obligation.Sequence)
+	}
 	// The record of a direct payment follows that of its transfer.
 	if change.Paid > 0 && cursor > c.previous.GetCutOffCursor() && cursor <= c.day.CutOffCursor {
 		c.setOperator(change.Operator)

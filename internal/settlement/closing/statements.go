@@ -52,7 +52,7 @@ func (c *Closer) writeStatements(ctx context.Context, ledger uint32, day, previo
 		LastCursor: collector.lastCursor,
 	}
 	// The writer's only error is that of the store, which is in err.
-	seal.Index, seal.IndexSha256, _ = writer.FinishDay()
+	_ = writer.FinishDay(seal)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (c *dayCollector) listUnpaidDebts(state *pb.LedgerQueryResult) (unpaid []*p
 	}
 	slices.SortFunc(debts, func(left, right *pb.Obligation) int { return cmp.Compare(left.Sequence, right.Sequence) })
 	for _, debt := range debts {
-		if debt.Sequence <= c.day.PostedCount && debt.DueAtMs <= c.day.CutOffAtMs {
+		if debt.Sequence <= c.postedCount && swap.IsDueInClose(debt.DueAtMs, c.day.Date, c.day.CutOffAtMs) {
 			unpaid = append(unpaid, &pb.UnpaidDebt{
 				Debtor: debt.Debtor, ObligationId: debt.Id, Creditor: debt.Creditor,
 				Amount:    debt.Amount - debt.Settled + laterAmounts[[2]string{debt.Debtor, debt.Id}],

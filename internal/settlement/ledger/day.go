@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"slices"
 
@@ -35,8 +34,13 @@ func (l *Ledger) applyDayCommand(command *pb.LedgerCommand) *pb.LedgerResult {
 		return l.applyOnce(swap.CloseOperator, kind.SetSchedule.RequestId, command, func() *pb.LedgerResult {
 			state := l.replaceDayState()
 			state.Schedule, state.ScheduleSetAtMs = kind.SetSchedule.Schedule, l.timeMS
+			l.addScheduleAction(kind.SetSchedule.Schedule)
 			return &pb.LedgerResult{}
 		})
+	case *pb.DayCommand_ConfirmActions:
+		if l.version >= 4 {
+			return l.confirmDayActions(kind.ConfirmActions)
+		}
 	}
 	return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "DayCommand has no known kind")
 }
@@ -48,6 +52,7 @@ func (l *Ledger) replaceDayState() *pb.DayState {
 		Days: slices.Clone(previous.GetDays()), MinBusinessDate: previous.GetMinBusinessDate(),
 		ArchiveCursor: previous.GetArchiveCursor(), RetainsHistory: previous.GetRetainsHistory(),
 		Schedule: previous.GetSchedule(), ScheduleSetAtMs: previous.GetScheduleSetAtMs(),
+		UnrecordedActions: previous.GetUnrecordedActions(), LastActionBatchId: previous.GetLastActionBatchId(),
 	}
 	return l.days
 }
@@ -115,41 +120,8 @@ func (l *Ledger) addDay(command *pb.LedgerDay) *pb.LedgerResult {
 	}
 	state := l.replaceDayState()
 	state.Days = append(state.Days, day)
+	l.addCloseAction(day)
 	return nil
-}
-
-// payDueObligations pays what a cycle could have taken: nothing that is held or not
-// yet due, and nothing for a suspended party or a debtor that has given no mandate.
-func (l *Ledger) payDueObligations(command *pb.PayDueCommand) *pb.LedgerResult {
-	if l.paymentsSuspended || l.resumeAtMS != 0 {
-		return newRejection(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"ledger=%d is paused by a backup or a restore", l.config.ID)
-	}
-	result := &pb.DayResult{}
-	if day := l.days.FindDay(command.Date); day.GetPhase() != pb.DayBegun || !day.PayDue || l.paused {
-		return &pb.LedgerResult{Day: result}
-	}
-	for _, debt := range command.Debts {
-		_, target := l.findChangeable(debt.Debtor, debt.ObligationId)
-		if target == nil || !target.isEligible() {
-			continue
-		}
-		debtor := l.accounts.records.Get(target.debtor)
-		amount := min(target.getFreeAmount(), debtor.balance-debtor.reserved)
-		if amount <= 0 || debtor.suspended || debtor.selfLocking || l.accounts.records.Get(target.creditor).suspended {
-			continue
-		}
-		// An ordinary payment has an ID and a stored request, so a restore can repeat it.
-		payment := &pb.PayObligationCommand{
-			RequestId: fmt.Sprintf("close-%d-%d-%d-%d", l.config.ID, l.cursor, target.sequence, target.settled),
-			Debtor:    debt.Debtor, Id: debt.ObligationId, Amount: amount, Operator: swap.CloseOperator,
-		}
-		kind := &pb.LedgerCommand_PayObligation{PayObligation: payment}
-		if l.applyCommand(machine.RoleGateway, &pb.LedgerCommand{Kind: kind}).Error == nil {
-			result.PaidCount++
-		}
-	}
-	return &pb.LedgerResult{Day: result}
 }
 
 func (l *Ledger) storeBlocks(command *pb.StoreBlocksCommand) *pb.LedgerResult {

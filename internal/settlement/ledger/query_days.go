@@ -23,6 +23,7 @@ func (l *Ledger) readDays(query *pb.DayQuery, result *pb.LedgerQueryResult) hist
 	result.Day.State = &pb.DayState{
 		Days: l.days.GetDays()[max(index-1, 0):], RetainsHistory: l.days.GetRetainsHistory(),
 		Schedule: l.days.GetSchedule(), ScheduleSetAtMs: l.days.GetScheduleSetAtMs(),
+		UnrecordedActions: l.days.GetUnrecordedActions(), LastActionBatchId: l.days.GetLastActionBatchId(),
 	}
 	result.Day.IsPaused = l.paused
 	maxLeadMS := l.retention.maxLeadMS

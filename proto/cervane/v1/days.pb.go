@@ -1059,8 +1059,12 @@ type DayState struct {
 	ScheduleSetAtMs int64          `protobuf:"varint,5,opt,name=schedule_set_at_ms,json=scheduleSetAtMs,proto3" json:"schedule_set_at_ms,omitempty"`
 	// True once the ledger keeps the history of its unclosed days.
 	RetainsHistory bool `protobuf:"varint,6,opt,name=retains_history,json=retainsHistory,proto3" json:"retains_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 4 on, ledger 1 keeps each close and schedule of an operator until a gateway has had the registry
+	// record it. last_action_batch_id rises with each, and is 0 before the first.
+	UnrecordedActions []*ActionBatch `protobuf:"bytes,80,rep,name=unrecorded_actions,json=unrecordedActions,proto3" json:"unrecorded_actions,omitempty"`
+	LastActionBatchId uint64         `protobuf:"varint,81,opt,name=last_action_batch_id,json=lastActionBatchId,proto3" json:"last_action_batch_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DayState) Reset() {
@@ -1133,6 +1137,20 @@ func (x *DayState) GetRetainsHistory() bool {
 		return x.RetainsHistory
 	}
 	return false
+}
+
+func (x *DayState) GetUnrecordedActions() []*ActionBatch {
+	if x != nil {
+		return x.UnrecordedActions
+	}
+	return nil
+}
+
+func (x *DayState) GetLastActionBatchId() uint64 {
+	if x != nil {
+		return x.LastActionBatchId
+	}
+	return 0
 }
 
 // LaterChange is what later days have added to an account's funds, while date is between its cut-off and its fence.
@@ -1213,7 +1231,8 @@ type LedgerDay struct {
 	LeaseHolder  string   `protobuf:"bytes,9,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
 	LeaseUntilMs int64    `protobuf:"varint,10,opt,name=lease_until_ms,json=leaseUntilMs,proto3" json:"lease_until_ms,omitempty"`
 	Seal         *DaySeal `protobuf:"bytes,11,opt,name=seal,proto3" json:"seal,omitempty"`
-	// True if the cut-off was repeated after a restore. Each paused ledger may still repeat its own.
+	// True if the cut-off was repeated after a restore, or the backup held the day before its fence. Each paused ledger
+	// may still repeat its own cut-off.
 	IsReapplied bool `protobuf:"varint,12,opt,name=is_reapplied,json=isReapplied,proto3" json:"is_reapplied,omitempty"`
 	// As in BusinessDay. Only ledger 1 has it.
 	Actor         *Actor `protobuf:"bytes,13,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -1344,16 +1363,19 @@ func (x *LedgerDay) GetActor() *Actor {
 
 // DaySeal makes one version of a day's statements the final one.
 type DaySeal struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Date        uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
-	Index       *ArchiveLocation       `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
-	IndexSha256 []byte                 `protobuf:"bytes,3,opt,name=index_sha256,json=indexSha256,proto3" json:"index_sha256,omitempty"`
-	Totals      *DayTotals             `protobuf:"bytes,4,opt,name=totals,proto3" json:"totals,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Date  uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
+	// Absent if index_parts is set, so that a reader of one record fails.
+	Index       *ArchiveLocation `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	IndexSha256 []byte           `protobuf:"bytes,3,opt,name=index_sha256,json=indexSha256,proto3" json:"index_sha256,omitempty"`
+	Totals      *DayTotals       `protobuf:"bytes,4,opt,name=totals,proto3" json:"totals,omitempty"`
 	// Every record of a later day has a cursor above next_after_cursor, and a time of at least next_from_ms.
 	NextAfterCursor uint64 `protobuf:"varint,5,opt,name=next_after_cursor,json=nextAfterCursor,proto3" json:"next_after_cursor,omitempty"`
 	NextFromMs      int64  `protobuf:"varint,6,opt,name=next_from_ms,json=nextFromMs,proto3" json:"next_from_ms,omitempty"`
 	// The last batch that was read for the statements.
-	LastCursor    uint64 `protobuf:"varint,7,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	LastCursor uint64 `protobuf:"varint,7,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`
+	// The consecutive parts of an index that is too large for one record.
+	IndexParts    []*ArchiveLocation `protobuf:"bytes,80,rep,name=index_parts,json=indexParts,proto3" json:"index_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1459,13 @@ func (x *DaySeal) GetLastCursor() uint64 {
 	return 0
 }
 
+func (x *DaySeal) GetIndexParts() []*ArchiveLocation {
+	if x != nil {
+		return x.IndexParts
+	}
+	return nil
+}
+
 // DayCommand is sent by a gateway.
 type DayCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1447,6 +1476,7 @@ type DayCommand struct {
 	//	*DayCommand_StoreBlocks
 	//	*DayCommand_Seal
 	//	*DayCommand_SetSchedule
+	//	*DayCommand_ConfirmActions
 	Kind          isDayCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1534,6 +1564,15 @@ func (x *DayCommand) GetSetSchedule() *SetCloseScheduleRequest {
 	return nil
 }
 
+func (x *DayCommand) GetConfirmActions() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*DayCommand_ConfirmActions); ok {
+			return x.ConfirmActions
+		}
+	}
+	return 0
+}
+
 type isDayCommand_Kind interface {
 	isDayCommand_Kind()
 }
@@ -1560,6 +1599,11 @@ type DayCommand_SetSchedule struct {
 	SetSchedule *SetCloseScheduleRequest `protobuf:"bytes,5,opt,name=set_schedule,json=setSchedule,proto3,oneof"`
 }
 
+type DayCommand_ConfirmActions struct {
+	// Removes the unrecorded_actions up to this batch_id.
+	ConfirmActions uint64 `protobuf:"varint,80,opt,name=confirm_actions,json=confirmActions,proto3,oneof"`
+}
+
 func (*DayCommand_Advance) isDayCommand_Kind() {}
 
 func (*DayCommand_PayDue) isDayCommand_Kind() {}
@@ -1570,12 +1614,17 @@ func (*DayCommand_Seal) isDayCommand_Kind() {}
 
 func (*DayCommand_SetSchedule) isDayCommand_Kind() {}
 
+func (*DayCommand_ConfirmActions) isDayCommand_Kind() {}
+
 // PayDueCommand pays as much as possible of each debt, in order, unless the day is past BEGUN.
 type PayDueCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Date  uint32                 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Only debtor and obligation_id are set.
-	Debts         []*UnpaidDebt `protobuf:"bytes,2,rep,name=debts,proto3" json:"debts,omitempty"`
+	Debts []*UnpaidDebt `protobuf:"bytes,2,rep,name=debts,proto3" json:"debts,omitempty"`
+	// For each of debts, the ID of its debtor's next older debt in the plan, or empty. From version 4 on, a debtor is
+	// skipped for the rest of the command once such a debt can still be paid.
+	PrecedingIds  []string `protobuf:"bytes,80,rep,name=preceding_ids,json=precedingIds,proto3" json:"preceding_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1669,13 @@ func (x *PayDueCommand) GetDate() uint32 {
 func (x *PayDueCommand) GetDebts() []*UnpaidDebt {
 	if x != nil {
 		return x.Debts
+	}
+	return nil
+}
+
+func (x *PayDueCommand) GetPrecedingIds() []string {
+	if x != nil {
+		return x.PrecedingIds
 	}
 	return nil
 }
@@ -1916,9 +1972,11 @@ type DayResult struct {
 	// For pay_due.
 	PaidCount uint32 `protobuf:"varint,8,opt,name=paid_count,json=paidCount,proto3" json:"paid_count,omitempty"`
 	// With state.
-	IsPaused      bool `protobuf:"varint,9,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPaused bool `protobuf:"varint,9,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// For pay_due: the debtors that were skipped because of preceding_ids.
+	SkippedDebtors []string `protobuf:"bytes,80,rep,name=skipped_debtors,json=skippedDebtors,proto3" json:"skipped_debtors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DayResult) Reset() {
@@ -2014,6 +2072,13 @@ func (x *DayResult) GetIsPaused() bool {
 	return false
 }
 
+func (x *DayResult) GetSkippedDebtors() []string {
+	if x != nil {
+		return x.SkippedDebtors
+	}
+	return nil
+}
+
 // ShardDayStatus answers CoordinatorQuery.undecided_until_date.
 type ShardDayStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2081,7 +2146,7 @@ var File_cervane_v1_days_proto protoreflect.FileDescriptor
 const file_cervane_v1_days_proto_rawDesc = "" +
 	"\n" +
 	"\x15cervane/v1/days.proto\x12\n" +
-	"cervane.v1\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xed\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x17cervane/v1/events.proto\x1a\x16cervane/v1/types.proto\"\xed\x01\n" +
 	"\vBusinessDay\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12#\n" +
 	"\rprevious_date\x18\x02 \x01(\tR\fpreviousDate\x12*\n" +
@@ -2167,14 +2232,16 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\x0fArchiveLocation\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\x95\x02\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\x8e\x03\n" +
 	"\bDayState\x12)\n" +
 	"\x04days\x18\x01 \x03(\v2\x15.cervane.v1.LedgerDayR\x04days\x12*\n" +
 	"\x11min_business_date\x18\x02 \x01(\rR\x0fminBusinessDate\x12%\n" +
 	"\x0earchive_cursor\x18\x03 \x01(\x04R\rarchiveCursor\x125\n" +
 	"\bschedule\x18\x04 \x01(\v2\x19.cervane.v1.CloseScheduleR\bschedule\x12+\n" +
 	"\x12schedule_set_at_ms\x18\x05 \x01(\x03R\x0fscheduleSetAtMs\x12'\n" +
-	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\"S\n" +
+	"\x0fretains_history\x18\x06 \x01(\bR\x0eretainsHistory\x12F\n" +
+	"\x12unrecorded_actions\x18P \x03(\v2\x17.cervane.v1.ActionBatchR\x11unrecordedActions\x12/\n" +
+	"\x14last_action_batch_id\x18Q \x01(\x04R\x11lastActionBatchId\"S\n" +
 	"\vLaterChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x05R\aaccount\x12\x16\n" +
@@ -2194,7 +2261,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	" \x01(\x03R\fleaseUntilMs\x12'\n" +
 	"\x04seal\x18\v \x01(\v2\x13.cervane.v1.DaySealR\x04seal\x12!\n" +
 	"\fis_reapplied\x18\f \x01(\bR\visReapplied\x12'\n" +
-	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\x91\x02\n" +
+	"\x05actor\x18\r \x01(\v2\x11.cervane.v1.ActorR\x05actor\"\xcf\x02\n" +
 	"\aDaySeal\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x121\n" +
 	"\x05index\x18\x02 \x01(\v2\x1b.cervane.v1.ArchiveLocationR\x05index\x12!\n" +
@@ -2204,18 +2271,22 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fnext_from_ms\x18\x06 \x01(\x03R\n" +
 	"nextFromMs\x12\x1f\n" +
 	"\vlast_cursor\x18\a \x01(\x04R\n" +
-	"lastCursor\"\xb7\x02\n" +
+	"lastCursor\x12<\n" +
+	"\vindex_parts\x18P \x03(\v2\x1b.cervane.v1.ArchiveLocationR\n" +
+	"indexParts\"\xe2\x02\n" +
 	"\n" +
 	"DayCommand\x121\n" +
 	"\aadvance\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayH\x00R\aadvance\x124\n" +
 	"\apay_due\x18\x02 \x01(\v2\x19.cervane.v1.PayDueCommandH\x00R\x06payDue\x12C\n" +
 	"\fstore_blocks\x18\x03 \x01(\v2\x1e.cervane.v1.StoreBlocksCommandH\x00R\vstoreBlocks\x12)\n" +
 	"\x04seal\x18\x04 \x01(\v2\x13.cervane.v1.DaySealH\x00R\x04seal\x12H\n" +
-	"\fset_schedule\x18\x05 \x01(\v2#.cervane.v1.SetCloseScheduleRequestH\x00R\vsetScheduleB\x06\n" +
-	"\x04kind\"Q\n" +
+	"\fset_schedule\x18\x05 \x01(\v2#.cervane.v1.SetCloseScheduleRequestH\x00R\vsetSchedule\x12)\n" +
+	"\x0fconfirm_actions\x18P \x01(\x04H\x00R\x0econfirmActionsB\x06\n" +
+	"\x04kind\"v\n" +
 	"\rPayDueCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12,\n" +
-	"\x05debts\x18\x02 \x03(\v2\x16.cervane.v1.UnpaidDebtR\x05debts\"@\n" +
+	"\x05debts\x18\x02 \x03(\v2\x16.cervane.v1.UnpaidDebtR\x05debts\x12#\n" +
+	"\rpreceding_ids\x18P \x03(\tR\fprecedingIds\"@\n" +
 	"\x12StoreBlocksCommand\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\rR\x04date\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"o\n" +
@@ -2232,7 +2303,7 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\fJournalRange\x12!\n" +
 	"\fafter_cursor\x18\x01 \x01(\x04R\vafterCursor\x12\x1f\n" +
 	"\vlast_cursor\x18\x02 \x01(\x04R\n" +
-	"lastCursor\"\xb3\x02\n" +
+	"lastCursor\"\xdc\x02\n" +
 	"\tDayResult\x12'\n" +
 	"\x03day\x18\x01 \x01(\v2\x15.cervane.v1.LedgerDayR\x03day\x12#\n" +
 	"\rrecord_cursor\x18\x02 \x01(\x04R\frecordCursor\x12*\n" +
@@ -2243,7 +2314,8 @@ const file_cervane_v1_days_proto_rawDesc = "" +
 	"\acontent\x18\a \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +
 	"paid_count\x18\b \x01(\rR\tpaidCount\x12\x1b\n" +
-	"\tis_paused\x18\t \x01(\bR\bisPaused\"\x8a\x01\n" +
+	"\tis_paused\x18\t \x01(\bR\bisPaused\x12'\n" +
+	"\x0fskipped_debtors\x18P \x03(\tR\x0eskippedDebtors\"\x8a\x01\n" +
 	"\x0eShardDayStatus\x12#\n" +
 	"\rbusiness_date\x18\x01 \x01(\rR\fbusinessDate\x120\n" +
 	"\x14has_undecided_cycles\x18\x02 \x01(\bR\x12hasUndecidedCycles\x12!\n" +
@@ -2303,6 +2375,7 @@ var file_cervane_v1_days_proto_goTypes = []any{
 	(*ShardDayStatus)(nil),          // 23: cervane.v1.ShardDayStatus
 	(*Actor)(nil),                   // 24: cervane.v1.Actor
 	(*StatementEntry)(nil),          // 25: cervane.v1.StatementEntry
+	(*ActionBatch)(nil),             // 26: cervane.v1.ActionBatch
 }
 var file_cervane_v1_days_proto_depIdxs = []int32{
 	0,  // 0: cervane.v1.BusinessDay.phase:type_name -> cervane.v1.DayPhase
@@ -2318,27 +2391,29 @@ var file_cervane_v1_days_proto_depIdxs = []int32{
 	6,  // 10: cervane.v1.ArchiveBlock.accounts:type_name -> cervane.v1.AccountStatement
 	14, // 11: cervane.v1.DayState.days:type_name -> cervane.v1.LedgerDay
 	5,  // 12: cervane.v1.DayState.schedule:type_name -> cervane.v1.CloseSchedule
-	0,  // 13: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
-	15, // 14: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
-	24, // 15: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
-	11, // 16: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
-	4,  // 17: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
-	14, // 18: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
-	17, // 19: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
-	18, // 20: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
-	15, // 21: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
-	19, // 22: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
-	7,  // 23: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
-	5,  // 24: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
-	21, // 25: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
-	11, // 26: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
-	14, // 27: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
-	12, // 28: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 13: cervane.v1.DayState.unrecorded_actions:type_name -> cervane.v1.ActionBatch
+	0,  // 14: cervane.v1.LedgerDay.phase:type_name -> cervane.v1.DayPhase
+	15, // 15: cervane.v1.LedgerDay.seal:type_name -> cervane.v1.DaySeal
+	24, // 16: cervane.v1.LedgerDay.actor:type_name -> cervane.v1.Actor
+	11, // 17: cervane.v1.DaySeal.index:type_name -> cervane.v1.ArchiveLocation
+	4,  // 18: cervane.v1.DaySeal.totals:type_name -> cervane.v1.DayTotals
+	11, // 19: cervane.v1.DaySeal.index_parts:type_name -> cervane.v1.ArchiveLocation
+	14, // 20: cervane.v1.DayCommand.advance:type_name -> cervane.v1.LedgerDay
+	17, // 21: cervane.v1.DayCommand.pay_due:type_name -> cervane.v1.PayDueCommand
+	18, // 22: cervane.v1.DayCommand.store_blocks:type_name -> cervane.v1.StoreBlocksCommand
+	15, // 23: cervane.v1.DayCommand.seal:type_name -> cervane.v1.DaySeal
+	19, // 24: cervane.v1.DayCommand.set_schedule:type_name -> cervane.v1.SetCloseScheduleRequest
+	7,  // 25: cervane.v1.PayDueCommand.debts:type_name -> cervane.v1.UnpaidDebt
+	5,  // 26: cervane.v1.SetCloseScheduleRequest.schedule:type_name -> cervane.v1.CloseSchedule
+	21, // 27: cervane.v1.DayQuery.journal:type_name -> cervane.v1.JournalRange
+	11, // 28: cervane.v1.DayQuery.archive:type_name -> cervane.v1.ArchiveLocation
+	14, // 29: cervane.v1.DayResult.day:type_name -> cervane.v1.LedgerDay
+	12, // 30: cervane.v1.DayResult.state:type_name -> cervane.v1.DayState
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_days_proto_init() }
@@ -2346,6 +2421,7 @@ func file_cervane_v1_days_proto_init() {
 	if File_cervane_v1_days_proto != nil {
 		return
 	}
+	file_cervane_v1_actions_proto_init()
 	file_cervane_v1_events_proto_init()
 	file_cervane_v1_types_proto_init()
 	file_cervane_v1_days_proto_msgTypes[14].OneofWrappers = []any{
@@ -2354,6 +2430,7 @@ func file_cervane_v1_days_proto_init() {
 		(*DayCommand_StoreBlocks)(nil),
 		(*DayCommand_Seal)(nil),
 		(*DayCommand_SetSchedule)(nil),
+		(*DayCommand_ConfirmActions)(nil),
 	}
 	file_cervane_v1_days_proto_msgTypes[18].OneofWrappers = []any{
 		(*DayQuery_StateFromDate)(nil),

@@ -838,6 +838,27 @@ func (m *DayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastActionBatchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastActionBatchId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.UnrecordedActions) > 0 {
+		for iNdEx := len(m.UnrecordedActions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnrecordedActions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.RetainsHistory {
 		i--
 		if m.RetainsHistory {
@@ -1086,6 +1107,20 @@ func (m *DaySeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IndexParts) > 0 {
+		for iNdEx := len(m.IndexParts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IndexParts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LastCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCursor))
 		i--
@@ -1273,6 +1308,20 @@ func (m *DayCommand_SetSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *DayCommand_ConfirmActions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DayCommand_ConfirmActions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmActions))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *PayDueCommand) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1302,6 +1351,17 @@ func (m *PayDueCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PrecedingIds) > 0 {
+		for iNdEx := len(m.PrecedingIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PrecedingIds[iNdEx])
+			copy(dAtA[i:], m.PrecedingIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrecedingIds[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Debts) > 0 {
 		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1594,6 +1654,17 @@ func (m *DayResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SkippedDebtors) > 0 {
+		for iNdEx := len(m.SkippedDebtors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SkippedDebtors[iNdEx])
+			copy(dAtA[i:], m.SkippedDebtors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedDebtors[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.IsPaused {
 		i--
@@ -2103,6 +2174,15 @@ func (m *DayState) SizeVT() (n int) {
 	if m.RetainsHistory {
 		n += 2
 	}
+	if len(m.UnrecordedActions) > 0 {
+		for _, e := range m.UnrecordedActions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LastActionBatchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastActionBatchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2208,6 +2288,12 @@ func (m *DaySeal) SizeVT() (n int) {
 	if m.LastCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCursor))
 	}
+	if len(m.IndexParts) > 0 {
+		for _, e := range m.IndexParts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2285,6 +2371,15 @@ func (m *DayCommand_SetSchedule) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *DayCommand_ConfirmActions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmActions))
+	return n
+}
 func (m *PayDueCommand) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2298,6 +2393,12 @@ func (m *PayDueCommand) SizeVT() (n int) {
 		for _, e := range m.Debts {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PrecedingIds) > 0 {
+		for _, s := range m.PrecedingIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2452,6 +2553,12 @@ func (m *DayResult) SizeVT() (n int) {
 	}
 	if m.IsPaused {
 		n += 2
+	}
+	if len(m.SkippedDebtors) > 0 {
+		for _, s := range m.SkippedDebtors {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4866,6 +4973,59 @@ func (m *DayState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RetainsHistory = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedActions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnrecordedActions = append(m.UnrecordedActions, &ActionBatch{})
+			if err := m.UnrecordedActions[len(m.UnrecordedActions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastActionBatchId", wireType)
+			}
+			m.LastActionBatchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastActionBatchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5554,6 +5714,40 @@ func (m *DaySeal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexParts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IndexParts = append(m.IndexParts, &ArchiveLocation{})
+			if err := m.IndexParts[len(m.IndexParts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5810,6 +6004,26 @@ func (m *DayCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &DayCommand_SetSchedule{SetSchedule: v}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmActions", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &DayCommand_ConfirmActions{ConfirmActions: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5913,6 +6127,38 @@ func (m *PayDueCommand) UnmarshalVT(dAtA []byte) error {
 			if err := m.Debts[len(m.Debts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedingIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrecedingIds = append(m.PrecedingIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6742,6 +6988,38 @@ func (m *DayResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPaused = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDebtors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedDebtors = append(m.SkippedDebtors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

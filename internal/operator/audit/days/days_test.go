@@ -53,8 +53,7 @@ func (d *storedDay) encodeRecords(t *testing.T) {
 			writer.AddUnpaid(debt)
 		}
 	}
-	_, _, err := writer.FinishDay()
-	require.NoError(t, err)
+	require.NoError(t, writer.FinishDay(&pb.DaySeal{}))
 }
 
 func TestVerifyDaysFindsEachFault(t *testing.T) {

@@ -1,0 +1,142 @@
+package closing_test
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/cervane/cervane/internal/base/require"
+	"github.com/cervane/cervane/internal/replication/machine"
+	"github.com/cervane/cervane/internal/settlement/closing"
+	"github.com/cervane/cervane/internal/settlement/ledger"
+	"github.com/cervane/cervane/internal/settlement/wire"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+func TestDebtPostedInEntryOfCutOffIsUnpaid(t *testing.T) {
+	f := newFixture(t)
+	request := &pb.LedgerRequest{}
+	require.NoError(t, prototext.Unmarshal([]byte(`
+		commands {day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2}}}
+		commands {post {debtor: "alice" id: "same entry" creditor: "bob" amount: 7}}`), request))
+	f.applyPayload(1, machine.RoleGateway, pb.Encode(request))
+	f.applyText(1, `post {debtor: "alice" id: "next entry" creditor: "bob" amount: 8}`)
+	f.advanceCloses()
+	f.requireStatements("0 +100 100 unpaid=100rent unpaid=7", "0 0 unpaid=100")
+}
+
+func TestDebtCancelledInFlightKeepsReferenceAndUnpaidRow(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `pay_obligation {request_id: "before" debtor: "alice" id: "debt" amount: 10}`)
+	reserve := buildReserve(1, "refused", 0, 30)
+	reserve.Lock = false
+	f.applySwapCommand(1, reserve)
+	f.closeDay(monday)
+	f.applyText(1, `pay_obligation {request_id: "after" debtor: "alice" id: "debt" amount: 20}`,
+		`cancel_obligation {request_id: "cancel" debtor: "alice" id: "debt"}`)
+	f.applySwapCommand(1, &wire.Command{
+		Kind: wire.CommandCancel, Terms: reserve.Terms, Reason: pb.RefusalReason_REFUSAL_REASON_PARTICIPANT_TIMEOUT,
+	})
+	f.advanceCloses()
+	f.requireStatements("0 +100 -10rent 90 unpaid=20rent", "0 0 unpaid=100")
+}
+
+func TestDayInBackupWaitsForItsRepeatedCutOff(t *testing.T) {
+	f := newFixture(t)
+	f.applyText(1, `day {advance {date: 20822 ledger_count: 2}}`, `set_paused {request_id: "backup" paused: true}`)
+	var snapshot bytes.Buffer
+	require.NoError(t, f.ledgers[0].Snapshot()(&snapshot))
+	f.ledgers[0] = ledger.New(ledger.Config{ID: 1, LedgerCount: 3, ClusterID: "restored"})
+	require.NoError(t, f.ledgers[0].Restore(&snapshot))
+	f.advanceCloses()
+	const cutOff = `day {advance {date: 20822 phase: DAY_PHASE_CUT_OFF ledger_count: 2 is_reapplied: true}}`
+	f.applyText(1, `pay_obligation {request_id: "lost" debtor: "alice" id: "debt" amount: 100}`, cutOff)
+	f.applyText(2, cutOff)
+	f.advanceCloses()
+	f.requireStatements("0 +100 -100rent 0", "0 0 unpaid=100")
+}
+
+// largeIndexEnvironment has a currency code that makes each index exceed one command.
+type largeIndexEnvironment struct{ interceptingEnvironment }
+
+const maxCommandBytes = 8 << 20
+
+func (e largeIndexEnvironment) ListLedgers() []*pb.LedgerDescription {
+	ledgers := e.fixture.ListLedgers()
+	for _, description := range ledgers {
+		description.Currency = strings.Repeat("X", maxCommandBytes)
+	}
+	return ledgers
+}
+
+func TestDayWithIndexAboveCommandLimitCloses(t *testing.T) {
+	f := newFixture(t)
+	checkSize := func(_ uint32, command *pb.DayCommand) *pb.Error {
+		if size := command.SizeVT(); size > maxCommandBytes {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE, "the command has %d bytes", size)
+		}
+		return nil
+	}
+	f.closer = closing.NewCloser(largeIndexEnvironment{interceptingEnvironment{f, checkSize}}, "gateway-1")
+	f.closeDay(monday)
+	f.requireStatements("0 +100 100 unpaid=100rent", "0 0 unpaid=100")
+}
+
+func TestStatementsAreBuiltAgainOnlyAfterRetryableError(t *testing.T) {
+	const roundCount = 10
+	for code, isRepeated := range map[pb.ErrorCode]bool{
+		pb.ErrorCode_ERROR_CODE_BATCH_TOO_LARGE: false, pb.ErrorCode_ERROR_CODE_UNAVAILABLE: true,
+	} {
+		f, storeCount := newFixture(t), 0
+		f.applyText(1, `day {advance {date: 20822 ledger_count: 2}}`)
+		closer := closing.NewCloser(interceptingEnvironment{f, func(number uint32, command *pb.DayCommand) *pb.Error {
+			if number == 1 && command.GetStoreBlocks() != nil {
+				storeCount++
+				return pb.NewError(code, "injected")
+			}
+			return nil
+		}}, "gateway-1")
+		var err *pb.Error
+		for range roundCount {
+			_, err = closer.AdvanceCloses(t.Context())
+		}
+		if err.GetCode() != code || storeCount > 1 != isRepeated {
+			t.Errorf("code=%s: error=%v after store_count=%d, expected is_repeated=%t", code, err, storeCount, isRepeated)
+		}
+		// Another closer stands for a gateway that has restarted.
+		f.advanceCloses()
+		f.requireStatements("0 +100 100 unpaid=100rent", "0 0 unpaid=100")
+	}
+}
+
+// silentShardEnvironment has one shard, whose queries time out and take the ledgers' clocks 5 s forward.
+type silentShardEnvironment struct{ *fixture }
+
+func (silentShardEnvironment) GetShardCount() int { return 1 }
+
+func (e silentShardEnvironment) QueryShard(
+	context.Context, int, *pb.CoordinatorQuery,
+) (*pb.CoordinatorQueryResult, *pb.Error) {
+	e.timeMS += 5000
+	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the shard did not answer")
+}
+
+func TestScheduledCutOffDoesNotWaitForShard(t *testing.T) {
+	f := newFixture(t)
+	f.closeDay(monday - 1)
+	f.applyText(1, `day {set_schedule {request_id: "daily" schedule {time: "00:01"}}}`)
+	closer := closing.NewCloser(silentShardEnvironment{f}, "gateway-1")
+	const dueAtMS, intervalMS = startTimeMS + 60_000, 1000
+	for f.timeMS = dueAtMS - intervalMS; f.timeMS < dueAtMS+10*intervalMS; {
+		f.applyText(1, `day {advance {}}`)
+		if isInProgress, _ := closer.AdvanceCutOffs(t.Context()); !isInProgress {
+			f.timeMS += intervalMS
+		}
+	}
+	if actual := f.readCalendar().States[0].FindDay(monday).GetCutOffAtMs(); actual != dueAtMS {
+		t.Errorf("cut_off_at_ms=%d, expected %d", actual, dueAtMS)
+	}
+}

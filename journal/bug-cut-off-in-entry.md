@@ -1,0 +1,24 @@
+# A cut-off in the middle of a log entry misplaced the writes after it
+
+## Found
+
+An independent test of the close of day posted debts during closes: some with the cut-off's cursor were in no list of
+unpaid debts. After `cluster reapply`, deposits with that cursor were in the next day.
+
+## Cause
+
+A cut-off is a cursor, and so covers its whole entry. But the ledger counted the posts, and journaled the request, at
+the command's position in that entry.
+
+## Fix
+
+The statements also count the posts that the journal has at the cut-off's cursor, and the loss report lists a cut-off
+after the other writes of its entry. Neither changes a replicated rule, so both also hold for entries of version 3.
+
+## Cost
+
+None. Days that are already closed keep their statements.
+
+## Tests
+
+`TestDebtPostedInEntryOfCutOffIsUnpaid` and `TestLostCutOffFollowsWritesOfItsEntry`.
