@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +36,7 @@ func TestTokenIsValidUntilItsExpiry(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Hour - time.Second)
-		if actual, err := verifier.VerifyToken(token); actual != expected || err != nil {
+		if actual, err := verifier.VerifyToken(token); !reflect.DeepEqual(actual, expected) || err != nil {
 			t.Errorf("VerifyToken before the expiry = %+v, %v; expected %+v", actual, err, expected)
 		}
 		time.Sleep(time.Second)

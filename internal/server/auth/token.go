@@ -12,7 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,16 +36,8 @@ const (
 // MaxTokenLifetime bounds how long the ledgers must remember a revocation.
 const MaxTokenLifetime = 366 * 24 * time.Hour
 
-// tokenIDPattern matches the results of rand.Text, which a later Go version may lengthen.
-var tokenIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,128}$`)
-
-// ValidateTokenID refuses what cannot be a token's ID.
-func ValidateTokenID(tokenID string) error {
-	if !tokenIDPattern.MatchString(tokenID) {
-		return fmt.Errorf("token_id=%.128q, expected 26 characters from A-Z and 2-7", tokenID)
-	}
-	return nil
-}
+// MaxAncestorCount keeps a token within the gateway's limit on headers.
+const MaxAncestorCount = 128
 
 // Claims is the content of a token.
 type Claims struct {
@@ -62,14 +54,18 @@ type Claims struct {
 	RenewableUntilMS int64 `json:"renewable_until_ms,omitempty"`
 	// Issuer is set by IssueAdminToken.
 	Issuer string `json:"-"`
+	// AncestorIDs names the token that issued this one through a gateway, after that token's own ancestors.
+	// A revocation of any of them covers this token.
+	AncestorIDs []string `json:"-"`
 }
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Scope            Scope `json:"scope"`
-	IssuedAtMS       int64 `json:"issued_ms"`
-	LifetimeMS       int64 `json:"lifetime_ms"`
-	RenewableUntilMS int64 `json:"renewable_until_ms"`
+	Scope            Scope    `json:"scope"`
+	IssuedAtMS       int64    `json:"issued_ms"`
+	LifetimeMS       int64    `json:"lifetime_ms"`
+	RenewableUntilMS int64    `json:"renewable_until_ms"`
+	AncestorIDs      []string `json:"ancestors,omitempty"`
 }
 
 // Validate is called by the JWT parser after its own checks.
@@ -87,6 +83,7 @@ func (c jwtClaims) convertToClaims() Claims {
 	return Claims{
 		TokenID: c.ID, Scope: c.Scope, Subject: c.Subject, ExpiresAt: c.ExpiresAt.UTC(), Issuer: c.Issuer,
 		IssuedAtMS: c.IssuedAtMS, LifetimeMS: c.LifetimeMS, RenewableUntilMS: c.RenewableUntilMS,
+		AncestorIDs: c.AncestorIDs,
 	}
 }
 
@@ -135,7 +132,7 @@ func (i *TokenIssuer) IssueRenewableToken(
 	}
 	now := time.Now()
 	claims := Claims{
-		TokenID: rand.Text(), Scope: scope, Subject: subject, ExpiresAt: now.Add(lifetime),
+		TokenID: newTokenID(), Scope: scope, Subject: subject, ExpiresAt: now.Add(lifetime),
 		IssuedAtMS: now.UnixMilli(), LifetimeMS: lifetime.Milliseconds(),
 	}
 	if renewalPeriod > lifetime {
@@ -157,6 +154,18 @@ func (i *TokenIssuer) IssueAdminToken(
 	return i.signClaims(claims)
 }
 
+// IssueDerivedToken is IssueRenewableToken at the request of the token with the claims parent.
+func (i *TokenIssuer) IssueDerivedToken(
+	parent Claims, scope Scope, subject string, lifetime, renewalPeriod time.Duration,
+) (string, Claims, error) {
+	_, claims, err := i.IssueRenewableToken(scope, subject, lifetime, renewalPeriod)
+	if err != nil {
+		return "", Claims{}, err
+	}
+	claims.AncestorIDs = append(slices.Clip(parent.AncestorIDs), parent.TokenID)
+	return i.signClaims(claims)
+}
+
 // RenewToken signs claims again, with the latest expiry that they allow now. The
 // ID and the time of issue stay, so a revocation covers every renewal.
 func (i *TokenIssuer) RenewToken(claims Claims) (string, Claims, error) {
@@ -172,7 +181,7 @@ func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
 			Issuer: content.Issuer,
 		},
 		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
-		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS,
+		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS, AncestorIDs: content.AncestorIDs,
 	}
 	if err := claims.Validate(); err != nil {
 		return "", Claims{}, err
@@ -226,6 +235,12 @@ func (v *TokenVerifier) GetKeyContext() context.Context { return v.key.Load().ct
 // about 60 µs, so a server caches the result until Claims.ExpiresAt.
 func (v *TokenVerifier) VerifyToken(token string) (Claims, error) {
 	return v.parseToken(v.parser, token)
+}
+
+// IsSignedWithKey reports whether token is signed with the current key, and that is the key of keyContext.
+func (v *TokenVerifier) IsSignedWithKey(keyContext context.Context, token string) bool {
+	_, err := v.VerifySignature(token)
+	return err == nil && v.GetKeyContext() == keyContext
 }
 
 // VerifySignature is VerifyToken that also accepts an expired token, whose renewals may still be valid.

@@ -20,6 +20,8 @@ import (
 // caller is the authenticated client of a call.
 type caller struct {
 	claims auth.Claims
+	// keyContext is that of the key that verified claims.
+	keyContext context.Context
 	// quota is nil for an operator or an auditor.
 	quota *quota
 }
@@ -81,7 +83,7 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 		if !getCaller(ctx).seesEverything() {
 			ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
 		}
-		defer interruptIOWhenDone(ctx, writer)()
+		defer interruptIOWhenDone(ctx, writer, path.Base(request.URL.Path))()
 		service.ServeHTTP(responseWriter, request.WithContext(ctx))
 	})
 }
@@ -93,11 +95,12 @@ func (g *Gateway) admitCall(request *http.Request) (ctx context.Context, endCall
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return nil, nil, pb.NewError(codeUnauthenticated, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
-	ctx, claims, endSession, err := g.tokens.startSession(request.Context(), token)
+	ctx, verified, endSession, err := g.tokens.startSession(request.Context(), token)
 	if err != nil {
 		return nil, nil, err
 	}
-	client, method := &caller{claims: claims}, path.Base(request.URL.Path)
+	claims := verified.claims
+	client, method := &caller{claims: claims, keyContext: verified.keyContext}, path.Base(request.URL.Path)
 	ctx = fairshare.WithCaller(ctx, client.getShareKey())
 	if client.isOperator() || claims.Scope == auth.ScopeAuditor && isReadOnly(method) {
 		return context.WithValue(ctx, callerKey{}, client), endSession, nil
@@ -119,27 +122,23 @@ func (g *Gateway) admitParticipantCall(client *caller, method string) (err *pb.E
 			method, client.claims.Scope)
 	}
 	client.quota, err = g.quotas.startCall(client.claims.Subject, classifyMethod(method))
-	// Only this method stores IDs without a writePlan: up to one on each ledger.
-	if err == nil && method == "ConfigureParticipant" {
-		err = g.quotas.chargeIDs(client.quota, idCounts{idClassRequest: len(g.ledgers)})
-		if err != nil {
-			g.quotas.endCall(client.quota, classifyMethod(method))
-		}
-	}
 	return err
 }
 
 // interruptIOWhenDone unblocks a handler that waits for its client when the
 // gateway ends the call. The result must be called before the handler returns.
-func interruptIOWhenDone(ctx context.Context, writer http.ResponseWriter) (stop func()) {
+func interruptIOWhenDone(ctx context.Context, writer http.ResponseWriter, method string) (stop func()) {
 	done := make(chan struct{})
 	unregister := context.AfterFunc(ctx, func() {
 		defer close(done)
 		if _, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(ctx)); isEndedByGateway {
-			controller := http.NewResponseController(writer)
+			controller, timeout := http.NewResponseController(writer), shutdownTimeout
+			if getTokenEnd(ctx) != nil && !isReadOnly(method) {
+				timeout += verdictTimeout
+			}
 			// Both fail only if the connection is closed, which unblocks the handler too.
 			_ = controller.SetReadDeadline(time.Now())
-			_ = controller.SetWriteDeadline(time.Now().Add(shutdownTimeout))
+			_ = controller.SetWriteDeadline(time.Now().Add(timeout))
 		}
 	})
 	return func() {

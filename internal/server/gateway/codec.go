@@ -17,7 +17,9 @@ import (
 // before it is decoded.
 const (
 	maxTopLevelFields = 10 * contract.MaxBatchItems
-	maxJSONObjects    = 50 * contract.MaxBatchItems
+	// A write has two objects. Only an operator may send submissions, which have more.
+	maxJSONObjects       = 4 * contract.MaxBatchItems
+	maxSubmissionObjects = 50 * contract.MaxBatchItems
 )
 
 var errTooManyItems = fmt.Errorf("the message has far more than the maximum of %d items", contract.MaxBatchItems)
@@ -84,11 +86,31 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if !isMessage {
 		return fmt.Errorf("decode %T: expected a protobuf message", value)
 	}
-	if bytes.Count(data, []byte("{")) > maxJSONObjects {
+	maxObjectCount := maxJSONObjects
+	if _, isSubmissions := message.(*pb.SubmitCyclesRequest); isSubmissions {
+		maxObjectCount = maxSubmissionObjects
+	}
+	if countJSONObjects(data) > maxObjectCount {
 		return errTooManyItems
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
 		return err
 	}
 	return checkJSONAmounts(data, message.ProtoReflect().Descriptor())
+}
+
+// countJSONObjects counts the opening braces outside strings.
+func countJSONObjects(data []byte) (count int) {
+	isInString := false
+	for index := 0; index < len(data); index++ {
+		switch character := data[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case character == '{' && !isInString:
+			count++
+		}
+	}
+	return count
 }

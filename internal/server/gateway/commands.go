@@ -69,7 +69,7 @@ func routePost(client *caller, request *pb.PostObligationRequest) (routedCommand
 	if err == nil && request.ValueDate != "" {
 		post.Attributes.ValueDate, err = swap.ParseDate("value_date", request.ValueDate)
 	}
-	err = getFirstError(err, post.Attributes.Validate())
+	err = getFirstError(err, wire.ValidateAttempt(post.Attempt), post.Attributes.Validate())
 	return routedCommand{ledger: request.Ledger, currency: request.Currency, post: post}, err
 }
 

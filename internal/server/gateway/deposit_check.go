@@ -8,7 +8,6 @@ import (
 )
 
 // checkDeposits keeps a deferred deposit from adding a member unless its ledger would apply it.
-// It sets the rejection of one that would fail, and clears the references of that one and of a duplicate.
 func (p *writePlan) checkDeposits(ctx context.Context) {
 	gateway := p.gateway
 	// The plan's other deposits reach a ledger first, and may use a request ID or the supply.
@@ -37,19 +36,8 @@ func (l *ledgerGroup) checkDeposits(ctx context.Context, query *pb.DepositsQuery
 	if len(writes) == 0 {
 		return
 	}
-	answer, err := l.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}})
-	if err == nil && len(answer.PostResults) != len(query.Deposits) {
-		err = pb.NewError(codeInternal, "%s returned %d results, expected %d",
-			l.name, len(answer.PostResults), len(query.Deposits))
-	}
+	results := l.runChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Deposits{Deposits: query}}, len(query.Deposits))
 	for index, write := range writes {
-		result := &pb.LedgerResult{Error: err}
-		if err == nil {
-			result = answer.PostResults[index]
-		}
-		write.rejection = result.Error
-		if result.Error != nil || result.Duplicate {
-			clear(write.references[:])
-		}
+		write.applyCheck(results[index])
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"path"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,12 +41,24 @@ func getFirstError(errs ...*pb.Error) *pb.Error {
 	return nil
 }
 
+// ensureRetryable turns a failure to get a write's verdict into UNAVAILABLE, unless it is retryable already.
+func ensureRetryable(err *pb.Error) *pb.Error {
+	if err == nil || err.Retryable {
+		return err
+	}
+	return pb.NewError(codeUnavailable, "%s", err.Message)
+}
+
 // resultInterceptor encodes the error of each call and counts the call.
 type resultInterceptor struct{ metrics *metrics }
 
 func (i resultInterceptor) WrapUnary(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start := time.Now()
+		if tokenEnd := getTokenEnd(ctx); tokenEnd != nil {
+			// The token has ended while the request was being read.
+			return nil, i.finishCall(ctx, request.Spec().Procedure, tokenEnd)
+		}
 		response, err := call(ctx, request)
 		i.metrics.observeDuration(request.Spec().Procedure, time.Since(start))
 		return response, i.finishCall(ctx, request.Spec().Procedure, err)
@@ -71,7 +84,7 @@ func (i resultInterceptor) finishCall(ctx context.Context, procedure string, err
 	}
 	if ctx.Err() != nil {
 		// The cause is the token's end, the gateway's shutdown or the client's own doing.
-		err = context.Cause(ctx)
+		err = explainInterruption(ctx, path.Base(procedure), err)
 	}
 	apiError, found := errors.AsType[*pb.Error](err)
 	if !found {

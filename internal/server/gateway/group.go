@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// maxInFlightCommands bounds the unanswered commands of each ledger. The bound
 	// is per ledger, so that a dead one does not use up the others' share.
 	maxInFlightCommands = 100_000
+	// afterAllRevocations asks for a ledger's status without its revocations.
+	afterAllRevocations = math.MaxUint64
 )
 
 // group is a ledger or a coordinator shard.
@@ -113,6 +116,8 @@ type ledgerGroup struct {
 	names         *journal.NameCache
 	feed          *eventFeed
 	currency      string
+	// revocationSequence is that of the last revocation read, whose removal the member cache reflects.
+	revocationSequence atomic.Uint64
 }
 
 func (g *Gateway) newLedgerGroup(index int, client *replica.Client) *ledgerGroup {
@@ -123,18 +128,44 @@ func (g *Gateway) newLedgerGroup(index int, client *replica.Client) *ledgerGroup
 }
 
 func (l *ledgerGroup) executeQuery(ctx context.Context, query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+	if status := query.GetStatus(); status != nil && status.AfterRevocationSequence == nil {
+		// The answer would have every revocation.
+		query = newStatusQuery(afterAllRevocations)
+	}
 	result := &pb.LedgerQueryResult{}
 	return result, l.runQuery(ctx, query, result)
 }
 
-// probeLedgers returns each ledger's status, or nil for one that does not answer within probeTimeout.
-func probeLedgers(ctx context.Context, ledgers []*ledgerGroup) []*pb.LedgerStatus {
+// runChecks returns the checkCount post_results of query. If it fails, each has its error, which is retryable.
+func (l *ledgerGroup) runChecks(ctx context.Context, query *pb.LedgerQuery, checkCount int) []*pb.LedgerResult {
+	answer, err := l.executeQuery(ctx, query)
+	if err == nil && len(answer.PostResults) != checkCount {
+		err = pb.NewError(codeInternal, "%s returned %d results, expected %d",
+			l.name, len(answer.PostResults), checkCount)
+	}
+	if err != nil {
+		return newFailedResponse(ensureRetryable(err), checkCount).Results
+	}
+	return answer.PostResults
+}
+
+func newStatusQuery(afterRevocationSequence uint64) *pb.LedgerQuery {
+	query := &pb.LedgerStatusQuery{AfterRevocationSequence: &afterRevocationSequence}
+	return &pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: query}}
+}
+
+// probeStatus returns nil if the ledger does not answer within probeTimeout.
+func (l *ledgerGroup) probeStatus(ctx context.Context, afterRevocationSequence uint64) *pb.LedgerStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	result, _ := l.executeQuery(ctx, newStatusQuery(afterRevocationSequence))
+	return result.Status
+}
+
+// probeLedgers returns each ledger's status, or nil for one that does not answer within probeTimeout.
+func probeLedgers(ctx context.Context, ledgers []*ledgerGroup) []*pb.LedgerStatus {
 	return mapConcurrently(ledgers, func(ledger *ledgerGroup) *pb.LedgerStatus {
-		result, _ := ledger.executeQuery(ctx,
-			&pb.LedgerQuery{Kind: &pb.LedgerQuery_Status{Status: &pb.LedgerStatusQuery{}}})
-		return result.Status
+		return ledger.probeStatus(ctx, afterAllRevocations)
 	})
 }
 

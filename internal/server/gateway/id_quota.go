@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -81,7 +82,7 @@ func (t *quotaTable) chargeIDs(used *quota, counts idCounts) *pb.Error {
 }
 
 func (t *quotaTable) refundIDs(used *quota, counts idCounts) {
-	if t.idLimit == 0 || counts == (idCounts{}) {
+	if used == nil || t.idLimit == 0 || counts == (idCounts{}) {
 		return
 	}
 	t.mutex.Lock()
@@ -91,25 +92,39 @@ func (t *quotaTable) refundIDs(used *quota, counts idCounts) {
 	}
 }
 
-// submitPart sends part to ledger if the client's quota of stored IDs permits. handle gets one result for each write.
-func (p *writePlan) submitPart(ledger *ledgerGroup, part writePart, handle func(*pb.LedgerResponse)) {
-	quotas, used, classes := p.gateway.quotas, p.client.quota, part.idClasses
+// chargeBatch charges the IDs of batch, whose writes have classes. Beyond the quota, it limits batch to repetitions.
+// settle takes the result of each write, and refunds the IDs that the ledger has not stored.
+func (t *quotaTable) chargeBatch(used *quota, batch []byte, classes []idClass) (settle func([]*pb.LedgerResult)) {
 	var counts idCounts
 	for _, class := range classes {
 		counts[class]++
 	}
-	if err := quotas.chargeIDs(used, counts); err != nil {
-		handle(newFailedResponse(err, len(part.indexes)))
-		return
+	if err := t.chargeIDs(used, counts); err != nil {
+		wire.MarkOverQuota(batch)
+		return func(results []*pb.LedgerResult) {
+			for _, result := range results {
+				if result.Error.GetCode() == codeRateLimited {
+					result.Error = err
+				}
+			}
+		}
 	}
-	ledger.submitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+	return func(results []*pb.LedgerResult) {
 		var unusedCounts idCounts
 		for offset, class := range classes {
-			if !hasStoredID(response.Results[offset]) {
+			if !hasStoredID(results[offset]) {
 				unusedCounts[class]++
 			}
 		}
-		quotas.refundIDs(used, unusedCounts)
+		t.refundIDs(used, unusedCounts)
+	}
+}
+
+// submitPart sends part to ledger. handle gets one result for each write.
+func (p *writePlan) submitPart(ledger *ledgerGroup, part writePart, handle func(*pb.LedgerResponse)) {
+	settle := p.gateway.quotas.chargeBatch(p.client.quota, part.batch, part.idClasses)
+	ledger.submitBatch(part.batch, len(part.indexes), replica.PriorityNormal, func(response *pb.LedgerResponse) {
+		settle(response.Results)
 		handle(response)
 	})
 }

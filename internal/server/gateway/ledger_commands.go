@@ -29,23 +29,40 @@ func (c *caller) getActor() wire.Actor {
 func (l *ledgerGroup) submitBatch(
 	batch []byte, writeCount int, priority replica.Priority, handle func(*pb.LedgerResponse),
 ) {
-	finish := func(reply []byte, replyError error) {
+	finish := func(reply []byte, isResent bool, replyError error) {
 		l.inFlightCount.Add(-int64(writeCount))
 		response := &pb.LedgerResponse{}
 		err := l.decodeReply(reply, replyError, response)
 		if err == nil {
 			err = l.expandResults(response, writeCount)
 		}
+		if err != nil && replyError == nil {
+			// The batch has applied.
+			err = ensureRetryable(err)
+		}
 		if err != nil {
 			response = newFailedResponse(err, writeCount)
+		} else if isResent {
+			markResent(response.Results)
 		}
 		handle(response)
 	}
 	if l.inFlightCount.Add(int64(writeCount)) > maxInFlightCommands && priority == replica.PriorityNormal {
-		finish(nil, replica.ErrOverloaded)
+		finish(nil, false, replica.ErrOverloaded)
 		return
 	}
-	l.client.Submit(batch, priority, finish)
+	l.client.SubmitReportingResend(batch, priority, finish)
+}
+
+// markResent adapts the results of a batch of which another copy may have applied before, or may yet.
+func markResent(results []*pb.LedgerResult) {
+	for _, result := range results {
+		if result.Duplicate {
+			result.Resent = true
+		} else if result.Error.GetRetryable() {
+			result.Error = pb.NewError(codeUnavailable, "%s; another copy of the write may apply", result.Error.Message)
+		}
+	}
 }
 
 func newFailedResponse(err *pb.Error, writeCount int) *pb.LedgerResponse {
@@ -85,11 +102,18 @@ func (l *ledgerGroup) submitCommands(
 // executeCommand sends one command that must not wait behind new work, and returns its result.
 func (l *ledgerGroup) executeCommand(ctx context.Context, command *pb.LedgerCommand) *pb.LedgerResult {
 	client, _ := ctx.Value(callerKey{}).(*caller)
+	return l.executeBatch(ctx, encodeCommands(client.getActor(), command))
+}
+
+// executeBatch is executeCommand for the batch of one command.
+func (l *ledgerGroup) executeBatch(ctx context.Context, batch []byte) *pb.LedgerResult {
+	if ctx.Err() != nil {
+		return &pb.LedgerResult{Error: l.convertError(ctx.Err())}
+	}
+	ctx, cancel := newVerdictContext(ctx)
+	defer cancel()
 	results := make(chan *pb.LedgerResult, 1)
-	l.submitBatch(encodeCommands(client.getActor(), command), 1, replica.PriorityHigh,
-		func(response *pb.LedgerResponse) {
-			results <- response.Results[0]
-		})
+	l.submitBatch(batch, 1, replica.PriorityHigh, func(response *pb.LedgerResponse) { results <- response.Results[0] })
 	select {
 	case result := <-results:
 		return result

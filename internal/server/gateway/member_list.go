@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/cervane/cervane/internal/api/contract"
@@ -23,9 +22,8 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 		if err := swap.ValidateParticipant(fmt.Sprintf("participants[%d]", index), name); err != nil {
 			return nil, err
 		}
-		references[index] = memberReference{field: "participant", name: name, mayRegister: true}
+		references[index] = newMemberAddition(name)
 	}
-	actions := g.listNewMemberActions(request.Participants...)
 	checkMember, response := g.members.resolveMembers(ctx, references), &pb.AddMembersResponse{}
 	for index, reference := range references {
 		if err := checkMember(reference); err.GetCode() == codeUnavailable {
@@ -34,9 +32,6 @@ func (g *Gateway) AddMembers(ctx context.Context, request *pb.AddMembersRequest)
 			response.Rejections = append(response.Rejections, &pb.MemberRejection{Index: uint32(index), Error: err})
 		}
 	}
-	g.recordActions(ctx, slices.DeleteFunc(actions, func(action *pb.OperatorAction) bool {
-		return checkMember(memberReference{field: "participant", name: action.Participant}) != nil
-	})...)
 	g.logAction(ctx, "members added", "member_count", len(references)-len(response.Rejections))
 	return response, nil
 }

@@ -30,7 +30,7 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if match := matches[name]; match.isRemoved {
 		// The earlier call may have failed before it reached every ledger.
 		if err := g.publishRemoval(ctx, name); err != nil {
-			return nil, err
+			return nil, pb.NewError(codeUnavailable, "%s", err.Message)
 		}
 		return &pb.RemoveMemberResponse{}, nil
 	} else if match.member != name {
@@ -49,18 +49,28 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		err = g.checkUnused(ctx, name)
 	}
 	if err != nil {
-		_, registryError := g.members.matchNames(ctx, []string{name}, map[string]bool{name: true})
-		return nil, cmp.Or(registryError, err)
+		return nil, g.undoRemoval(ctx, name, err)
 	}
-	g.recordActions(ctx, &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_REMOVE_MEMBER, Participant: name})
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
+}
+
+// undoRemoval adds name again after its removal has failed with cause, and returns the error of the call.
+func (g *Gateway) undoRemoval(ctx context.Context, name string, cause *pb.Error) *pb.Error {
+	_, err := g.members.matchNames(ctx, []string{name}, map[string]memberReference{name: newMemberAddition(name)})
+	code := cause.Code
+	if err != nil || cause.Retryable {
+		code = codeUnavailable
+	}
+	return pb.NewError(code, "%s; the member's tokens are revoked", cmp.Or(err, cause).Message)
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can
 // write to a ledger thus learns of the removal, also if it cannot reach the registry.
 func (g *Gateway) publishRemoval(ctx context.Context, name string) *pb.Error {
-	command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}}
+	command := &pb.RegistryCommand{
+		Kind: &pb.RegistryCommand_RemoveMember{RemoveMember: name}, Action: newActionTemplate(ctx),
+	}
 	result, err := g.members.executeCommand(ctx, command)
 	if err != nil {
 		return err

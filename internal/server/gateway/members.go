@@ -26,6 +26,10 @@ type memberReference struct {
 	isOperatorPost bool
 	// needsAccount is true if the ledger refuses the name unless it has an account, as only a removed member may.
 	needsAccount bool
+	// isAddition is true in AddMember and AddMembers, which do not rely on the cache while the registry answers.
+	isAddition bool
+	// requestKey is pb.MemberName.request_key.
+	requestKey string
 }
 
 // memberDirectory is the gateway's client of the registry. Only a name that is
@@ -65,9 +69,8 @@ func (d *memberDirectory) checkStarted() error {
 	return nil
 }
 
-// registerMember makes name a member unless it is one.
-func (d *memberDirectory) registerMember(ctx context.Context, field, name string) *pb.Error {
-	reference := memberReference{field: field, name: name, mayRegister: true}
+// resolveMember is resolveMembers for one reference.
+func (d *memberDirectory) resolveMember(ctx context.Context, reference memberReference) *pb.Error {
 	return d.resolveMembers(ctx, []memberReference{reference})(reference)
 }
 
@@ -76,41 +79,45 @@ func (d *memberDirectory) registerMember(ctx context.Context, field, name string
 func (d *memberDirectory) resolveMembers(
 	ctx context.Context, references []memberReference,
 ) func(memberReference) *pb.Error {
-	// isNew is true for a name to register, and false for one to look up.
-	isNew := map[string]bool{}
+	// additions has the first reference that may register each name. The other names are looked up.
+	additions, isUncached := map[string]memberReference{}, map[string]bool{}
 	var names []string
 	for _, reference := range references {
-		if d.cache.hasNames(reference.name) {
+		if !reference.isAddition && d.cache.hasNames(reference.name) {
 			continue
 		}
-		if _, isListed := isNew[reference.name]; !isListed {
-			names = append(names, reference.name)
+		if !isUncached[reference.name] {
+			names, isUncached[reference.name] = append(names, reference.name), true
 		}
-		isNew[reference.name] = isNew[reference.name] ||
-			d.mayRegister(reference) && swap.ValidateNewID(reference.field, reference.name) == nil
+		if _, isListed := additions[reference.name]; !isListed &&
+			d.mayRegister(reference) && swap.ValidateNewID(reference.field, reference.name) == nil {
+			additions[reference.name] = reference
+		}
 	}
 	var matches map[string]memberMatch
 	var registryError *pb.Error
 	if len(names) > 0 {
-		matches, registryError = d.matchNames(ctx, names, isNew)
+		matches, registryError = d.matchNames(ctx, names, additions)
 		if registryError != nil {
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
 		}
 	}
 	return func(reference memberReference) *pb.Error {
-		_, wasUncached := isNew[reference.name]
 		match := matches[reference.name]
 		mayBeRemoved := match.isRemoved || registryError != nil && d.cache.hasRemoval(reference.name)
 		switch {
-		case !wasUncached || match.member == reference.name || reference.needsAccount && !mayBeRemoved:
+		case !isUncached[reference.name] || match.member == reference.name || reference.needsAccount && !mayBeRemoved:
 			return nil
+		case match.isContended:
+			return pb.NewError(codeUnavailable, "a concurrent deposit to another name has the request_id of %s=%+q",
+				reference.field, reference.name)
 		case registryError == nil:
 			return d.explainNonMember(reference, match.member)
 		case d.cache.hasNames(reference.name):
 			return nil
 		}
-		return pb.NewError(registryError.Code, "look up %s=%+q in the member registry: %s",
+		return pb.NewError(ensureRetryable(registryError).Code, "look up %s=%+q in the member registry: %s",
 			reference.field, reference.name, registryError.Message)
 	}
 }
@@ -124,6 +131,8 @@ type memberMatch struct {
 	// member is the name itself if it is a member, else the member that it looks like, else "".
 	member    string
 	isRemoved bool
+	// isContended is true for one of pb.RegistryResult.contended_names.
+	isContended bool
 }
 
 func newMemberName(name string) *pb.MemberName {
@@ -146,19 +155,21 @@ func (d *memberDirectory) requireImport(ctx context.Context) *pb.Error {
 	return nil
 }
 
-// matchNames registers those of names that are new, and looks up the others. It adds the members to the cache.
+// matchNames registers those of names that are in additions, and looks up the others. It caches the members.
 func (d *memberDirectory) matchNames(
-	ctx context.Context, names []string, isNew map[string]bool,
+	ctx context.Context, names []string, additions map[string]memberReference,
 ) (map[string]memberMatch, *pb.Error) {
 	if err := d.requireImport(ctx); err != nil {
 		return nil, err
 	}
 	var newNames, lookupNames []*pb.MemberName
 	for _, name := range names {
-		if isNew[name] {
-			newNames = append(newNames, newMemberName(name))
+		member := newMemberName(name)
+		if addition, isNew := additions[name]; isNew {
+			member.RequestKey, member.ListsAddition = addition.requestKey, addition.isAddition
+			newNames = append(newNames, member)
 		} else {
-			lookupNames = append(lookupNames, newMemberName(name))
+			lookupNames = append(lookupNames, member)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
@@ -167,7 +178,7 @@ func (d *memberDirectory) matchNames(
 	var err *pb.Error
 	if len(newNames) > 0 {
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
-		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
+		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: newActionTemplate(ctx)})
 	}
 	if len(lookupNames) > 0 && err == nil {
 		kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{Names: lookupNames}}
@@ -187,6 +198,9 @@ func (d *memberDirectory) matchNames(
 	}
 	for _, name := range found.GetRemovedNames() {
 		matches[name] = memberMatch{member: matches[name].member, isRemoved: true}
+	}
+	for _, name := range registered.GetContendedNames() {
+		matches[name] = memberMatch{isContended: true}
 	}
 	d.cache.addNames(registered.GetRemovalSequence(), registered.GetMatches()...)
 	d.cache.addNames(found.GetRemovalSequence(), found.GetMatches()...)
@@ -230,6 +244,9 @@ func (d *memberDirectory) runSharedCall(ctx context.Context, key string, call fu
 func (d *memberDirectory) executeCommand(
 	ctx context.Context, command *pb.RegistryCommand,
 ) (*pb.RegistryResult, *pb.Error) {
+	if ctx.Err() != nil {
+		return nil, d.host.convertError(ctx.Err())
+	}
 	// High priority, so that a backlog of cycles does not delay new members.
 	reply, err := d.host.client.Execute(ctx, registry.EncodeRequest(command), replica.PriorityHigh)
 	return d.decodeResult(reply, err)
@@ -250,16 +267,18 @@ func (d *memberDirectory) decodeResult(reply []byte, replyError error) (*pb.Regi
 	return result, result.Error
 }
 
+func newMemberAddition(name string) memberReference {
+	return memberReference{field: "participant", name: name, mayRegister: true, isAddition: true}
+}
+
 // AddMember implements ClearingService.
 func (g *Gateway) AddMember(ctx context.Context, request *pb.AddMemberRequest) (*pb.AddMemberResponse, error) {
 	if err := swap.ValidateParticipant("participant", request.Participant); err != nil {
 		return nil, err
 	}
-	actions := g.listNewMemberActions(request.Participant)
-	if err := g.members.registerMember(ctx, "participant", request.Participant); err != nil {
+	if err := g.members.resolveMember(ctx, newMemberAddition(request.Participant)); err != nil {
 		return nil, err
 	}
-	g.recordActions(ctx, actions...)
 	g.logAction(ctx, "member added", "participant", request.Participant)
 	return &pb.AddMemberResponse{}, nil
 }

@@ -26,7 +26,7 @@ func TestMemberPostsOnlyToMembers(t *testing.T) {
 	corrected.GetPost().Attempt = 1
 	response, err := alice.WriteBatch(ctx, &pb.WriteBatchRequest{Writes: []*pb.Write{
 		newPost(1, "", "1", "amce", 5),
-		newPost(1, "", "1", "Acme", 5),
+		newPost(1, "", "look-alike", "Acme", 5),
 		corrected,
 		newPost(1, "", "1", "acme", 6),
 	}})
@@ -57,11 +57,11 @@ func TestLookalikeNamesAreRefused(t *testing.T) {
 	ctx, api := newTestContext(t), f.operator
 	f.addMembers(t, "café", "bob")
 	cursorsBefore := f.getEventCursors(t)
-	for _, name := range []string{"café ", "Café", "café\u00a0", "ca\u200bfé", "cafe\u0301"} {
+	for index, name := range []string{"café ", "Café", "café\u00a0", "ca\u200bfé", "cafe\u0301"} {
 		for _, err := range []error{
-			getError(api.Deposit(ctx, newDeposit(1, name, "wire", 5).GetDeposit())),
+			getError(api.Deposit(ctx, newDeposit(1, name, fmt.Sprint("wire-", index), 5).GetDeposit())),
 			getError(api.PostObligation(ctx, newPost(2, name, "1", "bob", 5).GetPost())),
-			getError(api.PostObligation(ctx, newPost(3, "bob", "1", name, 5).GetPost())),
+			getError(api.PostObligation(ctx, newPost(3, "bob", fmt.Sprint(index), name, 5).GetPost())),
 			getError(api.ConfigureParticipant(ctx,
 				&pb.ConfigureParticipantRequest{RequestId: "open", Participant: name})),
 			getError(api.IssueToken(ctx, &pb.IssueTokenRequest{

@@ -46,7 +46,7 @@ func (g *Gateway) StreamParticipantEvents(
 		isAddedLater := request.LastFromTipLedger != 0 && ledger.number > request.LastFromTipLedger
 		observeMisses := startPresenceReports(ctx, ledger, request.Participant)
 		follower := &participantFollower{
-			feed: ledger.feed, participant: request.Participant,
+			feed: ledger.feed, participant: request.Participant, encodesEvents: true,
 			cursor: cursor, startsAtTip: request.FromTip && !hasCursor && !isAddedLater,
 			handle: func(batch *pb.LedgerEventBatch) error {
 				observeMisses(batch)
@@ -73,6 +73,8 @@ type participantFollower struct {
 	// cursor is that of the last message, which may be partial.
 	cursor      uint64
 	startsAtTip bool
+	// encodesEvents is true if the cost of handle grows with the batch.
+	encodesEvents bool
 	// handle must not modify the batch.
 	handle          func(*pb.LedgerEventBatch) error
 	failedReadCount int
@@ -130,13 +132,32 @@ func (f *participantFollower) followUntilDropped(ctx context.Context) error {
 		if !ok {
 			return nil
 		}
-		if isProgressDue {
-			batches = append(batches, progress)
-		}
-		if err := f.deliverBatches(batches...); err != nil {
+		if err := f.deliverLiveBatches(ctx, batches); err != nil {
 			return err
 		}
+		if isProgressDue {
+			if err := f.deliverBatches(progress); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+// acquirePageSlot bounds the processor time and the memory that one caller's streams take at a time.
+func (f *participantFollower) acquirePageSlot(ctx context.Context) (release func(), err error) {
+	// An operator's streams of a participant do not take that participant's slots.
+	return f.feed.ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).getShareKey()+"\x00"+f.participant)
+}
+
+func (f *participantFollower) deliverLiveBatches(ctx context.Context, batches []*pb.LedgerEventBatch) error {
+	if f.encodesEvents && len(batches) > 0 {
+		release, err := f.acquirePageSlot(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	return f.deliverBatches(batches...)
 }
 
 // deliverPage delivers one page of the history after the cursor. After the last
@@ -148,8 +169,7 @@ func (f *participantFollower) deliverPage(ctx context.Context) (isLast bool, err
 		query.Kind = &pb.LedgerQuery_ParticipantEvents{ParticipantEvents: &pb.ParticipantEventsQuery{
 			Participant: f.participant, AfterCursor: f.cursor, Limit: catchUpBatchCount,
 		}}
-		// An operator's streams of a participant do not take that participant's slots.
-		release, err := ledger.limits.heldPages.acquireSlot(ctx, getCaller(ctx).getShareKey()+"\x00"+f.participant)
+		release, err := f.acquirePageSlot(ctx)
 		if err != nil {
 			return false, err
 		}

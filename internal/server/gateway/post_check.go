@@ -12,10 +12,7 @@ func (g *Gateway) CheckObligations(
 	ctx context.Context, request *pb.PostObligationsRequest,
 ) (*pb.WriteBatchResponse, error) {
 	client, postCount := getCaller(ctx), len(request.Obligations)
-	if err := validateBatchSize("obligations", postCount); err != nil {
-		return nil, err
-	}
-	if err := g.quotas.chargeItems(client.quota, postCount); err != nil {
+	if err := g.admitBatch(client, "obligations", postCount); err != nil {
 		return nil, err
 	}
 	writes := make([]deferredWrite, postCount)

@@ -2,20 +2,42 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxUnrecordedBatches bounds the memory while the registry is down. Further actions are only in the gateway's log.
-const maxUnrecordedBatches = 10_000
+// maxFlushedBatches keeps a command below 2 MB.
+const maxFlushedBatches = 2000
 
-// actionQueue holds the operators' actions on tokens, members and days that the registry has yet to confirm.
+// actionQueue holds the operators' actions that the registry has yet to confirm.
 type actionQueue struct {
 	mutex   sync.Mutex
 	batches []*pb.ActionBatch
+}
+
+func (q *actionQueue) addBatch(batch *pb.ActionBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batches = append(q.batches, batch)
+}
+
+// newActionTemplate returns pb.RegistryCommand.action for the caller in ctx, or nil unless that is an operator.
+func newActionTemplate(ctx context.Context) *pb.OperatorAction {
+	if client, hasCaller := ctx.Value(callerKey{}).(*caller); !hasCaller || !client.isOperator() {
+		return nil
+	}
+	return &pb.OperatorAction{TimeMs: time.Now().UnixMilli(), Actor: describeOperator(ctx)}
+}
+
+// buildRevocationBatch gives the same result on every gateway, so the registry lists the action once.
+func buildRevocationBatch(revocation *pb.RevokedToken) *pb.ActionBatch {
+	return &pb.ActionBatch{
+		BatchId: xxhash.Sum64String(revocation.TokenId), Actions: []*pb.OperatorAction{revocation.Action},
+	}
 }
 
 // describeOperator returns the actor of a call that needs an operator's token.
@@ -24,54 +46,47 @@ func describeOperator(ctx context.Context) *pb.Actor {
 	return &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
 }
 
-// recordActions adds the caller and the time to actions, and stores them. If the registry does not answer, that is
-// repeated later, because a token must be revocable during an outage.
+// recordActions adds the caller and the time to actions, and stores them with recordActionBatch.
 func (g *Gateway) recordActions(ctx context.Context, actions ...*pb.OperatorAction) {
-	if len(actions) == 0 {
-		return
-	}
 	now, actor := time.Now(), describeOperator(ctx)
 	for _, action := range actions {
 		action.TimeMs, action.Actor = now.UnixMilli(), actor
 	}
-	g.actions.mutex.Lock()
-	if len(g.actions.batches) < maxUnrecordedBatches {
-		g.actions.batches = append(g.actions.batches,
-			&pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: actions})
-	}
-	g.actions.mutex.Unlock()
-	g.flushActions(ctx)
+	g.recordActionBatch(ctx, &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: actions})
 }
 
-// flushActions stops at the first batch that the registry does not confirm.
-func (g *Gateway) flushActions(ctx context.Context) {
-	g.actions.mutex.Lock()
-	batches := slices.Clone(g.actions.batches)
-	g.actions.mutex.Unlock()
+// recordActionBatch is idempotent. If the registry does not answer, it is repeated for as long as this gateway runs.
+func (g *Gateway) recordActionBatch(ctx context.Context, batch *pb.ActionBatch) {
+	if g.sendActions(ctx, batch) != nil {
+		g.actions.addBatch(batch)
+	}
+}
+
+// sendActions is idempotent.
+func (g *Gateway) sendActions(ctx context.Context, batches ...*pb.ActionBatch) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	for _, batch := range batches {
-		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RecordActions{RecordActions: batch}}
-		if _, err := g.members.executeCommand(ctx, command); err != nil {
-			return
-		}
-		g.actions.mutex.Lock()
-		// A concurrent call may have removed it.
-		if len(g.actions.batches) > 0 && g.actions.batches[0] == batch {
-			g.actions.batches = slices.Delete(g.actions.batches, 0, 1)
-		}
-		g.actions.mutex.Unlock()
-	}
+	kind := &pb.RegistryCommand_RecordActionBatches{RecordActionBatches: &pb.ActionBatches{Batches: batches}}
+	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind})
+	return err
 }
 
-// listNewMemberActions returns an ADD_MEMBER action for each of names that is not known to be a member.
-func (g *Gateway) listNewMemberActions(names ...string) (actions []*pb.OperatorAction) {
-	for _, name := range names {
-		if !g.members.cache.hasNames(name) {
-			actions = append(actions, &pb.OperatorAction{Kind: pb.ActionKind_ACTION_KIND_ADD_MEMBER, Participant: name})
+// flushActions sends the queued actions, and queues those again that the registry does not confirm.
+func (g *Gateway) flushActions(ctx context.Context) {
+	g.actions.mutex.Lock()
+	batches := g.actions.batches
+	g.actions.batches = nil
+	g.actions.mutex.Unlock()
+	for len(batches) > 0 {
+		count := min(len(batches), maxFlushedBatches)
+		if g.sendActions(ctx, batches[:count]...) != nil {
+			break
 		}
+		batches = batches[count:]
 	}
-	return actions
+	g.actions.mutex.Lock()
+	defer g.actions.mutex.Unlock()
+	g.actions.batches = append(g.actions.batches, batches...)
 }
 
 // newRegistryActionSource has group 0, which is no ledger.

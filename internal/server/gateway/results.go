@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -76,6 +77,8 @@ func (q *resultQueue[Result]) waitForSpace(ctx context.Context) error {
 func collectResults[Result interface{ GetIndex() uint64 }](
 	ctx context.Context, queue *resultQueue[Result], count int,
 ) ([]Result, error) {
+	ctx, cancel := newVerdictContext(ctx)
+	defer cancel()
 	ordered := make([]Result, count)
 	for count > 0 {
 		select {
@@ -95,6 +98,7 @@ func collectResults[Result interface{ GetIndex() uint64 }](
 func getOnlyResult[Result interface {
 	GetError() *pb.Error
 	GetDuplicate() bool
+	GetResent() bool
 }](results []Result, err error) (none Result, _ error) {
 	if err != nil {
 		return none, err
@@ -103,7 +107,7 @@ func getOnlyResult[Result interface {
 	if itemError == nil {
 		return results[0], nil
 	}
-	if results[0].GetDuplicate() {
+	if results[0].GetDuplicate() && !results[0].GetResent() {
 		// The call's error has no field for this, and its message may quote an outdated balance.
 		itemError.Message += " (a duplicate of an earlier request, whose answer this is)"
 	}
@@ -120,8 +124,8 @@ func validateBatchSize(field string, count int) *pb.Error {
 
 // serveItemStream runs a stream of independent items. start begins the items of
 // one message, numbered from firstIndex, and returns their count; each later
-// adds one result to queue. The stream ends when its input has ended, or was
-// refused, and every item that began has been answered.
+// adds one result to queue. The stream ends when its input or its token has ended,
+// or the input was refused, and every item that began has been answered.
 func serveItemStream[Request, Response any, Result pb.Sizer](
 	ctx context.Context,
 	stream *connect.BidiStream[Request, Response],
@@ -129,6 +133,8 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 	newResponse func([]Result) *Response,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
+	verdictCtx, cancelVerdicts := newVerdictContext(ctx)
+	defer cancelVerdicts()
 	queue, inputDone := newResultQueue[Result](), make(chan struct{})
 	// Only the receiver uses these until it closes inputDone.
 	var startedCount uint64
@@ -146,7 +152,7 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 		case <-pendingInput:
 			pendingInput = nil
 		case <-queue.added:
-		case <-ctx.Done():
+		case <-verdictCtx.Done():
 			return ctx.Err()
 		}
 		for results := queue.takeAll(); len(results) > 0; {
@@ -157,6 +163,9 @@ func serveItemStream[Request, Response any, Result pb.Sizer](
 			results, sentCount = results[count:], sentCount+uint64(count)
 		}
 		time.Sleep(responseInterval)
+	}
+	if tokenEnd := getTokenEnd(ctx); tokenEnd != nil && inputError != nil {
+		return tokenEnd
 	}
 	return inputError
 }
@@ -175,7 +184,8 @@ func receiveItems[Request, Response, Result any](
 		if errors.Is(err, io.EOF) {
 			return startedCount, nil
 		}
-		if err != nil {
+		// A message that was buffered can still be read after the token has ended.
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return startedCount, err
 		}
 		count, refusal := start(request, startedCount, queue)

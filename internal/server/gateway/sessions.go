@@ -2,9 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -36,9 +33,11 @@ type tokenRegistry struct {
 	unrecorded map[string]*pb.TokenRecord
 	// revoked is keyed by a token ID, or a result of getMemberRevocationID. A revocation
 	// expires when every token that it covers has expired.
-	revoked     map[string]*pb.RevokedToken
-	refreshedAt time.Time
-	sessions    map[*session]struct{}
+	revoked map[string]*pb.RevokedToken
+	// missing holds, by ledger number, the elements of revoked that have not been read from that ledger.
+	missing               map[uint32]map[string]*pb.RevokedToken
+	refreshedAt, purgedAt time.Time
+	sessions              map[*session]struct{}
 }
 
 // verifiedToken is valid until its claims expire or keyContext ends.
@@ -60,6 +59,7 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 		verified:   map[string]verifiedToken{},
 		unrecorded: map[string]*pb.TokenRecord{},
 		revoked:    map[string]*pb.RevokedToken{},
+		missing:    map[uint32]map[string]*pb.RevokedToken{},
 		sessions:   map[*session]struct{}{},
 	}
 }
@@ -67,26 +67,26 @@ func newTokenRegistry(verifier *auth.TokenVerifier) *tokenRegistry {
 // startSession authenticates a call, which the caller ends with endSession.
 func (r *tokenRegistry) startSession(
 	parent context.Context, token string,
-) (ctx context.Context, claims auth.Claims, endSession func(), err *pb.Error) {
-	verified, err := r.verifyToken(token)
-	claims = verified.claims
+) (ctx context.Context, verified verifiedToken, endSession func(), err *pb.Error) {
+	verified, err = r.verifyToken(token)
+	claims := verified.claims
 	if err != nil {
-		return nil, claims, nil, err
+		return nil, verified, nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.refreshedAt.IsZero() {
-		return nil, claims, nil, errRevocationsUnknown
+		return nil, verified, nil, errRevocationsUnknown
 	}
 	if r.isRevokedLocked(claims) {
-		return nil, claims, nil, errTokenRevoked
+		return nil, verified, nil, errTokenRevoked
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	expiry := time.AfterFunc(time.Until(claims.ExpiresAt), func() { cancel(errTokenExpired) })
 	stopKeyWatch := context.AfterFunc(verified.keyContext, func() { cancel(errTokenKeyReplaced) })
 	started := &session{claims: claims, cancel: cancel}
 	r.sessions[started] = struct{}{}
-	return ctx, claims, func() {
+	return ctx, verified, func() {
 		expiry.Stop()
 		stopKeyWatch()
 		cancel(nil)
@@ -120,66 +120,4 @@ func (r *tokenRegistry) verifyToken(token string) (verifiedToken, *pb.Error) {
 	}
 	r.verified[token] = verified
 	return verified, nil
-}
-
-// getMemberRevocationID names the revocation of all of a participant's tokens. No token has such an ID.
-func getMemberRevocationID(participant string) string {
-	return fmt.Sprintf("member/%x", sha256.Sum256([]byte(participant)))
-}
-
-func (r *tokenRegistry) isRevoked(claims auth.Claims) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.isRevokedLocked(claims)
-}
-
-func (r *tokenRegistry) isRevokedLocked(claims auth.Claims) bool {
-	if _, isRevoked := r.revoked[claims.TokenID]; isRevoked || len(r.revoked) == 0 {
-		return isRevoked
-	}
-	// A member's revocation expires one MaxTokenLifetime after it was made.
-	revocation, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
-	return isRevoked && claims.Scope == auth.ScopeParticipant &&
-		claims.IssuedAtMS <= revocation.ExpiresAtMs-auth.MaxTokenLifetime.Milliseconds()
-}
-
-// addRevocations records tokens as revoked and ends their calls.
-func (r *tokenRegistry) addRevocations(tokens []*pb.RevokedToken) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	hasChanged := false
-	for _, token := range tokens {
-		if token.ExpiresAtMs > r.revoked[token.TokenId].GetExpiresAtMs() {
-			r.revoked[token.TokenId], hasChanged = token, true
-		}
-	}
-	if !hasChanged {
-		return
-	}
-	for open := range r.sessions {
-		if r.isRevokedLocked(open.claims) {
-			open.cancel(errTokenRevoked)
-		}
-	}
-}
-
-// finishRefresh notes that a ledger has been read, and returns the revocations of unexpired tokens.
-func (r *tokenRegistry) finishRefresh() map[string]*pb.RevokedToken {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.refreshedAt.IsZero() {
-		close(r.loaded)
-	}
-	r.refreshedAt = time.Now()
-	maps.DeleteFunc(r.revoked, func(_ string, revocation *pb.RevokedToken) bool {
-		return revocation.ExpiresAtMs < r.refreshedAt.UnixMilli()
-	})
-	return maps.Clone(r.revoked)
-}
-
-// isFresh reports whether the revocations were read within maxAge.
-func (r *tokenRegistry) isFresh(maxAge time.Duration) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return time.Since(r.refreshedAt) < maxAge
 }

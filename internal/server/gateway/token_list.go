@@ -6,17 +6,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/wait"
 	"github.com/cervane/cervane/internal/server/auth"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
+// maxRecordedTokens keeps a command below 4 MB if each token has the maximum of ancestors.
+const maxRecordedTokens = 1000
+
 // noteToken queues a token for the registry. A token can be signed without a
 // gateway, so it is also noted at its first use.
 func (r *tokenRegistry) noteToken(claims auth.Claims) {
 	// The command line signs one for each command.
-	if claims.Scope == auth.ScopeOperator && claims.Subject == auth.AdminID.String() && claims.Issuer == "" {
+	if claims.Scope == auth.ScopeOperator && claims.Subject == auth.AdminID.String() && claims.Issuer == "" &&
+		len(claims.AncestorIDs) == 0 {
 		return
 	}
 	r.mutex.Lock()
@@ -31,7 +34,19 @@ func buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
 	return &pb.TokenRecord{
 		TokenId: claims.TokenID, Scope: string(claims.Scope), Subject: claims.Subject, Issuer: claims.Issuer,
 		IssuedAtMs: claims.IssuedAtMS, ExpiresAtMs: claims.ExpiresAt.UnixMilli(),
+		AncestorIds: claims.AncestorIDs, RenewableUntilMs: claims.RenewableUntilMS,
 	}
+}
+
+// recordIssue lists a new token and the caller's action. Until then, the token must not leave the gateway.
+func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
+	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
+	defer cancel()
+	records := &pb.TokenRecords{Tokens: []*pb.TokenRecord{buildTokenRecord(claims)}}
+	_, err := g.members.executeCommand(ctx, &pb.RegistryCommand{
+		Kind: &pb.RegistryCommand_RecordTokens{RecordTokens: records}, Action: newActionTemplate(ctx),
+	})
+	return err
 }
 
 // recordTokens sends the noted tokens to the registry. They stay noted until it has answered.
@@ -41,7 +56,7 @@ func (g *Gateway) recordTokens(ctx context.Context) *pb.Error {
 	g.tokens.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
-	for batch := range slices.Chunk(records, contract.MaxBatchItems) {
+	for batch := range slices.Chunk(records, maxRecordedTokens) {
 		kind := &pb.RegistryCommand_RecordTokens{RecordTokens: &pb.TokenRecords{Tokens: batch}}
 		if _, err := g.members.executeCommand(ctx, &pb.RegistryCommand{Kind: kind}); err != nil {
 			return err
@@ -96,6 +111,7 @@ func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest)
 		claims := auth.Claims{
 			TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
 			IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs),
+			AncestorIDs: record.AncestorIds,
 		}
 		// An operator may have the name of a participant.
 		if getCaller(ctx).seesEverything() || claims.Scope == auth.ScopeParticipant {

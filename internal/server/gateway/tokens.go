@@ -3,23 +3,15 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/cervane/cervane/internal/api/contract"
-	"github.com/cervane/cervane/internal/base/wait"
-	"github.com/cervane/cervane/internal/replication/replica"
 	"github.com/cervane/cervane/internal/server/auth"
-	"github.com/cervane/cervane/internal/settlement/registry"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
 const (
 	defaultTokenLifetime = 24 * time.Hour
-	// revocationPollInterval plus two probeTimeouts bounds how long another gateway accepts a revoked token.
-	revocationPollInterval = 500 * time.Millisecond
 	// maxRevocationAge is how long a gateway that reaches no ledger still issues
 	// tokens. After that, the operator that asks may have been revoked.
 	maxRevocationAge = 5 * time.Second
@@ -73,28 +65,48 @@ func (g *Gateway) IssueToken(ctx context.Context, request *pb.IssueTokenRequest)
 	if !g.tokens.isFresh(maxRevocationAge) {
 		return nil, errRevocationsUnknown
 	}
+	client := getCaller(ctx)
+	if count := len(client.claims.AncestorIDs); count >= auth.MaxAncestorCount {
+		return nil, pb.NewError(codePermissionDenied,
+			"the caller's token has ancestor_count=%d, the maximum; use one that is signed with the cluster's key",
+			count)
+	}
 	if scope == auth.ScopeParticipant {
-		if err := g.members.registerMember(ctx, "subject", request.Subject); err != nil {
+		reference := memberReference{field: "subject", name: request.Subject, mayRegister: true}
+		if err := g.members.resolveMember(ctx, reference); err != nil {
 			return nil, err
 		}
 	}
-	token, claims, err := g.config.TokenIssuer.IssueRenewableToken(
-		scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod)
-	if err != nil {
-		return nil, pb.NewError(codeInternal, "sign the token: %v", err)
+	token, claims, err := g.config.TokenIssuer.IssueDerivedToken(
+		client.claims, scope, request.Subject, time.Duration(lifetimeMS)*time.Millisecond, renewalPeriod)
+	if err := g.checkSignature(client, token, err); err != nil {
+		return nil, err
 	}
-	g.tokens.noteToken(claims)
+	if err := g.recordIssue(ctx, claims); err != nil {
+		return nil, err
+	}
 	g.logAction(ctx, "token issued", "token_id", claims.TokenID, "scope", scope, "subject", claims.Subject)
-	g.recordActions(ctx, registry.DescribeIssue(buildTokenRecord(claims)))
 	return &pb.IssueTokenResponse{Token: token, Identity: describeClaims(claims)}, nil
+}
+
+// checkSignature refuses a token that was signed for client with another key than verified client. It would let the
+// holder of a token outlast the rotation of its key.
+func (g *Gateway) checkSignature(client *caller, token string, signingError error) *pb.Error {
+	if signingError != nil {
+		return pb.NewError(codeInternal, "sign the token: %v", signingError)
+	}
+	if !g.config.TokenVerifier.IsSignedWithKey(client.keyContext, token) {
+		return pb.NewError(codeUnavailable, "the key that signs the tokens is being replaced")
+	}
+	return nil
 }
 
 // RenewToken implements ClearingService.
 func (g *Gateway) RenewToken(ctx context.Context, _ *pb.RenewTokenRequest) (*pb.IssueTokenResponse, error) {
 	previous := getCaller(ctx).claims
 	token, claims, err := g.config.TokenIssuer.RenewToken(previous)
-	if err != nil {
-		return nil, pb.NewError(codeInternal, "sign the token: %v", err)
+	if err := g.checkSignature(getCaller(ctx), token, err); err != nil {
+		return nil, err
 	}
 	if claims.ExpiresAt.After(previous.ExpiresAt) {
 		g.tokens.noteToken(claims)
@@ -104,38 +116,59 @@ func (g *Gateway) RenewToken(ctx context.Context, _ *pb.RenewTokenRequest) (*pb.
 
 // RevokeToken implements ClearingService.
 func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	revokedID, err := g.findRevokedID(ctx, request)
+	revokedID, lookupError := g.findRevokedID(ctx, request)
 	// A leaked token must be revocable while the registry is down.
-	isUnchecked := err.GetRetryable()
-	if err != nil && !isUnchecked {
-		return nil, err
+	if lookupError != nil && !lookupError.Retryable {
+		return nil, lookupError
 	}
-	// No renewal outlasts the longest lifetime.
-	revocation := &pb.RevokedToken{TokenId: revokedID, ExpiresAtMs: time.Now().Add(auth.MaxTokenLifetime).UnixMilli()}
 	// The revocation ends this call if it is of the caller's own token.
 	ctx = context.WithoutCancel(ctx)
+	revocation := g.buildRevocation(ctx, revokedID, request.Participant)
+	// The token must not outlast this call here, even if it keeps every ledger from answering.
+	g.addRevocations(0, revocation)
 	results := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.LedgerResult {
 		return ledger.executeCommand(ctx, newRevokeCommand(revocation))
 	})
-	response := &pb.RevokeTokenResponse{Unchecked: isUnchecked}
-	action := &pb.OperatorAction{
-		Kind: pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, Participant: request.Participant, Details: "all tokens",
-	}
+	response := &pb.RevokeTokenResponse{Unchecked: lookupError != nil}
 	if request.Participant == "" {
-		response.TokenId, action.Details = revokedID, "token_id="+revokedID
+		response.TokenId = revokedID
 	}
 	for index, result := range results {
 		if result.Error != nil {
 			response.UnreachableLedgers = append(response.UnreachableLedgers, g.ledgers[index].number)
 		}
 	}
-	if len(response.UnreachableLedgers) == len(g.ledgers) {
-		return nil, results[0].Error
-	}
-	g.tokens.addRevocations([]*pb.RevokedToken{revocation})
 	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", request.Participant)
-	g.recordActions(ctx, action)
+	if len(response.UnreachableLedgers) == len(g.ledgers) {
+		return nil, pb.NewError(codeUnavailable,
+			"only this gateway is known to have the revocation: %s", results[0].Error.Message)
+	}
+	if response.Unchecked && !auth.HasTokenIDChecksum(revokedID) {
+		return nil, pb.NewError(codeUnavailable,
+			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
+			lookupError.Message)
+	}
+	if revocation.Action != nil && !response.Unchecked {
+		// After a failure, any gateway that reads the revocation sends its action.
+		_ = g.sendActions(ctx, buildRevocationBatch(revocation))
+	}
 	return response, nil
+}
+
+// buildRevocation returns the revocation with id, which is that of participant's tokens unless that is empty.
+func (g *Gateway) buildRevocation(ctx context.Context, id, participant string) *pb.RevokedToken {
+	previous := g.tokens.getRevocation(id)
+	action := newActionTemplate(ctx)
+	action.Kind, action.Participant, action.Details = pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, participant, "all tokens"
+	if participant == "" {
+		if previous != nil {
+			return previous
+		}
+		action.Details = "token_id=" + id
+	}
+	// No renewal outlasts the longest lifetime. A ledger ignores a revocation that does not extend the previous one.
+	expiresAtMS := max(action.TimeMs+auth.MaxTokenLifetime.Milliseconds(), previous.GetExpiresAtMs()+1)
+	return &pb.RevokedToken{TokenId: id, ExpiresAtMs: expiresAtMS, Action: action}
 }
 
 // findRevokedID returns the ID of the revocation that request asks for, also with a retryable error.
@@ -164,57 +197,7 @@ func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequ
 			return "", err
 		}
 		reference := memberReference{field: "participant", name: given}
-		return getMemberRevocationID(given), g.members.resolveMembers(ctx, []memberReference{reference})(reference)
+		return getMemberRevocationID(given), g.members.resolveMember(ctx, reference)
 	}
 	return "", pb.NewError(codeInvalidArgument, "expected exactly one of token, token_id and participant")
-}
-
-func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
-	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RevokeToken{RevokeToken: revocation}}
-}
-
-// pollRevocations keeps the union of the ledgers' revocations, and copies each
-// to the ledgers that were down when it was made.
-func (g *Gateway) pollRevocations(ctx context.Context) {
-	for {
-		statuses := probeLedgers(ctx, g.ledgers)
-		for _, status := range statuses {
-			g.tokens.addRevocations(status.GetRevokedTokens())
-			for _, revocation := range status.GetRevokedTokens() {
-				if revocation.RemovedMember != "" {
-					g.members.cache.addRemoval(revocation.RemovedMember, revocation.RemovalSequence)
-				}
-			}
-		}
-		if slices.ContainsFunc(statuses, func(status *pb.LedgerStatus) bool { return status != nil }) {
-			revoked := g.tokens.finishRefresh()
-			for index, status := range statuses {
-				if status != nil {
-					copyRevocations(g.ledgers[index], revoked, status.RevokedTokens)
-				}
-			}
-		}
-		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
-			return
-		}
-	}
-}
-
-func copyRevocations(ledger *ledgerGroup, revoked map[string]*pb.RevokedToken, recorded []*pb.RevokedToken) {
-	missing := maps.Clone(revoked)
-	for _, token := range recorded {
-		if token.ExpiresAtMs >= missing[token.TokenId].GetExpiresAtMs() {
-			delete(missing, token.TokenId)
-		}
-	}
-	var commands []*pb.LedgerCommand
-	for _, revocation := range missing {
-		if len(commands) < contract.MaxBatchItems {
-			commands = append(commands, newRevokeCommand(revocation))
-		}
-	}
-	if len(commands) > 0 {
-		// The next poll shows whether they applied.
-		ledger.submitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/base/compact"
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -99,12 +100,9 @@ func (g *Gateway) executeWrite(ctx context.Context, write *pb.Write) (*pb.WriteR
 }
 
 func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.Write) (*pb.WriteBatchResponse, error) {
-	if err := validateBatchSize(field, len(writes)); err != nil {
-		return nil, err
-	}
 	plan := g.newWritePlan(getCaller(ctx))
 	plan.isOrdered = true
-	if err := g.quotas.chargeItems(plan.client.quota, len(writes)); err != nil {
+	if err := g.admitBatch(plan.client, field, len(writes)); err != nil {
 		return nil, err
 	}
 	plan.prepareWrites(writes)
@@ -120,6 +118,12 @@ func (g *Gateway) executeBatch(ctx context.Context, field string, writes []*pb.W
 	return &pb.WriteBatchResponse{Results: results}, nil
 }
 
+// admitBatch charges a batch to the rate limit, also one that is too large, which has cost as much to decode.
+func (g *Gateway) admitBatch(client *caller, field string, itemCount int) *pb.Error {
+	quotaError := g.quotas.chargeItems(client.quota, min(itemCount, contract.MaxBatchItems))
+	return getFirstError(validateBatchSize(field, itemCount), quotaError)
+}
+
 // writePlan splits the writes of one message by ledger. Each part is one request,
 // answered by itself, so a slow or dead ledger delays no other ledger's results.
 type writePlan struct {
@@ -129,7 +133,7 @@ type writePlan struct {
 	parts []writePart
 	// deferred holds the writes that wait for the member registry.
 	deferred []deferredWrite
-	// isOrdered makes every write after a deferred one wait too.
+	// isOrdered makes every write after a deferred one wait too, and lets none overtake a retryable error.
 	isOrdered bool
 }
 
@@ -142,12 +146,18 @@ type writePart struct {
 	idClasses []idClass
 	// deposits holds the deposits that have been added to the batch of the same message.
 	deposits []*pb.TransferCommand
+	// revocationSequence is wire.BatchHeader.RevocationSequence.
+	revocationSequence uint64
 	// expectedCount sizes the buffers.
 	expectedCount int
 }
 
 func (g *Gateway) newWritePlan(client *caller) *writePlan {
-	return &writePlan{gateway: g, client: client, parts: make([]writePart, len(g.ledgers))}
+	plan := &writePlan{gateway: g, client: client, parts: make([]writePart, len(g.ledgers))}
+	for index, ledger := range g.ledgers {
+		plan.parts[index].revocationSequence = ledger.revocationSequence.Load()
+	}
+	return plan
 }
 
 // prepareWrites makes adding the posts among writes cheaper. It changes no result.
@@ -183,7 +193,9 @@ func (p *writePlan) addCommand(index uint64, routed *routedCommand) {
 	const usualPostBytes = 64
 	part := &p.parts[routed.ledger-1]
 	if part.batch == nil {
-		part.batch = wire.StartWrites(make([]byte, usualPostBytes*(part.expectedCount+2)), p.client.getActor())
+		header := wire.BatchHeader{IsOrdered: p.isOrdered, RevocationSequence: part.revocationSequence}
+		buffer := make([]byte, usualPostBytes*(part.expectedCount+2))
+		part.batch = wire.StartClientWrites(buffer, header, p.client.getActor())
 		part.indexes = make([]uint64, 0, part.expectedCount)
 	}
 	if p.client.quota != nil {
@@ -218,6 +230,7 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 				if source != emptyResult {
 					result.Error, result.Duplicate, result.Account = source.Error, source.Duplicate, source.Account
 					result.Obligation, result.ObligationState = source.Obligation, source.ObligationState
+					result.Resent = source.Resent
 				}
 			}
 			metrics.countWrites(results...)
@@ -229,6 +242,9 @@ func (p *writePlan) submitWrites(queue *resultQueue[*pb.WriteResult]) {
 func (p *writePlan) executeWrites(ctx context.Context, writeCount int) ([]*pb.WriteResult, error) {
 	queue := newResultQueue[*pb.WriteResult]()
 	p.resolveDeferredWrites(ctx, queue)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	p.submitWrites(queue)
 	return collectResults(ctx, queue, writeCount)
 }

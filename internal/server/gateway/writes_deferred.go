@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/settlement/swap"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -17,7 +20,7 @@ type deferredWrite struct {
 	routedCommand
 	index      uint64
 	references [2]memberReference
-	// rejection is set by checkDeposits.
+	// rejection is set by checkDeposits or checkRemovedParties.
 	rejection *pb.Error
 }
 
@@ -31,7 +34,10 @@ func getMemberReferences(client *caller, write *routedCommand) (references [2]me
 		}
 		references[1] = memberReference{field: "creditor", name: post.Creditor, isOperatorPost: isOperator}
 	case transfer.GetPayer() == swap.Issuer:
-		references[0] = memberReference{field: "participant", name: transfer.Payee, mayRegister: true}
+		references[0] = memberReference{
+			field: "participant", name: transfer.Payee, mayRegister: true,
+			requestKey: fmt.Sprintf("%d/%s", write.ledger, transfer.RequestId),
+		}
 	case transfer != nil && transfer.Payee != swap.Issuer:
 		references[0] = memberReference{field: "payee", name: transfer.Payee, needsAccount: true}
 	}
@@ -44,25 +50,84 @@ func (p *writePlan) resolveDeferredWrites(ctx context.Context, queue *resultQueu
 		return
 	}
 	p.checkDeposits(ctx)
+	p.checkRemovedParties(ctx)
 	references := make([]memberReference, 0, 2*len(p.deferred))
 	for index := range p.deferred {
 		references = append(references, p.deferred[index].references[:]...)
 	}
 	checkMember := p.gateway.members.resolveMembers(ctx, references)
+	// refusals holds, by ledger - 1, the error of each further write of an ordered plan.
+	refusals := make([]*pb.Error, len(p.parts))
 	for _, write := range p.deferred {
-		err := getFirstError(write.rejection, checkMember(write.references[0]), checkMember(write.references[1]))
-		if write.command == nil && err.GetCode() == codeNotFound {
-			// Unless the ledger records the rejection, a delayed duplicate succeeds once the member exists.
-			post := write.post.BuildMessage()
-			post.Rejection, err = err, nil
-			write.command = &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}}
+		err := getFirstError(refusals[write.ledger-1], write.rejection,
+			checkMember(write.references[0]), checkMember(write.references[1]))
+		if ctx.Err() != nil {
+			err = pb.NewError(codeUnavailable, "the call has ended before the write was sent")
 		}
-		if err != nil {
-			result := &pb.WriteResult{Index: write.index, Error: err}
-			p.gateway.metrics.countWrites(result)
-			queue.addResults(result)
-		} else {
+		if !err.GetRetryable() {
+			write.setRejection(err)
 			p.addCommand(write.index, &write.routedCommand)
+			continue
+		}
+		if p.isOrdered && refusals[write.ledger-1] == nil {
+			refusals[write.ledger-1] = wire.NewLaterWriteError(err)
+		}
+		result := &pb.WriteResult{Index: write.index, Error: err}
+		p.gateway.metrics.countWrites(result)
+		queue.addResults(result)
+	}
+}
+
+// setRejection leaves a final rejection, or nil, to the ledger. Only that knows whether the ID has an earlier verdict,
+// and can keep a delayed duplicate from succeeding once the cause is gone.
+func (c *routedCommand) setRejection(rejection *pb.Error) {
+	switch {
+	case rejection == nil:
+	case c.command == nil:
+		post := c.post.BuildMessage()
+		post.Rejection = rejection
+		c.command = &pb.LedgerCommand{Kind: &pb.LedgerCommand_Post{Post: post}}
+	default:
+		c.command.Rejection = rejection
+	}
+}
+
+// checkRemovedParties keeps a post whose ID is used from adding a removed member again.
+func (p *writePlan) checkRemovedParties(ctx context.Context) {
+	members := p.gateway.members
+	isReadded := func(reference memberReference) bool {
+		return members.mayRegister(reference) && members.cache.hasRemoval(reference.name) &&
+			!members.cache.hasNames(reference.name)
+	}
+	mapConcurrently(p.gateway.ledgers, func(ledger *ledgerGroup) (none struct{}) {
+		var writes []*deferredWrite
+		query := &pb.PostsQuery{}
+		for index := range p.deferred {
+			write := &p.deferred[index]
+			if write.ledger == ledger.number && write.command == nil &&
+				slices.ContainsFunc(write.references[:], isReadded) {
+				writes, query.Posts = append(writes, write), append(query.Posts, write.post.BuildMessage())
+			}
+		}
+		if len(writes) > 0 {
+			results := ledger.runChecks(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Posts{Posts: query}}, len(writes))
+			for index, write := range writes {
+				write.applyCheck(results[index])
+			}
+		}
+		return none
+	})
+}
+
+// applyCheck takes the result that the write would have on its ledger. Only a write that would apply adds a member.
+func (w *deferredWrite) applyCheck(result *pb.LedgerResult) {
+	if w.rejection = result.Error; w.rejection != nil {
+		clear(w.references[:])
+	}
+	// The original of a duplicate may be an earlier write of the message, so the names are still looked up.
+	for index := range w.references {
+		if reference := &w.references[index]; result.Duplicate {
+			reference.mayRegister, reference.isOperatorPost = false, false
 		}
 	}
 }
@@ -73,10 +138,11 @@ func (p *writePlan) submitDeferredWrites(
 	ctx context.Context, capacity *semaphore.Weighted, queue *resultQueue[*pb.WriteResult],
 ) {
 	writeCount := int64(len(p.deferred))
-	// Acquire fails only when the stream has ended.
-	if writeCount == 0 || capacity.Acquire(ctx, writeCount) != nil {
+	if writeCount == 0 {
 		return
 	}
+	// The stream answers these writes also if its token ends. The earlier ones then release their capacity at once.
+	_ = capacity.Acquire(context.WithoutCancel(ctx), writeCount)
 	background := p.gateway.newWritePlan(p.client)
 	background.deferred = p.deferred
 	for index := range p.parts {

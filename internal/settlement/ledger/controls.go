@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/cervane/cervane/internal/base/compact"
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -106,8 +107,16 @@ func (l *Ledger) configureAccountOnce(command *pb.LedgerCommand) *pb.LedgerResul
 	change := command.GetConfigureAccount()
 	ledgerCount := change.LedgerCount
 	change.LedgerCount = 0
-	return l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
+	result := l.applyOnce(change.Participant, change.RequestId, command, func() *pb.LedgerResult {
 		change.LedgerCount = ledgerCount
 		return l.configureAccount(change)
 	})
+	if l.version >= 4 && ledgerCount != 0 && result.Error == nil && !result.Duplicate {
+		// A gateway keeps a repetition from the ledgers that are added later, which inherit the change.
+		key := machine.NewIDKey(idRequest, change.Participant, change.RequestId)
+		record, _ := l.history.GetID(key)
+		record.Detail = ledgerCount
+		l.history.PutID(key, record)
+	}
+	return result
 }

@@ -60,6 +60,7 @@ type Ledger struct {
 	// peers is indexed by ledger ID.
 	peers         [wire.MaxLedgers + 1]peer
 	revokedTokens []*pb.RevokedToken
+	revocations   revocationIndex
 	// journal is nil during Apply, which reaches it through records.
 	journal   *journal.Writer
 	retention retention
@@ -125,6 +126,9 @@ func newEmpty(config Config) *Ledger {
 func (l *Ledger) Apply(entry *machine.Entry, history machine.History) (responses [][]byte) {
 	l.journal.BeginEntry(history, entry.Index, max(l.timeMS, entry.TimeMS))
 	l.journal.SetVersion(l.version, entry.Version)
+	if l.version < 4 && entry.Version >= 4 {
+		l.numberRevocations()
+	}
 	l.history, l.cursor, l.version = history, entry.Index, entry.Version
 	l.records.writer, l.journal = l.journal, nil
 	l.debts.entrySequence, l.debts.entryOpenCount = l.debts.lastSequence, l.debts.getOpenCount()

@@ -34,6 +34,9 @@ func NewLoader(target *Ledger, header *pb.LedgerSnapshotHeader) (*Loader, error)
 	}
 	l.timeMS, l.cursor, l.paused, l.revokedTokens = status.TimeMs, status.Cursor, status.Paused, status.RevokedTokens
 	l.version = uint8(header.FormatVersion)
+	if l.version >= 4 {
+		l.revocations = newRevocationIndex(l.revokedTokens)
+	}
 	l.queueSequence, l.paymentsSuspended = header.QueueSequence, status.PaymentsSuspended
 	// A cluster that is restored from a backup stays paused until an operator resumes it.
 	if header.ClusterId == l.config.ClusterID {

@@ -17,8 +17,6 @@ const (
 	maxOpenObligationsVersion2 = 10_000_000
 	// maxOpenDebts keeps one debtor from using up the ledger's limit.
 	maxOpenDebts = 1_000_000
-	// maxAttempt keeps the next attempt of a post within 32 bits.
-	maxAttempt = 1<<31 - 1
 )
 
 // obligationRef is an open obligation, or one that the current command has closed. It is valid as the result of
@@ -83,9 +81,8 @@ func validatePost(post *wire.Post) *pb.Error {
 	if err := swap.ValidateDebt(post.Debtor, post.Creditor, post.Amount); err != nil {
 		return err
 	}
-	if post.Attempt > maxAttempt {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"attempt=%d, expected at most %d", post.Attempt, maxAttempt)
+	if err := wire.ValidateAttempt(post.Attempt); err != nil {
+		return err
 	}
 	return post.Attributes.Validate()
 }

@@ -35,6 +35,9 @@ func (l *Ledger) Query(request machine.Request) machine.Continuation {
 	default:
 		step, result.Error = l.startQuery(&query, result)
 	}
+	if result.Status != nil {
+		result.Status.RevokedTokens = l.selectRevocations(request.Caller, query.GetStatus())
+	}
 	return func(history machine.HistoryReader) ([]byte, error) {
 		if step != nil {
 			switch err := step(history); {
@@ -79,6 +82,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.checkPosts(kind.Posts, result)
 	case *pb.LedgerQuery_Deposits:
 		step = l.checkDeposits(kind.Deposits, result)
+	case *pb.LedgerQuery_Configuration:
+		step = l.checkConfiguration(kind.Configuration, result)
 	case *pb.LedgerQuery_OpenSwaps:
 		step = l.listOpenSwaps(kind.OpenSwaps, result)
 	case *pb.LedgerQuery_Reveals:
@@ -133,6 +138,7 @@ func (l *Ledger) GetStatus() *pb.LedgerStatus {
 		RefundedLegCount:          l.totals.legCounts[pb.LegRefunded],
 		WatermarksMs:              make(map[uint32]int64, l.config.LedgerCount),
 		RevokedTokens:             l.revokedTokens,
+		RevocationSequence:        l.revocations.lastSequence,
 		EventCursor:               l.journal.GetEventCursor(),
 	}
 	for ledger := uint32(1); int(ledger) <= l.config.LedgerCount; ledger++ {

@@ -30,7 +30,7 @@ var unstoredFields = []string{
 	"obligation.debtor",
 	// Indexes and sums that Restore rebuilds.
 	"obligation.debtDigest", "debtPartition.pairs", "Ledger.timers", "Ledger.heldSwaps", "Ledger.queues",
-	"account.hasQueue", "debtTable.counterpartyLists",
+	"account.hasQueue", "Ledger.revocations", "debtTable.counterpartyLists",
 	"obligationTable.dueTimers", "obligationTable.openCount", "orderEntry.hints", "submission.openLegCount",
 	"swapState.legsByState", "swapState.knownLegs",
 	"swapState.deadlineMS", "swapState.isHeld", "NameTable.checksums",

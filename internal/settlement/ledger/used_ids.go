@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -111,6 +112,12 @@ func (l *Ledger) applyOnce(
 	}
 	if err := swap.ValidateID("request_id", requestID); err != nil {
 		return &pb.LedgerResult{Error: err}
+	}
+	if rejection := command.Rejection; rejection != nil && l.version >= 4 {
+		command.Rejection = nil
+		execute = func() *pb.LedgerResult {
+			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})
+		}
 	}
 	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(command)
 	record, isUsed := l.history.GetID(key)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
@@ -18,10 +20,18 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	}
 	reader := newChunkReader(requestIndex, request.Payload)
 	l.setActor(reader.writes.Actor)
+	header := reader.writes.Header
+	// refusal is the result of every further write, or nil.
+	var refusal *pb.LedgerResult
 	for !reader.isFinished {
 		chunk := l.readChunk(&reader)
 		l.runPrefetched(len(chunk.writes), func(first, end int) { l.startWrites(chunk, first, end) }, func(index int) {
-			if result := l.applyWrite(chunk, index); result != accepted {
+			result := refusal
+			if result == nil {
+				result = l.applyWrite(chunk, index, header)
+				refusal = refuseLaterWrites(header, result)
+			}
+			if result != accepted {
 				response.Results = append(response.Results, result)
 				response.ResultIndexes = append(response.ResultIndexes, response.WriteCount)
 			}
@@ -33,17 +43,38 @@ func (l *Ledger) applyWriteBatch(requestIndex int, request machine.Request) *pb.
 	return response
 }
 
-func (l *Ledger) applyWrite(chunk *preparedChunk, index int) *pb.LedgerResult {
+// refuseLaterWrites returns the result of the writes that follow one with result, or nil if they may apply.
+// They would overtake a write that its client repeats. No entry before version 4 has a header.
+func refuseLaterWrites(header *wire.BatchHeader, result *pb.LedgerResult) *pb.LedgerResult {
+	if header == nil || !header.IsOrdered || !result.Error.GetRetryable() {
+		return nil
+	}
+	return &pb.LedgerResult{Error: wire.NewLaterWriteError(result.Error)}
+}
+
+func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchHeader) *pb.LedgerResult {
 	write := &chunk.writes[index]
-	if l.acceptProbedPost(write, l.getProbe(chunk, index)) {
+	if header != nil && header.RevocationSequence < l.revocations.lastRemovalSequence {
+		if rejection := l.checkUnreadRemovals(&write.Write, header.RevocationSequence); rejection != nil {
+			return rejection
+		}
+	}
+	var quotaError *pb.Error
+	if header != nil && header.IsOverQuota {
+		quotaError = pb.NewError(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, "the quota of stored IDs is spent")
+	} else if l.acceptProbedPost(write, l.getProbe(chunk, index)) {
 		return accepted
 	}
 	if write.Command == nil {
-		return l.postObligation(write, nil)
+		return l.postObligation(write, quotaError)
 	}
 	var command pb.LedgerCommand
 	if err := command.UnmarshalVT(write.Command); err != nil {
 		return newRejection(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "decode LedgerCommand: %v", err)
 	}
+	if post := command.GetPost(); post != nil {
+		post.Rejection = cmp.Or(quotaError, post.Rejection)
+	}
+	command.Rejection = cmp.Or(quotaError, command.Rejection)
 	return l.applyCommand(machine.RoleGateway, &command)
 }

@@ -43,16 +43,40 @@ func DescribeIssue(token *pb.TokenRecord) *pb.OperatorAction {
 	return action
 }
 
-// recordIssues lists the issue of each new token among tokens that was signed without a gateway.
-func (s *state) recordIssues(history machine.History, tokens []*pb.TokenRecord) {
+// changeRecorder lists a change among the actions in the entry that makes it, so that no fault separates the two.
+type changeRecorder struct {
+	history machine.History
+	// template is pb.RegistryCommand.action.
+	template *pb.OperatorAction
+}
+
+// recordChange does nothing without a template. suffix tells action from the others of its millisecond.
+func (r changeRecorder) recordChange(action *pb.OperatorAction, suffix string) {
+	if r.template != nil {
+		action.TimeMs, action.Actor = r.template.TimeMs, r.template.Actor
+		r.history.Put(append(buildActionKey(action.TimeMs), suffix...), pb.Encode(action))
+	}
+}
+
+func (r changeRecorder) recordMemberChange(kind pb.ActionKind, name string) {
+	r.recordChange(&pb.OperatorAction{Kind: kind, Participant: name}, string(rune(kind))+name)
+}
+
+// recordIssues lists the issue of each new token among tokens that was signed without a gateway, or for the operator
+// who sends the command.
+func (s *state) recordIssues(recorder changeRecorder, tokens []*pb.TokenRecord) {
 	for _, token := range tokens {
-		if token.Issuer == "" || len(s.tokens.findTokens(&pb.TokensQuery{TokenId: token.TokenId})) > 0 {
+		if len(s.tokens.findTokens(&pb.TokensQuery{TokenId: token.TokenId})) > 0 {
 			continue
 		}
-		action := DescribeIssue(token)
-		action.TimeMs = token.IssuedAtMs
-		action.Actor = &pb.Actor{Subject: token.Issuer, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
-		history.Put(append(buildActionKey(action.TimeMs), token.TokenId...), pb.Encode(action))
+		tokenRecorder := recorder
+		if token.Issuer != "" {
+			tokenRecorder.template = &pb.OperatorAction{
+				TimeMs: token.IssuedAtMs,
+				Actor:  &pb.Actor{Subject: token.Issuer, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR},
+			}
+		}
+		tokenRecorder.recordChange(DescribeIssue(token), token.TokenId)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cervane/cervane/internal/replication/machine"
@@ -76,6 +77,9 @@ func (h *Host) Snapshot() func(writer io.Writer) error {
 	encodeRegistry, writePrimary := h.registry.captureSnapshot(), h.primary.Snapshot()
 	return func(writer io.Writer) error {
 		section := encodeRegistry()
+		if len(section) > math.MaxUint32 {
+			return fmt.Errorf("the registry snapshot has %d bytes, expected at most %d", len(section), math.MaxUint32)
+		}
 		header := binary.BigEndian.AppendUint32([]byte{marker}, uint32(len(section)))
 		if _, err := writer.Write(append(header, section...)); err != nil {
 			return err

@@ -36,21 +36,26 @@ func (s *state) applyCommand(
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
 	}
-	var matches []string
+	var matches, contendedNames []string
+	// Only a gateway of version 4 sends the fields that this reads.
+	recorder := changeRecorder{history: history, template: command.Action}
 	switch kind := command.Kind.(type) {
 	case *pb.RegistryCommand_RegisterMembers:
 		for _, member := range kind.RegisterMembers.GetNames() {
-			matches = append(matches, s.members.registerMember(member))
+			match, isContended := s.registerMember(recorder, member, entry.TimeMS)
+			if matches = append(matches, match); isContended {
+				contendedNames = append(contendedNames, member.Name)
+			}
 		}
 	case *pb.RegistryCommand_ImportMembers:
 		for _, member := range kind.ImportMembers.GetNames() {
 			s.members.importMember(member)
 		}
 	case *pb.RegistryCommand_RemoveMember:
-		matches = []string{s.members.removeMember(kind.RemoveMember)}
+		matches = []string{s.removeMember(recorder, kind.RemoveMember)}
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {
-			s.recordIssues(history, kind.RecordTokens.GetTokens())
+			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
 		}
 		s.tokens.recordTokens(kind.RecordTokens.GetTokens(), entry.TimeMS)
 	case *pb.RegistryCommand_RecordActions:
@@ -58,13 +63,17 @@ func (s *state) applyCommand(
 			return &pb.RegistryResult{Error: newInvalidArgumentError("record_actions needs version 3 on every member")}
 		}
 		recordActions(history, kind.RecordActions)
+	case *pb.RegistryCommand_RecordActionBatches:
+		for _, batch := range kind.RecordActionBatches.GetBatches() {
+			recordActions(history, batch)
+		}
 	case *pb.RegistryCommand_FinishImport:
 		s.importedClusterID = kind.FinishImport
 	default:
 		return &pb.RegistryResult{Error: newInvalidArgumentError("RegistryCommand has no known kind")}
 	}
 	result := s.newResult()
-	result.Matches = matches
+	result.Matches, result.ContendedNames = matches, contendedNames
 	return result
 }
 

@@ -35,7 +35,8 @@ func (t *tokenTable) recordTokens(records []*pb.TokenRecord, timeMS int64) {
 	if timeMS >= t.purgedAtMS+tokenPurgeIntervalMS {
 		t.purgedAtMS = timeMS
 		for _, record := range t.listRecords() {
-			if record.ExpiresAtMs < timeMS {
+			// A gateway may have renewed the token without a record.
+			if max(record.ExpiresAtMs, record.RenewableUntilMs) < timeMS {
 				t.byID.Delete(record)
 				t.bySubject.Delete(record)
 			}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
@@ -15,6 +16,15 @@ type Post struct {
 	Amount               int64
 	Attempt              uint32
 	Attributes           Attributes
+}
+
+// ValidateAttempt keeps the next attempt of a post within 32 bits.
+func ValidateAttempt(attempt uint32) *pb.Error {
+	if attempt > math.MaxInt32 {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"attempt=%d, expected at most %d", attempt, math.MaxInt32)
+	}
+	return nil
 }
 
 // ConvertPost returns the flat form of message.
@@ -53,7 +63,9 @@ const (
 )
 
 // IsWriteBatch tells a batch of writes from a ledger's other requests.
-func IsWriteBatch(payload []byte) bool { return len(payload) > 0 && payload[0] == formatWrites }
+func IsWriteBatch(payload []byte) bool {
+	return len(payload) > 0 && (payload[0] == formatWrites || payload[0] == formatClientWrites)
+}
 
 // StartWrites returns an empty batch of writes, in the memory of buffer.
 func StartWrites(buffer []byte, actor Actor) []byte {
@@ -80,12 +92,15 @@ func AppendLedgerCommand(batch []byte, command *pb.LedgerCommand) []byte {
 // WriteReader decodes a batch of writes. It checks the structure, not the values.
 type WriteReader struct {
 	decoder
-	Actor Actor
+	// Header is nil unless the batch is from StartClientWrites.
+	Header *BatchHeader
+	Actor  Actor
 }
 
 // NewWriteReader returns a reader at the first write of batch.
 func NewWriteReader(batch []byte) WriteReader {
-	r := WriteReader{decoder: newDecoder(batch, formatWrites)}
+	header, writes := splitBatchHeader(batch)
+	r := WriteReader{decoder: newDecoder(writes, formatWrites), Header: header}
 	r.Actor = Actor{Subject: r.ReadString(), TokenID: r.ReadString()}
 	return r
 }

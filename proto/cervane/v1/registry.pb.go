@@ -32,7 +32,12 @@ type MemberName struct {
 	// Further keys, with each confusable character replaced. Names look alike if they share any key.
 	ConfusableKeys []string `protobuf:"bytes,3,rep,name=confusable_keys,json=confusableKeys,proto3" json:"confusable_keys,omitempty"`
 	// Set only in a snapshot.
-	IsRemoved     bool `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// In register_members: the ledger and request ID of the deposit that adds the name. Concurrent deposits with one ID
+	// add one name.
+	RequestKey string `protobuf:"bytes,5,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// In register_members: list the addition among the actions. That of a removed name is listed in any case.
+	ListsAddition bool `protobuf:"varint,6,opt,name=lists_addition,json=listsAddition,proto3" json:"lists_addition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +100,20 @@ func (x *MemberName) GetIsRemoved() bool {
 	return false
 }
 
+func (x *MemberName) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *MemberName) GetListsAddition() bool {
+	if x != nil {
+		return x.ListsAddition
+	}
+	return false
+}
+
 type RegistryCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -105,7 +124,11 @@ type RegistryCommand struct {
 	//	*RegistryCommand_RemoveMember
 	//	*RegistryCommand_RecordTokens
 	//	*RegistryCommand_RecordActions
-	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
+	//	*RegistryCommand_RecordActionBatches
+	Kind isRegistryCommand_Kind `protobuf_oneof:"kind"`
+	// The time and the actor of an operator's command. With it, the registry lists each addition or removal of a member
+	// and each new token in the same step as it makes the change.
+	Action        *OperatorAction `protobuf:"bytes,30,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +224,22 @@ func (x *RegistryCommand) GetRecordActions() *ActionBatch {
 	return nil
 }
 
+func (x *RegistryCommand) GetRecordActionBatches() *ActionBatches {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_RecordActionBatches); ok {
+			return x.RecordActionBatches
+		}
+	}
+	return nil
+}
+
+func (x *RegistryCommand) GetAction() *OperatorAction {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -234,6 +273,10 @@ type RegistryCommand_RecordActions struct {
 	RecordActions *ActionBatch `protobuf:"bytes,21,opt,name=record_actions,json=recordActions,proto3,oneof"`
 }
 
+type RegistryCommand_RecordActionBatches struct {
+	RecordActionBatches *ActionBatches `protobuf:"bytes,22,opt,name=record_action_batches,json=recordActionBatches,proto3,oneof"`
+}
+
 func (*RegistryCommand_RegisterMembers) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ImportMembers) isRegistryCommand_Kind() {}
@@ -246,6 +289,52 @@ func (*RegistryCommand_RecordTokens) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_RecordActions) isRegistryCommand_Kind() {}
 
+func (*RegistryCommand_RecordActionBatches) isRegistryCommand_Kind() {}
+
+type ActionBatches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batches       []*ActionBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionBatches) Reset() {
+	*x = ActionBatches{}
+	mi := &file_cervane_v1_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionBatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionBatches) ProtoMessage() {}
+
+func (x *ActionBatches) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionBatches.ProtoReflect.Descriptor instead.
+func (*ActionBatches) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ActionBatches) GetBatches() []*ActionBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
 type MemberNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []*MemberName          `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -255,7 +344,7 @@ type MemberNames struct {
 
 func (x *MemberNames) Reset() {
 	*x = MemberNames{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[2]
+	mi := &file_cervane_v1_registry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +356,7 @@ func (x *MemberNames) String() string {
 func (*MemberNames) ProtoMessage() {}
 
 func (x *MemberNames) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[2]
+	mi := &file_cervane_v1_registry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +369,7 @@ func (x *MemberNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberNames.ProtoReflect.Descriptor instead.
 func (*MemberNames) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{2}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberNames) GetNames() []*MemberName {
@@ -298,14 +387,17 @@ type TokenRecord struct {
 	IssuedAtMs  int64                  `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	ExpiresAtMs int64                  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Set for a token that was signed without a gateway. Its first record then also lists its issue as an action.
-	Issuer        string `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Issuer string `protobuf:"bytes,6,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// See auth.Claims. The record is kept while the token can be renewed.
+	AncestorIds      []string `protobuf:"bytes,7,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	RenewableUntilMs int64    `protobuf:"varint,8,opt,name=renewable_until_ms,json=renewableUntilMs,proto3" json:"renewable_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	mi := &file_cervane_v1_registry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +409,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[3]
+	mi := &file_cervane_v1_registry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +422,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenRecord) GetTokenId() string {
@@ -375,6 +467,20 @@ func (x *TokenRecord) GetIssuer() string {
 	return ""
 }
 
+func (x *TokenRecord) GetAncestorIds() []string {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *TokenRecord) GetRenewableUntilMs() int64 {
+	if x != nil {
+		return x.RenewableUntilMs
+	}
+	return 0
+}
+
 type TokenRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*TokenRecord         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -384,7 +490,7 @@ type TokenRecords struct {
 
 func (x *TokenRecords) Reset() {
 	*x = TokenRecords{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +502,7 @@ func (x *TokenRecords) String() string {
 func (*TokenRecords) ProtoMessage() {}
 
 func (x *TokenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[4]
+	mi := &file_cervane_v1_registry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +515,7 @@ func (x *TokenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecords.ProtoReflect.Descriptor instead.
 func (*TokenRecords) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenRecords) GetTokens() []*TokenRecord {
@@ -433,7 +539,7 @@ type TokensQuery struct {
 
 func (x *TokensQuery) Reset() {
 	*x = TokensQuery{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +551,7 @@ func (x *TokensQuery) String() string {
 func (*TokensQuery) ProtoMessage() {}
 
 func (x *TokensQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[5]
+	mi := &file_cervane_v1_registry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +564,7 @@ func (x *TokensQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokensQuery.ProtoReflect.Descriptor instead.
 func (*TokensQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokensQuery) GetTokenId() string {
@@ -511,7 +617,7 @@ type RegistryQuery struct {
 
 func (x *RegistryQuery) Reset() {
 	*x = RegistryQuery{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[6]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +629,7 @@ func (x *RegistryQuery) String() string {
 func (*RegistryQuery) ProtoMessage() {}
 
 func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[6]
+	mi := &file_cervane_v1_registry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +642,7 @@ func (x *RegistryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryQuery.ProtoReflect.Descriptor instead.
 func (*RegistryQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegistryQuery) GetKind() isRegistryQuery_Kind {
@@ -630,6 +736,8 @@ type RegistryResult struct {
 	RemovalSequence uint64 `protobuf:"varint,7,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
 	// Those names of find_members that were removed.
 	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	// Those names of register_members whose request_key has just added another name.
+	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
 	// The argument of the latest finish_import.
 	ImportedClusterId string            `protobuf:"bytes,5,opt,name=imported_cluster_id,json=importedClusterId,proto3" json:"imported_cluster_id,omitempty"`
 	Tokens            []*TokenRecord    `protobuf:"bytes,20,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -641,7 +749,7 @@ type RegistryResult struct {
 
 func (x *RegistryResult) Reset() {
 	*x = RegistryResult{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[7]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +761,7 @@ func (x *RegistryResult) String() string {
 func (*RegistryResult) ProtoMessage() {}
 
 func (x *RegistryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[7]
+	mi := &file_cervane_v1_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +774,7 @@ func (x *RegistryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResult.ProtoReflect.Descriptor instead.
 func (*RegistryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistryResult) GetError() *Error {
@@ -718,6 +826,13 @@ func (x *RegistryResult) GetRemovedNames() []string {
 	return nil
 }
 
+func (x *RegistryResult) GetContendedNames() []string {
+	if x != nil {
+		return x.ContendedNames
+	}
+	return nil
+}
+
 func (x *RegistryResult) GetImportedClusterId() string {
 	if x != nil {
 		return x.ImportedClusterId
@@ -762,7 +877,7 @@ type RegistrySnapshot struct {
 
 func (x *RegistrySnapshot) Reset() {
 	*x = RegistrySnapshot{}
-	mi := &file_cervane_v1_registry_proto_msgTypes[8]
+	mi := &file_cervane_v1_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +889,7 @@ func (x *RegistrySnapshot) String() string {
 func (*RegistrySnapshot) ProtoMessage() {}
 
 func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_registry_proto_msgTypes[8]
+	mi := &file_cervane_v1_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +902,7 @@ func (x *RegistrySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySnapshot.ProtoReflect.Descriptor instead.
 func (*RegistrySnapshot) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_registry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistrySnapshot) GetFormatVersion() uint32 {
@@ -837,24 +952,31 @@ var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/registry.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\x8d\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xd5\x01\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlookalike_key\x18\x02 \x01(\tR\flookalikeKey\x12'\n" +
 	"\x0fconfusable_keys\x18\x03 \x03(\tR\x0econfusableKeys\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xf2\x02\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
+	"\vrequest_key\x18\x05 \x01(\tR\n" +
+	"requestKey\x12%\n" +
+	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\"\xf7\x03\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +
 	"\rfinish_import\x18\x03 \x01(\tH\x00R\ffinishImport\x12%\n" +
 	"\rremove_member\x18\x04 \x01(\tH\x00R\fremoveMember\x12?\n" +
 	"\rrecord_tokens\x18\x14 \x01(\v2\x18.cervane.v1.TokenRecordsH\x00R\frecordTokens\x12@\n" +
-	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActionsB\x06\n" +
-	"\x04kind\";\n" +
+	"\x0erecord_actions\x18\x15 \x01(\v2\x17.cervane.v1.ActionBatchH\x00R\rrecordActions\x12O\n" +
+	"\x15record_action_batches\x18\x16 \x01(\v2\x19.cervane.v1.ActionBatchesH\x00R\x13recordActionBatches\x122\n" +
+	"\x06action\x18\x1e \x01(\v2\x1a.cervane.v1.OperatorActionR\x06actionB\x06\n" +
+	"\x04kind\"B\n" +
+	"\rActionBatches\x121\n" +
+	"\abatches\x18\x01 \x03(\v2\x17.cervane.v1.ActionBatchR\abatches\";\n" +
 	"\vMemberNames\x12,\n" +
-	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\xb6\x01\n" +
+	"\x05names\x18\x01 \x03(\v2\x16.cervane.v1.MemberNameR\x05names\"\x87\x02\n" +
 	"\vTokenRecord\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -862,7 +984,9 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\fissued_at_ms\x18\x04 \x01(\x03R\n" +
 	"issuedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x16\n" +
-	"\x06issuer\x18\x06 \x01(\tR\x06issuer\"?\n" +
+	"\x06issuer\x18\x06 \x01(\tR\x06issuer\x12!\n" +
+	"\fancestor_ids\x18\a \x03(\tR\vancestorIds\x12,\n" +
+	"\x12renewable_until_ms\x18\b \x01(\x03R\x10renewableUntilMs\"?\n" +
 	"\fTokenRecords\x12/\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\"\x9e\x01\n" +
 	"\vTokensQuery\x12\x19\n" +
@@ -876,7 +1000,7 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\ffind_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\vfindMembers\x121\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x17.cervane.v1.TokensQueryH\x00R\x06tokens\x12<\n" +
 	"\aactions\x18\x15 \x01(\v2 .cervane.v1.OperatorActionsQueryH\x00R\aactionsB\x06\n" +
-	"\x04kind\"\xc4\x03\n" +
+	"\x04kind\"\xed\x03\n" +
 	"\x0eRegistryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x18\n" +
 	"\amatches\x18\x02 \x03(\tR\amatches\x12\x18\n" +
@@ -884,7 +1008,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12#\n" +
 	"\rremoved_count\x18\x06 \x01(\rR\fremovedCount\x12)\n" +
 	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12#\n" +
-	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12.\n" +
+	"\rremoved_names\x18\b \x03(\tR\fremovedNames\x12'\n" +
+	"\x0fcontended_names\x18\t \x03(\tR\x0econtendedNames\x12.\n" +
 	"\x13imported_cluster_id\x18\x05 \x01(\tR\x11importedClusterId\x12/\n" +
 	"\x06tokens\x18\x14 \x03(\v2\x17.cervane.v1.TokenRecordR\x06tokens\x124\n" +
 	"\aactions\x18\x15 \x03(\v2\x1a.cervane.v1.OperatorActionR\aactions\x12&\n" +
@@ -912,42 +1037,46 @@ func file_cervane_v1_registry_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_registry_proto_rawDescData
 }
 
-var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cervane_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cervane_v1_registry_proto_goTypes = []any{
 	(*MemberName)(nil),           // 0: cervane.v1.MemberName
 	(*RegistryCommand)(nil),      // 1: cervane.v1.RegistryCommand
-	(*MemberNames)(nil),          // 2: cervane.v1.MemberNames
-	(*TokenRecord)(nil),          // 3: cervane.v1.TokenRecord
-	(*TokenRecords)(nil),         // 4: cervane.v1.TokenRecords
-	(*TokensQuery)(nil),          // 5: cervane.v1.TokensQuery
-	(*RegistryQuery)(nil),        // 6: cervane.v1.RegistryQuery
-	(*RegistryResult)(nil),       // 7: cervane.v1.RegistryResult
-	(*RegistrySnapshot)(nil),     // 8: cervane.v1.RegistrySnapshot
-	(*ActionBatch)(nil),          // 9: cervane.v1.ActionBatch
-	(*OperatorActionsQuery)(nil), // 10: cervane.v1.OperatorActionsQuery
-	(*Error)(nil),                // 11: cervane.v1.Error
-	(*OperatorAction)(nil),       // 12: cervane.v1.OperatorAction
+	(*ActionBatches)(nil),        // 2: cervane.v1.ActionBatches
+	(*MemberNames)(nil),          // 3: cervane.v1.MemberNames
+	(*TokenRecord)(nil),          // 4: cervane.v1.TokenRecord
+	(*TokenRecords)(nil),         // 5: cervane.v1.TokenRecords
+	(*TokensQuery)(nil),          // 6: cervane.v1.TokensQuery
+	(*RegistryQuery)(nil),        // 7: cervane.v1.RegistryQuery
+	(*RegistryResult)(nil),       // 8: cervane.v1.RegistryResult
+	(*RegistrySnapshot)(nil),     // 9: cervane.v1.RegistrySnapshot
+	(*ActionBatch)(nil),          // 10: cervane.v1.ActionBatch
+	(*OperatorAction)(nil),       // 11: cervane.v1.OperatorAction
+	(*OperatorActionsQuery)(nil), // 12: cervane.v1.OperatorActionsQuery
+	(*Error)(nil),                // 13: cervane.v1.Error
 }
 var file_cervane_v1_registry_proto_depIdxs = []int32{
-	2,  // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
-	2,  // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
-	4,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
-	9,  // 3: cervane.v1.RegistryCommand.record_actions:type_name -> cervane.v1.ActionBatch
-	0,  // 4: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
-	3,  // 5: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
-	2,  // 6: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
-	5,  // 7: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
-	10, // 8: cervane.v1.RegistryQuery.actions:type_name -> cervane.v1.OperatorActionsQuery
-	11, // 9: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
-	3,  // 10: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
-	12, // 11: cervane.v1.RegistryResult.actions:type_name -> cervane.v1.OperatorAction
-	0,  // 12: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
-	3,  // 13: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: cervane.v1.RegistryCommand.register_members:type_name -> cervane.v1.MemberNames
+	3,  // 1: cervane.v1.RegistryCommand.import_members:type_name -> cervane.v1.MemberNames
+	5,  // 2: cervane.v1.RegistryCommand.record_tokens:type_name -> cervane.v1.TokenRecords
+	10, // 3: cervane.v1.RegistryCommand.record_actions:type_name -> cervane.v1.ActionBatch
+	2,  // 4: cervane.v1.RegistryCommand.record_action_batches:type_name -> cervane.v1.ActionBatches
+	11, // 5: cervane.v1.RegistryCommand.action:type_name -> cervane.v1.OperatorAction
+	10, // 6: cervane.v1.ActionBatches.batches:type_name -> cervane.v1.ActionBatch
+	0,  // 7: cervane.v1.MemberNames.names:type_name -> cervane.v1.MemberName
+	4,  // 8: cervane.v1.TokenRecords.tokens:type_name -> cervane.v1.TokenRecord
+	3,  // 9: cervane.v1.RegistryQuery.find_members:type_name -> cervane.v1.MemberNames
+	6,  // 10: cervane.v1.RegistryQuery.tokens:type_name -> cervane.v1.TokensQuery
+	12, // 11: cervane.v1.RegistryQuery.actions:type_name -> cervane.v1.OperatorActionsQuery
+	13, // 12: cervane.v1.RegistryResult.error:type_name -> cervane.v1.Error
+	4,  // 13: cervane.v1.RegistryResult.tokens:type_name -> cervane.v1.TokenRecord
+	11, // 14: cervane.v1.RegistryResult.actions:type_name -> cervane.v1.OperatorAction
+	0,  // 15: cervane.v1.RegistrySnapshot.members:type_name -> cervane.v1.MemberName
+	4,  // 16: cervane.v1.RegistrySnapshot.tokens:type_name -> cervane.v1.TokenRecord
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_registry_proto_init() }
@@ -964,8 +1093,9 @@ func file_cervane_v1_registry_proto_init() {
 		(*RegistryCommand_RemoveMember)(nil),
 		(*RegistryCommand_RecordTokens)(nil),
 		(*RegistryCommand_RecordActions)(nil),
+		(*RegistryCommand_RecordActionBatches)(nil),
 	}
-	file_cervane_v1_registry_proto_msgTypes[6].OneofWrappers = []any{
+	file_cervane_v1_registry_proto_msgTypes[7].OneofWrappers = []any{
 		(*RegistryQuery_MembersFromIndex)(nil),
 		(*RegistryQuery_FindMembers)(nil),
 		(*RegistryQuery_Tokens)(nil),
@@ -977,7 +1107,7 @@ func file_cervane_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_registry_proto_rawDesc), len(file_cervane_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cervane/cervane/internal/base/wait"
+	"github.com/cervane/cervane/internal/replication/replica"
+	"github.com/cervane/cervane/internal/server/auth"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// revocationPollInterval plus two probeTimeouts bounds how long another gateway accepts a revoked token.
+	revocationPollInterval = 500 * time.Millisecond
+	// revocationSlack keeps a revocation past its expiry, for a token that the revoked one issued just afterwards.
+	// It also separates the passes that drop expired revocations.
+	revocationSlack = time.Hour
+	// maxCopiedRevocations keeps a batch below 2 MB.
+	maxCopiedRevocations = 2000
+)
+
+// getMemberRevocationID names the revocation of all of a participant's tokens. No token has such an ID.
+func getMemberRevocationID(participant string) string {
+	return fmt.Sprintf("member/%x", sha256.Sum256([]byte(participant)))
+}
+
+func newRevokeCommand(revocation *pb.RevokedToken) *pb.LedgerCommand {
+	return &pb.LedgerCommand{Kind: &pb.LedgerCommand_RevokeToken{RevokeToken: revocation}}
+}
+
+func isRevocationExpired(revocation *pb.RevokedToken, now time.Time) bool {
+	return revocation.ExpiresAtMs < now.Add(-revocationSlack).UnixMilli()
+}
+
+func (r *tokenRegistry) isRevoked(claims auth.Claims) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRevokedLocked(claims)
+}
+
+func (r *tokenRegistry) isRevokedLocked(claims auth.Claims) bool {
+	if len(r.revoked) == 0 {
+		return false
+	}
+	isListed := func(tokenID string) bool { return r.revoked[tokenID] != nil }
+	if isListed(claims.TokenID) || slices.ContainsFunc(claims.AncestorIDs, isListed) {
+		return true
+	}
+	// A member's revocation expires one MaxTokenLifetime after it was made.
+	revocation, isRevoked := r.revoked[getMemberRevocationID(claims.Subject)]
+	return isRevoked && claims.Scope == auth.ScopeParticipant &&
+		claims.IssuedAtMS <= revocation.ExpiresAtMs-auth.MaxTokenLifetime.Milliseconds()
+}
+
+// getRevocation returns the latest revocation with id, or nil.
+func (r *tokenRegistry) getRevocation(id string) *pb.RevokedToken {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.revoked[id]
+}
+
+// addRevocations records revocations that ledger holds, or no ledger for 0, and ends their tokens' calls.
+// It returns those that it did not know.
+func (r *tokenRegistry) addRevocations(ledger uint32, revocations ...*pb.RevokedToken) (added []*pb.RevokedToken) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for _, revocation := range revocations {
+		id, knownExpiryMS := revocation.TokenId, r.revoked[revocation.TokenId].GetExpiresAtMs()
+		if isRevocationExpired(revocation, now) {
+			continue
+		}
+		if revocation.ExpiresAtMs != knownExpiryMS {
+			added = append(added, revocation)
+		}
+		if revocation.ExpiresAtMs > knownExpiryMS {
+			r.revoked[id] = revocation
+			for _, missing := range r.missing {
+				missing[id] = revocation
+			}
+		}
+		if revocation.ExpiresAtMs >= knownExpiryMS {
+			delete(r.missing[ledger], id)
+		}
+	}
+	if len(added) > 0 {
+		for open := range r.sessions {
+			if r.isRevokedLocked(open.claims) {
+				open.cancel(errTokenRevoked)
+			}
+		}
+	}
+	return added
+}
+
+// markAllMissing notes that ledger holds no revocation that has been read.
+func (r *tokenRegistry) markAllMissing(ledger uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.missing[ledger] = maps.Clone(r.revoked)
+}
+
+// buildCopyCommands returns commands for some of the revocations that ledger lacks.
+func (r *tokenRegistry) buildCopyCommands(ledger uint32) (commands []*pb.LedgerCommand) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, revocation := range r.missing[ledger] {
+		if commands = append(commands, newRevokeCommand(revocation)); len(commands) == maxCopiedRevocations {
+			break
+		}
+	}
+	return commands
+}
+
+// finishRefresh notes that a ledger has been read.
+func (r *tokenRegistry) finishRefresh() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.refreshedAt.IsZero() {
+		close(r.loaded)
+	}
+	now := time.Now()
+	if r.refreshedAt = now; now.Sub(r.purgedAt) < revocationSlack {
+		return
+	}
+	r.purgedAt = now
+	isExpired := func(_ string, revocation *pb.RevokedToken) bool { return isRevocationExpired(revocation, now) }
+	maps.DeleteFunc(r.revoked, isExpired)
+	for _, missing := range r.missing {
+		maps.DeleteFunc(missing, isExpired)
+	}
+}
+
+// isFresh reports whether the revocations were read within maxAge.
+func (r *tokenRegistry) isFresh(maxAge time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.refreshedAt) < maxAge
+}
+
+// addRevocations is tokenRegistry.addRevocations that also applies the removals and queues the actions.
+func (g *Gateway) addRevocations(ledger uint32, revocations ...*pb.RevokedToken) {
+	for _, revocation := range revocations {
+		if revocation.RemovedMember != "" {
+			g.members.cache.addRemoval(revocation.RemovedMember, revocation.RemovalSequence)
+		}
+	}
+	retainedFromMS := time.Now().Add(-g.config.GetSettings().HistoryRetention).UnixMilli()
+	for _, revocation := range g.tokens.addRevocations(ledger, revocations...) {
+		if revocation.Action.GetTimeMs() >= max(retainedFromMS, 1) {
+			g.actions.addBatch(buildRevocationBatch(revocation))
+		}
+	}
+}
+
+// pollRevocations keeps the union of the ledgers' revocations, and copies each
+// to the ledgers that were down when it was made.
+func (g *Gateway) pollRevocations(ctx context.Context) {
+	for knownCount := 0; ; {
+		ledgers := g.listLedgers()
+		for ; knownCount < len(ledgers); knownCount++ {
+			g.tokens.markAllMissing(ledgers[knownCount].number)
+		}
+		isRead := mapConcurrently(ledgers, func(ledger *ledgerGroup) bool { return g.readRevocations(ctx, ledger) })
+		if slices.Contains(isRead, true) {
+			g.tokens.finishRefresh()
+		}
+		for index, ledger := range ledgers {
+			if !isRead[index] {
+				continue
+			}
+			if commands := g.tokens.buildCopyCommands(ledger.number); len(commands) > 0 {
+				// The next poll shows whether they applied.
+				ledger.submitCommands(commands, replica.PriorityNormal, func(*pb.LedgerResponse) {})
+			}
+		}
+		if !wait.SleepUntilMultiple(ctx, revocationPollInterval) {
+			return
+		}
+	}
+}
+
+// readRevocations reads the revocations that ledger has added, and reports whether it has reached their end.
+func (g *Gateway) readRevocations(ctx context.Context, ledger *ledgerGroup) bool {
+	for {
+		readSequence := ledger.revocationSequence.Load()
+		status := ledger.probeStatus(ctx, readSequence)
+		if status == nil {
+			return false
+		}
+		if status.RevocationSequence < readSequence {
+			// The ledger has been restored to an earlier state.
+			ledger.revocationSequence.Store(0)
+			g.tokens.markAllMissing(ledger.number)
+			continue
+		}
+		page := status.RevokedTokens
+		g.addRevocations(ledger.number, page...)
+		// Before version 4, the page is the whole list, and has no sequence of this ledger.
+		if len(page) == 0 || page[len(page)-1].Sequence >= status.RevocationSequence {
+			ledger.revocationSequence.Store(status.RevocationSequence)
+			return true
+		}
+		ledger.revocationSequence.Store(page[len(page)-1].Sequence)
+	}
+}

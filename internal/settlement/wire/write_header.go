@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// formatClientWrites starts a BatchHeader, which a batch of writes follows. It needs version 4.
+	formatClientWrites = 7
+	// batchHeaderBytes covers the format, the flags and the sequence.
+	batchHeaderBytes = 1 + 1 + 8
+
+	flagOrdered   = 1
+	flagOverQuota = 2
+)
+
+// BatchHeader precedes a batch of clients' writes.
+type BatchHeader struct {
+	// IsOrdered forbids applying a write after one with a retryable result.
+	IsOrdered bool
+	// IsOverQuota limits the batch to the IDs that have a verdict. MarkOverQuota sets it.
+	IsOverQuota bool
+	// RevocationSequence is that of the ledger's last revocation that the gateway had read when it checked the names.
+	RevocationSequence uint64
+}
+
+// StartClientWrites is StartWrites for a batch with header.
+func StartClientWrites(buffer []byte, header BatchHeader, actor Actor) []byte {
+	var flags byte
+	if header.IsOrdered {
+		flags = flagOrdered
+	}
+	batch := binary.LittleEndian.AppendUint64(append(buffer[:0], formatClientWrites, flags), header.RevocationSequence)
+	return append(batch, StartWrites(nil, actor)...)
+}
+
+// MarkOverQuota sets IsOverQuota in a batch from StartClientWrites.
+func MarkOverQuota(batch []byte) { batch[1] |= flagOverQuota }
+
+// NewLaterWriteError returns the error of an ordered batch's writes that follow one with the retryable error cause.
+func NewLaterWriteError(cause *pb.Error) *pb.Error {
+	return pb.NewError(cause.Code, "an earlier write of the batch was refused: %s", cause.Message)
+}
+
+// splitBatchHeader returns the header of batch or nil, and the rest.
+func splitBatchHeader(batch []byte) (header *BatchHeader, writes []byte) {
+	if len(batch) < batchHeaderBytes || batch[0] != formatClientWrites {
+		return nil, batch
+	}
+	header = &BatchHeader{
+		IsOrdered: batch[1]&flagOrdered != 0, IsOverQuota: batch[1]&flagOverQuota != 0,
+		RevocationSequence: binary.LittleEndian.Uint64(batch[2:]),
+	}
+	return header, batch[batchHeaderBytes:]
+}
