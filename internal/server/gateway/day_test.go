@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cervane/cervane/client"
-	"github.com/cervane/cervane/internal/lab/fault"
 	"github.com/cervane/cervane/internal/operator/audit/days"
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	"github.com/cervane/cervane/internal/settlement/wire"
@@ -209,8 +208,7 @@ func TestScheduleClosesDate(t *testing.T) {
 	request := &pb.SetCloseScheduleRequest{RequestId: "daily",
 		Schedule: &pb.CloseSchedule{Time: timeOfDay, PayDue: true}}
 	requireNoError(t, getError(f.operator.SetCloseSchedule(ctx, request)))
-	f.InjectFault(fault.Fault{Action: fault.ActionClockSkew, Target: "ledger/1",
-		ValueMS: time.Until(cutOff).Milliseconds()})
+	f.AdvanceLedgerClock(1, cutOff)
 	clustertest.WaitUntil(t, func() error {
 		response, err := f.operator.ListDays(ctx, &pb.ListDaysRequest{})
 		if listed := response.GetDays(); len(listed) != 1 || listed[0].Date != date ||
