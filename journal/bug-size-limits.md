@@ -50,7 +50,8 @@ the result of reading the code for every such limit. The sizes are computed unle
 
 ## Remaining limits
 
-- A record is read whole. A query that needs more than the gateway's 5 s for that is `UNAVAILABLE`. The streams of a ledger and of a shard
+- A record is read whole. A query that needs more than the gateway's 5 s for that is `UNAVAILABLE`: a statement with over a million events of its
+  account in one entry, or a participant's stream with about ten million. The streams of a ledger and of a shard
   have no such timeout.
 - The offset of an outcome in its record has 32 bits. Passing it takes 60,000 cycles with 512 allocations of 128-byte IDs, ending in one entry.
 - The registry passes 4 GiB only with over a million names whose characters expand tenfold under normalization.

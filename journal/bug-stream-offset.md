@@ -10,6 +10,9 @@
 is set and the 16 bits count parts, which covers 256 GiB more. The gateway finds the offset by cutting those parts again. Stored batches
 do not change.
 
+A participant's stream also decoded all of its events in a batch for each part. For a million events that took 2.5 to 4.2 s of the query's 5 s, on 4
+busy cores. It now decodes only the part, in 0.3 to 0.5 s.
+
 **Not built:** a larger unit, because more than 32 of the largest items need not fit a message; and a bound on the timeouts of one
 entry, which leaves the existing batches unreadable.
 

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -67,6 +68,19 @@ func (v *View) VisitActivity(
 	hasRoom func(cursor uint64) bool,
 	visit func(*pb.LedgerEventBatch) bool,
 ) error {
+	return v.visitEvents(afterCursor, nil, hasRoom, visit)
+}
+
+// VisitActivityParts is VisitActivity for a stream. Of each batch, it visits the one message that follows position.
+func (v *View) VisitActivityParts(
+	position pb.StreamPosition, hasRoom func(cursor uint64) bool, visit func(*pb.LedgerEventBatch) bool,
+) error {
+	return v.visitEvents(position.AfterCursor, &position, hasRoom, visit)
+}
+
+func (v *View) visitEvents(
+	afterCursor uint64, position *pb.StreamPosition, hasRoom func(uint64) bool, visit func(*pb.LedgerEventBatch) bool,
+) error {
 	// An expired index chunk leaves no trace, so expiry is checked on the stream.
 	stopReading := func(uint64, []byte) bool { return false }
 	if err := v.history.ReadRecords(machine.StreamEvents, afterCursor, stopReading); err != nil {
@@ -78,31 +92,53 @@ func (v *View) VisitActivity(
 			return false
 		}
 		var events *pb.LedgerEventBatch
-		events, readErr = v.readEvents(cursor)
+		events, readErr = v.readEvents(cursor, position)
 		return readErr == nil && (len(events.Events) == 0 || visit(events))
 	})
 	return cmp.Or(err, readErr)
 }
 
-func (v *View) readEvents(cursor uint64) (*pb.LedgerEventBatch, error) {
+// maxGatewayBytes exceeds what a gateway adds to an event: cycle_id, hidden_party and their lengths.
+const maxGatewayBytes = 80
+
+// encodedEvent is a pb.LedgerEvent.
+type encodedEvent []byte
+
+// SizeVT implements pb.Sizer, with the size at which a gateway sends the event.
+func (e encodedEvent) SizeVT() int { return len(e) + maxGatewayBytes }
+
+// readEvents decodes only the message that follows position, unless that is nil. Decoding millions of events for
+// each message of their batch would exceed the timeout of a query.
+func (v *View) readEvents(cursor uint64, position *pb.StreamPosition) (*pb.LedgerEventBatch, error) {
 	batch, err := v.readBatch(cursor)
 	if batch == nil {
 		return nil, cmp.Or(err, fmt.Errorf("cursor=%d: %w", cursor, machine.ErrCursorExpired))
 	}
 	events := &pb.LedgerEventBatch{Ledger: v.renderer.Ledger, Cursor: cursor}
 	var reader Reader
+	var buffer []byte
+	var encoded []encodedEvent
 	for reader.Reset(batch); reader.ReadRecord(); {
 		if !reader.HasParty(uint32(v.activity.term)) {
 			continue
 		}
-		event, err := v.renderer.BuildEvent(&reader)
-		if err != nil {
-			return nil, err
-		}
-		v.cost += eventCost
-		if event != nil {
-			events.Events, events.TimeMs = append(events.Events, event), event.TimeMs
+		buffer, v.cost = v.renderer.AppendEvent(buffer[:0], &reader), v.cost+eventCost
+		if len(buffer) > 0 {
+			encoded, events.TimeMs = append(encoded, bytes.Clone(buffer)), reader.TimeMS
 		}
 	}
-	return events, reader.GetError()
+	if err := reader.GetError(); err != nil {
+		return nil, err
+	}
+	if position != nil {
+		encoded, events.Cursor = pb.CutBatch(*position, cursor, encoded)
+	}
+	for _, source := range encoded {
+		event := &pb.LedgerEvent{}
+		if err := event.UnmarshalVT(source); err != nil {
+			return nil, err
+		}
+		events.Events = append(events.Events, event)
+	}
+	return events, nil
 }

@@ -9,28 +9,6 @@ import (
 // maxEventPageBytes ends a page of events, which a gateway holds until its client has read it.
 const maxEventPageBytes = 512 << 10
 
-// maxGatewayBytes exceeds what a gateway adds to an event: cycle_id, hidden_party and their lengths.
-const maxGatewayBytes = 80
-
-// sentEvent is an event with the size at which a gateway sends it.
-type sentEvent struct{ event *pb.LedgerEvent }
-
-// SizeVT implements pb.Sizer.
-func (e sentEvent) SizeVT() int { return e.event.SizeVT() + maxGatewayBytes }
-
-// cutEvents reduces batch to its part that follows position.
-func cutEvents(position pb.StreamPosition, batch *pb.LedgerEventBatch) {
-	items := make([]sentEvent, len(batch.Events))
-	for index, event := range batch.Events {
-		items[index].event = event
-	}
-	items, batch.Cursor = pb.CutBatch(position, batch.Cursor, items)
-	batch.Events = make([]*pb.LedgerEvent, len(items))
-	for index, item := range items {
-		batch.Events[index] = item.event
-	}
-}
-
 // captureView returns the journal with the activity of participant, if that has an account.
 func (l *Ledger) captureView(participant string) *journal.View {
 	// compact.None converts to journal.NoAccount.
@@ -58,8 +36,7 @@ func (l *Ledger) readParticipantEvents(query *pb.ParticipantEventsQuery, result 
 			}
 			return result.NextPageToken == nil
 		}
-		return view.VisitActivity(position.AfterCursor, hasRoom, func(batch *pb.LedgerEventBatch) bool {
-			cutEvents(position, batch)
+		return view.VisitActivityParts(position, hasRoom, func(batch *pb.LedgerEventBatch) bool {
 			if pb.IsPartialCursor(batch.Cursor) {
 				result.NextPageToken = encodePageToken(&batch.Cursor)
 			}
