@@ -45,7 +45,7 @@ the result of reading the code for every such limit. The sizes are computed unle
 | Limit of a client | What bounds the writer |
 |---|---|
 | Stream message: 4 MiB | Parts, of at least 32 items of under 128 KiB. A participant's count [the gateway's fields](bug-participant-stream.md) |
-| Partial cursor: 16 bits | 2,097,120 items, and then 65,535 parts |
+| Partial cursor: 16 bits | 2,097,152 items, or else 65,535 parts |
 | Page: 4 MiB | 3 MiB and one item |
 
 ## Remaining limits

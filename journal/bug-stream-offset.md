@@ -6,9 +6,12 @@
 
 **Cause.** A partial cursor has 47 bits for the log index and 16 for the offset, in units of 32 items. The offset wrapped.
 
-**Fix.** Up to item 2,097,120 a cursor is as before, so those that clients hold stay valid. A part always ends there. From then on, bit 46
-is set and the 16 bits count parts, which covers 256 GiB more. The gateway finds the offset by cutting those parts again. Stored batches
-do not change.
+**Fix.** In a batch of more than 2,097,152 items, a cursor has bit 46 set, and its 16 bits count parts, which covers 256 GiB. The gateway
+finds the offset by cutting the batch again from its start. A cursor without that bit is read as before, so those that clients hold stay
+valid. Stored batches do not change.
+
+**Replaced attempt.** The first version counted items up to the limit, and parts only after it. It delivered each item once, but its
+counter started again in the middle of a batch, which a check of the cursors cannot tell from the bug.
 
 A participant's stream also decoded all of its events in a batch for each part. For a million events that took 2.5 to 4.2 s of the query's 5 s, on 4
 busy cores. It now decodes only the part, in 0.3 to 0.5 s.

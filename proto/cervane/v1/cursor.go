@@ -4,8 +4,8 @@ import "iter"
 
 // A stream sends a batch above MaxStreamItemBytes in parts. The last part has the
 // batch's cursor. Each other part has a partial cursor, which holds the batch's
-// cursor and the number of its items that have been sent. Its 16 bits count up to maxItemCount,
-// where a part always ends. After that, they count the further parts, and partCountFlag is set.
+// cursor and the number of its items that have been sent. Its 16 bits suffice for a batch
+// of maxItemCount items. In a larger one they count the parts instead, and partCountFlag is set.
 const (
 	partialCursorFlag = 1 << 63
 	cursorBits        = 47
@@ -14,15 +14,15 @@ const (
 	// partItemCount divides every offset, so that 16 bits address 2 million items.
 	// This many of the largest item, a cycle of 8 legs with 64 allocations each, fit in a message.
 	partItemCount = 32
-	maxItemCount  = (1<<16 - 1) * partItemCount
+	maxItemCount  = 1 << 16 * partItemCount
 )
 
 // IsPartialCursor reports whether further parts of its batch follow the message with cursor.
 func IsPartialCursor(cursor uint64) bool { return cursor&partialCursorFlag != 0 }
 
 // StreamPosition is a decoded cursor: every batch up to AfterCursor has been
-// sent, and the first ItemCount items of the batch at AfterCursor + 1, and
-// partCount parts after those.
+// sent, and the first ItemCount items of the batch at AfterCursor + 1, or its
+// first partCount parts, which have at least as many items.
 type StreamPosition struct {
 	AfterCursor uint64
 	ItemCount   int
@@ -34,14 +34,15 @@ func DecodeCursor(cursor uint64) StreamPosition {
 	if !IsPartialCursor(cursor) {
 		return StreamPosition{AfterCursor: cursor}
 	}
-	afterCursor, count := cursor&(partCountFlag-1), int(cursor&^partialCursorFlag>>cursorBits)
+	count := int(cursor &^ partialCursorFlag >> cursorBits)
+	position := StreamPosition{AfterCursor: cursor & (partCountFlag - 1), ItemCount: count * partItemCount}
 	if cursor&partCountFlag != 0 {
-		return StreamPosition{AfterCursor: afterCursor, ItemCount: maxItemCount, partCount: count}
+		position.partCount = count
 	}
-	return StreamPosition{AfterCursor: afterCursor, ItemCount: count * partItemCount}
+	return position
 }
 
-// GetSentCount returns how many items of the batch at batchCursor precede the position, up to maxItemCount.
+// GetSentCount returns how many items of the batch at batchCursor precede the position, at least.
 func (p StreamPosition) GetSentCount(batchCursor uint64) int {
 	if batchCursor != p.AfterCursor+1 {
 		return 0
@@ -65,26 +66,27 @@ func SplitBatch[Item Sizer](position StreamPosition, batchCursor uint64, items [
 		if sentCount > 0 {
 			sentPartCount = position.partCount
 		}
-		for partCount := 0; ; {
-			unsent := items[sentCount:]
-			count := CountFittingItems(unsent, MaxStreamItemBytes)
-			if count == len(unsent) {
-				yield(unsent, batchCursor)
+		// A part that is identified by its number must not depend on where the stream began.
+		start, countsParts := sentCount, len(items) > maxItemCount
+		if countsParts {
+			start = 0
+		}
+		for partCount := 1; ; partCount++ {
+			end := start + CountFittingItems(items[start:], MaxStreamItemBytes)
+			if end == len(items) {
+				yield(items[max(start, sentCount):], batchCursor)
 				return
 			}
-			count -= count % partItemCount
-			cursor := partialCursorFlag | (batchCursor - 1)
-			if sentCount < maxItemCount {
-				count = min(count, maxItemCount-sentCount)
-				cursor |= uint64((sentCount+count)/partItemCount) << cursorBits
-			} else {
-				partCount++
-				cursor |= uint64(partCount)<<cursorBits | partCountFlag
+			end -= (end - start) % partItemCount
+			progress := uint64(end/partItemCount) << cursorBits
+			if countsParts {
+				progress = uint64(partCount)<<cursorBits | partCountFlag
 			}
-			sentCount += count
-			if (partCount == 0 || partCount > sentPartCount) && !yield(unsent[:count], cursor) {
+			isSent := countsParts && (partCount <= sentPartCount || end <= sentCount)
+			if !isSent && !yield(items[max(start, sentCount):end], partialCursorFlag|progress|(batchCursor-1)) {
 				return
 			}
+			start = end
 		}
 	}
 }

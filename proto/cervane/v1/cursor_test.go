@@ -8,7 +8,13 @@ type sizedItem int32
 func (sizedItem) SizeVT() int { return 40 }
 
 func TestBatchOfAnySizeIsResumedAfterEachPart(t *testing.T) {
-	const batchCursor, itemCount = 1<<44 + 5, 2*maxItemCount + 7
+	for _, itemCount := range []int{maxItemCount, maxItemCount + 1, 2*maxItemCount + 7} {
+		checkResumptions(t, itemCount)
+	}
+}
+
+func checkResumptions(t *testing.T, itemCount int) {
+	const batchCursor = 1<<44 + 5
 	items := make([]sizedItem, itemCount)
 	for index := range items {
 		items[index] = sizedItem(index)
