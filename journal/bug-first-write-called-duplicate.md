@@ -10,7 +10,7 @@ printed "Posted 0". A user who believes that pays again.
 **Fix.** Results have `resent` beside `duplicate` after such a retry. A command never reports a duplicate of an ID that it has
 generated. For a given ID it prints "Applied once" with the present state, and an import counts the row as posted and resent.
 
-Clearing `duplicate` instead would be wrong whenever an earlier run had used the ID, and the audit relies on the flag to know
+Clearing `duplicate` instead would be wrong whenever an earlier run had used the ID, and checkers rely on the flag to know
 that the result's cursor has no event.
 
 **Cost.** A new field in five responses. A real repetition that meets a failover is no longer reported as certain.

@@ -16,25 +16,57 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
-var upperCaseCode = regexp.MustCompile(`(?:^|[^\pL])([A-Z]{3})(?:$|[^\pL])`)
+var (
+	// capitalizedWord is set apart before headerWord is applied, so that "AmountEUR" and "EURAmount" have two words.
+	capitalizedWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+`)
+	headerWord      = regexp.MustCompile(`\pL+|\p{Sc}`)
+	currencyNames   = map[string]string{
+		"euro": "€", "euros": "€", "dollar": "$", "dollars": "$", "pounds": "£", "sterling": "£", "yen": "¥",
+	}
+)
 
-// findLedger returns the first ledger in the currency with code, or 0.
-func (f Format) findLedger(code string) uint32 {
-	return uint32(1 + slices.IndexFunc(f.Currencies, func(other string) bool { return strings.EqualFold(other, code) }))
+// namesCurrency reports whether text is code, or its symbol.
+func namesCurrency(text, code string) bool {
+	if strings.EqualFold(text, code) {
+		return true
+	}
+	unit, err := currency.ParseISO(code)
+	return err == nil && text == fmt.Sprint(currency.NarrowSymbol(unit))
 }
 
-// isCurrency reports whether text is an ISO 4217 code, a ledger's code or a currency symbol other than $.
+// findLedger returns the first ledger in the currency that text names, or 0.
+func (f Format) findLedger(text string) uint32 {
+	return uint32(1 + slices.IndexFunc(f.Currencies, func(code string) bool { return namesCurrency(text, code) }))
+}
+
+// isCurrency reports whether text is an ISO 4217 code, a ledger's code or a currency symbol.
 func (f Format) isCurrency(text string) bool {
 	if symbol, size := utf8.DecodeRuneInString(text); size == len(text) && unicode.Is(unicode.Sc, symbol) {
-		return symbol != '$'
+		return true
 	}
 	_, err := currency.ParseISO(text)
-	return err == nil || f.findLedger(text) != 0
+	return err == nil ||
+		slices.ContainsFunc(f.Currencies, func(code string) bool { return strings.EqualFold(text, code) })
 }
 
-// inferCurrency finds the currency of a file without a column of that name: in
-// an unused column that holds mostly currencies, or else in the number column's name.
+// listHeaderCurrencies returns the currencies in the number column's name, unless the options ignore currencies.
+func (t *table) listHeaderCurrencies() (currencies []string) {
+	if name, isMapped := t.schema.headerNames["currency"]; t.numberIndex < 0 || isMapped && name == "" {
+		return nil
+	}
+	spacedName := capitalizedWord.ReplaceAllString(t.header[t.numberIndex], " $0 ")
+	for _, word := range headerWord.FindAllString(spacedName, -1) {
+		if word = cmp.Or(currencyNames[strings.ToLower(word)], word); t.format.isCurrency(word) {
+			currencies = append(currencies, word)
+		}
+	}
+	return currencies
+}
+
+// inferCurrency finds currencies in the number column's name and, for a file
+// without a currency column, in an unused column that holds mostly currencies.
 func (t *table) inferCurrency() error {
+	t.headerCurrencies = t.listHeaderCurrencies()
 	if !t.lacksColumn("currency") {
 		return nil
 	}
@@ -49,13 +81,6 @@ func (t *table) inferCurrency() error {
 				"to currency, or pass --column currency=HEADER", t.fileName, t.header[firstIndex], t.header[cellIndex])
 		}
 		t.cellIndexes[columnIndex], t.isCurrencyInferred = cellIndex, true
-	}
-	if t.cellIndexes[columnIndex] < 0 && t.numberIndex >= 0 {
-		for _, match := range upperCaseCode.FindAllStringSubmatch(t.header[t.numberIndex], -1) {
-			if t.format.isCurrency(match[1]) {
-				t.headerCurrency, t.isCurrencyInferred = match[1], true
-			}
-		}
 	}
 	return nil
 }
@@ -80,25 +105,39 @@ func (r *Reader) checkLedgerOptions() error {
 
 // getLedger returns the row's ledger, which must have the row's currency.
 func (r *row) getLedger() uint32 {
-	code := cmp.Or(r.getCell("currency"), r.table.headerCurrency)
+	code := r.getCell("currency")
+	if code == "" && len(r.table.headerCurrencies) > 0 {
+		code = r.table.headerCurrencies[0]
+	}
 	ledger := r.selectLedger(code)
-	if code == "" || swap.ValidateCurrency(code, ledger, r.source.format.Currencies[ledger-1]) == nil {
+	other, cellIndex := r.findOtherCurrency(ledger)
+	if other == "" {
 		return ledger
 	}
 	message := fmt.Sprintf("ledger %d is in %s", ledger, r.source.format.Currencies[ledger-1])
-	if r.table.isCurrencyInferred {
-		cellIndex := r.table.getCellIndex("currency")
-		if cellIndex < 0 {
-			cellIndex = r.table.numberIndex
-		}
+	if r.table.isCurrencyInferred || cellIndex == r.table.numberIndex {
 		message += fmt.Sprintf(", but the column %q says %s (--column currency= ignores it)",
-			r.table.header[cellIndex], code)
+			r.table.header[cellIndex], other)
 	}
 	if r.source.options.IsOffline {
 		message += "; change that with --set ledger.N.currency=CODE and --set ledger.N.decimals=COUNT"
 	}
 	r.rejectColumn("currency", errors.New(message))
 	return ledger
+}
+
+// findOtherCurrency returns a currency of the row or its header that is not that of ledger, or "", and its column.
+func (r *row) findOtherCurrency(ledger uint32) (text string, cellIndex int) {
+	codes := r.source.format.Currencies
+	if text := r.getCell("currency"); text != "" && !namesCurrency(text, codes[ledger-1]) {
+		return text, r.table.getCellIndex("currency")
+	}
+	for _, text := range r.table.headerCurrencies {
+		if !namesCurrency(text, codes[ledger-1]) {
+			return text, r.table.numberIndex
+		}
+	}
+	return "", -1
 }
 
 // selectLedger returns a valid ledger, also for a row that it rejects. code is the row's currency, or "".

@@ -1,6 +1,7 @@
 package dayfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -18,6 +19,8 @@ const (
 	OrderDayFirst DateOrder = 1 << iota
 	OrderMonthFirst
 	OrderYearFirst
+
+	allDateOrders = OrderDayFirst | OrderMonthFirst | OrderYearFirst
 )
 
 // ErrAmbiguousDate is the cause for a date with several readings that neither the file nor an option decides.
@@ -35,8 +38,7 @@ const (
 
 // explicitLayouts have one reading. They apply after each run of datePunctuation has become one space.
 var explicitLayouts = []string{
-	"2006 1 2", "20060102", "2 Jan 2006", "2 January 2006", "2 Jan 06", "Jan 2 2006", "January 2 2006", "02Jan2006",
-	"2006 Jan 2",
+	"2006 1 2", "20060102", "2 Jan 2006", "2 January 2006", "Jan 2 2006", "January 2 2006", "02Jan2006", "2006 Jan 2",
 }
 
 // fieldIndexes holds the indexes of the year, the month and the day under each order.
@@ -58,8 +60,8 @@ var (
 // dateShape is the spelling of a numeric date. Dates of different shapes may come from
 // different sources, so one proves nothing about the order of another.
 type dateShape struct {
-	separator   string
-	hasLongYear bool
+	separator                 string
+	hasLongYear, hasMonthName bool
 }
 
 // dateCell is a parsed cell. It has no readings if it is no date.
@@ -83,6 +85,9 @@ func (c dateCell) getOrders() (orders DateOrder) {
 	if c.shape.separator == "." && orders != OrderMonthFirst {
 		return orders &^ OrderMonthFirst // No locale writes MM.DD.YYYY.
 	}
+	if c.shape.hasMonthName {
+		return orders &^ OrderYearFirst // Spreadsheets write DD-Mon-YY.
+	}
 	return orders
 }
 
@@ -105,6 +110,13 @@ func parseDate(text string, today time.Time) (cell dateCell) {
 			return dateCell{readings: []dateReading{{text: date.Format(time.DateOnly)}}}
 		}
 	}
+	if date, err := time.Parse("2 Jan 06", normalized); err == nil {
+		cell.readings = []dateReading{{date.Format(time.DateOnly), OrderDayFirst | OrderMonthFirst}}
+	}
+	if date, err := time.Parse("06 Jan 2", normalized); err == nil {
+		cell.readings = append(cell.readings, dateReading{date.Format(time.DateOnly), OrderYearFirst})
+	}
+	cell.shape.hasMonthName = true
 	return cell
 }
 
@@ -145,9 +157,9 @@ func (t *table) listDates(text string) (dates []string) {
 	orders := t.options.DateOrder
 	if orders == 0 {
 		orders = cell.getOrders()
-		// Rows that contradict each other decide nothing.
-		if len(cell.readings) > 1 && orders != 0 && t.getSurvey().dateOrders[cell.shape] != 0 {
-			orders = t.getSurvey().dateOrders[cell.shape]
+		// Rows that contradict each other decide nothing, and refute the usual order of their spelling.
+		if len(cell.readings) > 1 && orders != 0 {
+			orders = cmp.Or(t.getSurvey().dateOrders[cell.shape], allDateOrders)
 		}
 	}
 	for _, reading := range cell.readings {
@@ -156,22 +168,6 @@ func (t *table) listDates(text string) (dates []string) {
 		}
 	}
 	return dates
-}
-
-// checkUnusedDates refuses to post debts as due at once if an unused column of dates may hold their value dates.
-func (t *table) checkUnusedDates() error {
-	if !t.options.HasAttributes || !t.lacksColumn("value_date") {
-		return nil
-	}
-	for _, cellIndex := range t.listUnusedIndexes() {
-		column := t.getSurvey().columns[cellIndex]
-		if column.futureDate != "" && 2*column.dateCount > column.valueCount {
-			return fmt.Errorf("%s: the column %q has the future date %q; pass --column value_date=HEADER if it holds "+
-				"the due dates, or --column value_date= if the debts are due now",
-				t.fileName, t.header[cellIndex], column.futureDate)
-		}
-	}
-	return nil
 }
 
 // getValueDate returns YYYY-MM-DD or "". Without ReadOptions.HasAttributes, it only checks that the debt is due.

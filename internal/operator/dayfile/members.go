@@ -26,6 +26,8 @@ var (
 	// countedTotalsLabel matches "Total: 25" and "Total (25 members)".
 	countedTotalsLabel = regexp.MustCompile(
 		`(?i)^` + totalsWords + `(:| ?\(\d| \d+( \pL+)?$| (members|participants|rows)\b)`)
+	// pageArtifact matches a Markdown fence on a name's line, and a footer such as "Page 1 of 2".
+	pageArtifact  = regexp.MustCompile("(?i)```|~~~|^(page|seite) \\d+( ?(of|von|/) ?\\d+)?$")
 	mandateValues = map[string]bool{
 		"yes": true, "y": true, "true": true, "1": true, "grant": true, "granted": true,
 		"no": false, "n": false, "false": false, "0": false, "withdraw": false, "withdrawn": false,
@@ -67,6 +69,9 @@ func (r *row) getMember() Member {
 		r.rejectColumn("participant",
 			fmt.Errorf(`%w ("participant add" adds a firm of this name); delete it from the file`, ErrTotalsRow))
 	}
+	if pageArtifact.MatchString(name) {
+		r.rejectColumn("participant", errors.New("has a Markdown code fence or is a page footer; delete that"))
+	}
 	member := Member{Row: r.number, Participant: name}
 	if r.getCell("ledger") != "" || r.source.options.Ledger != 0 {
 		member.Ledger = r.selectLedger("")
@@ -91,8 +96,7 @@ func (r *row) getCap(ledger uint32) int64 {
 		r.rejectColumn("cap", errors.New("the ledgers differ in currency; give the row a ledger, or pass --ledger"))
 	}
 	ledger = max(ledger, 1)
-	code := cmp.Or(r.getCell("currency"), r.table.headerCurrency)
-	if swap.ValidateCurrency(code, ledger, currencies[ledger-1]) != nil {
+	if code, _ := r.findOtherCurrency(ledger); code != "" {
 		r.rejectColumn("cap", fmt.Errorf("is in %s, but ledger %d is in %s", code, ledger, currencies[ledger-1]))
 	}
 	return r.getMoney(ledger, 0, swap.MaxAmount)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,9 @@ import (
 	"github.com/cervane/cervane/internal/settlement/swap"
 	"github.com/cervane/cervane/internal/settlement/wire"
 )
+
+// scientificID matches an ID that no longer identifies its debt, which would be posted again.
+var scientificID = regexp.MustCompile(`(?i)^\d([.,]\d+)?E\+\d+$`)
 
 // getObligationSchema returns the columns of an obligations file under the reader's options.
 func (r *Reader) getObligationSchema() schema {
@@ -57,6 +61,9 @@ func parseObligation(r *row) Obligation {
 	if r.hasColumn("id") {
 		// A cell shares its memory with its whole line.
 		obligation.ID = strings.Clone(r.getName("id", swap.ValidateNewID))
+		if strings.Contains(obligation.ID, "+") && scientificID.MatchString(obligation.ID) {
+			r.rejectColumn("id", errors.New("is a number that a spreadsheet has shortened; export the column as text"))
+		}
 	} else {
 		obligation.ID = "row-" + strconv.Itoa(r.number)
 	}

@@ -113,6 +113,7 @@ func scanRows[T any](source *Reader, path string, layout schema, parse func(*row
 				break
 			}
 			current.text, current.err = input.body[startOffset:records.reader.InputOffset()], nil
+			current.checkQuotedLines()
 			current.checkCellCount()
 			current.checkSplitName()
 			value := parse(&current)

@@ -64,7 +64,7 @@ var amountColumnCases = []struct {
 	},
 	{
 		name:     "numeric neighbour",
-		content:  commaHeader + ",tax\n1,a,b,1,5,250\n2,a,b,1,7000,3500\n",
+		content:  commaHeader + ",tax\n1,a,b,1,5.00,250\n2,a,b,1,7000,3500\n",
 		expected: []int64{5_00, 7000_00},
 	},
 	{

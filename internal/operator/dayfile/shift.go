@@ -1,30 +1,37 @@
 package dayfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/money"
 )
 
-// checkCellCount refuses a row in which an unquoted separator may have shifted the cells.
+var quotedText = regexp.MustCompile(`"[^"]*"`)
+
+// checkCellCount refuses a row in which an unquoted separator may have shifted the cells, or that is cut off.
 func (r *row) checkCellCount() {
-	t := r.table
-	switch {
-	case len(r.cells) > len(t.header):
-		// Trailing separators are harmless unless a value may have moved into the next column.
-		mayBeShifted := t.isSplitNumber(r.cells, money.MarkUnknown) ||
-			(t.lastRequiredIndex != t.numberIndex && r.cells[t.lastRequiredIndex+1] != "")
-		if mayBeShifted || slices.ContainsFunc(r.cells[len(t.header):], isNotEmpty) {
-			r.rejectColumn("", fmt.Errorf(
-				"has %d cells, expected the header's %d; quote a value that contains the separator %q",
-				len(r.cells), len(t.header), t.separator))
-		}
+	t, cellCount := r.table, len(r.cells)
+	switch isShort := cellCount < len(t.header) && cellCount >= t.minCellCount; {
+	case cellCount > len(t.header) && !r.hasTrailingSeparators():
+		r.rejectColumn("", fmt.Errorf(
+			"has %d cells, expected the header's %d; quote a value that contains the separator %q",
+			cellCount, len(t.header), t.separator))
+	case isShort && !bytes.HasSuffix(r.text, []byte("\n")) && !t.hasEqualRows(cellCount):
+		r.rejectColumn("", fmt.Errorf("has %d of the header's %d cells and no line ending, so the file may be cut off",
+			cellCount, len(t.header)))
+	// In a file whose rows may omit their last cells, a row of the header's length may be a shifted one.
+	case isShort && t.canShiftText() && t.getSurvey().minCellCount != t.getSurvey().maxCellCount:
+		r.rejectColumn("", fmt.Errorf("has %d cells, but another row has %d; give every row the header's %d, "+
+			"and quote a value that contains the separator %q",
+			cellCount, t.getSurvey().getOtherCellCount(cellCount), len(t.header), t.separator))
 	// With one cell fewer, the row would still have every required column.
-	case len(r.cells) > t.lastRequiredIndex+1 && t.isSplitNumber(r.cells, t.options.DecimalMark) &&
-		!t.hasNumericNeighbor(r.cells):
+	case cellCount <= len(t.header) && cellCount > t.lastRequiredIndex+1 &&
+		t.isSplitNumber(r.cells, t.options.DecimalMark) && !t.hasIntegerNeighbor(r.cells):
 		number, next := r.cells[t.numberIndex], r.cells[t.numberIndex+1]
 		r.rejectColumn(t.schema.numberColumn, fmt.Errorf(
 			"the number may continue in the next cell; write \"%s,%s\" in quotes, or %s.00 if it does not",
@@ -32,25 +39,45 @@ func (r *row) checkCellCount() {
 	}
 }
 
-// hasNumericNeighbor reports whether the file shows that the cell after the number cell is a number of its own.
-func (t *table) hasNumericNeighbor(cells []string) bool {
-	survey, shape, index := t.getSurvey(), t.getNeighborShape(cells), t.numberIndex+1
-	// Only a replay needs at_ms, so an import's row may have left it out.
-	isIntegerColumn := index == t.getCellIndex("ledger") ||
-		index == t.getCellIndex("at_ms") && !t.options.HasAttributes && !shape.neighborIsZeroPadded
-	return !survey.hasShortRows && ((isIntegerColumn && !shape.neighborHasPoint) ||
-		(!survey.neighbor.hasText && slices.Contains(survey.neighbor.separateShapes, shape)))
+// hasEqualRows reports whether the file has several rows, all of cellCount cells.
+func (t *table) hasEqualRows(cellCount int) bool {
+	survey := t.getSurvey()
+	return survey.rowCount > 1 && survey.minCellCount == cellCount && survey.maxCellCount == cellCount
 }
 
-// neighborShape describes the number cell and the next one.
-type neighborShape struct{ numberHasPoint, neighborHasPoint, neighborIsZeroPadded bool }
-
-func (t *table) getNeighborShape(cells []string) neighborShape {
-	whole, _, neighborHasPoint := strings.Cut(cells[t.numberIndex+1], ".")
-	return neighborShape{
-		numberHasPoint: strings.Contains(cells[t.numberIndex], "."), neighborHasPoint: neighborHasPoint,
-		neighborIsZeroPadded: len(whole) > 1 && whole[0] == '0',
+// hasTrailingSeparators reports whether the cells beyond the header's cannot be the result of a shift.
+func (r *row) hasTrailingSeparators() bool {
+	t := r.table
+	if slices.ContainsFunc(r.cells[len(t.header):], isNotEmpty) || t.isSplitNumber(r.cells, money.MarkUnknown) {
+		return false
 	}
+	// A shift would have moved the value of a required last column beyond the header.
+	if t.minCellCount == len(t.header) {
+		return true
+	}
+	if t.lastRequiredIndex != t.numberIndex && r.cells[t.lastRequiredIndex+1] != "" {
+		return false
+	}
+	hasSpacedSeparator := bytes.Contains(quotedText.ReplaceAll(r.text, nil), []byte{byte(t.separator), ' '})
+	return !t.canShiftText() || t.hasEqualRows(len(r.cells)) && (t.isHeaderPadded || !hasSpacedSeparator)
+}
+
+// canShiftText reports whether a used column follows one of free text. No check sees that text move into it.
+func (t *table) canShiftText() bool {
+	lastUsedIndex := slices.Max(t.cellIndexes)
+	textIndexes := append(t.listUnusedIndexes(), t.getCellIndex("reference"), t.getCellIndex("counterparty_id"))
+	return slices.ContainsFunc(textIndexes, func(index int) bool { return index >= 0 && index < lastUsedIndex })
+}
+
+// hasIntegerNeighbor reports whether the cell after the number cell is a value of a column that no row leaves out.
+func (t *table) hasIntegerNeighbor(cells []string) bool {
+	index := t.numberIndex + 1
+	if t.getSurvey().minCellCount < len(t.header) || strings.Contains(cells[index], ".") {
+		return false
+	}
+	// Only a replay needs at_ms, so an import's only row may have left it out.
+	return index == t.getCellIndex("ledger") || index == t.getCellIndex("at_ms") && cells[index][0] != '0' &&
+		(!t.options.HasAttributes || t.hasEqualRows(len(cells)))
 }
 
 // isSplitNumber reports whether the number cell, the separator and the next cell form one amount with mark.
@@ -73,25 +100,4 @@ func (t *table) isSplitNumber(cells []string, mark money.DecimalMark) bool {
 	}
 	_, err := money.ParseWithMark(joined, t.maxDecimalPlaces, money.MarkUnknown)
 	return err == nil || errors.Is(err, money.ErrAmbiguous)
-}
-
-// neighborSurvey describes the column after the number column.
-type neighborSurvey struct {
-	// separateShapes holds the shapes of the rows in which it has a number that cannot be the rest of the amount.
-	separateShapes []neighborShape
-	hasText        bool
-}
-
-func (s *neighborSurvey) addRow(t *table, cells []string) {
-	if s.hasText || t.numberIndex < 0 || t.numberIndex+1 >= len(cells) || cells[t.numberIndex+1] == "" {
-		return
-	}
-	if _, err := money.Parse(cells[t.numberIndex+1], 0); errors.Is(err, money.ErrSyntax) {
-		s.hasText = true
-		return
-	}
-	shape := t.getNeighborShape(cells)
-	if !slices.Contains(s.separateShapes, shape) && !t.isSplitNumber(cells, money.MarkUnknown) {
-		s.separateShapes = append(s.separateShapes, shape)
-	}
 }

@@ -14,7 +14,7 @@ func TestSplitCellIsRefusedWhenTheLastCellIsOmitted(t *testing.T) {
 		nameHeader + "1,1,5,a,Acme,Inc.\n":                        splitName,
 		nameHeader + "1, 1, 5, a, Acme, Ltd\n":                    splitName,
 		commaHeader + ",at_ms\n1,a,b,1,1,250\n2,a,b,1,7,0\n":      "",
-		commaHeader + ",code\n1,a,b,1,5,007\n2,a,b,1,7000,0012\n": "",
+		commaHeader + ",code\n1,a,b,1,5,007\n2,a,b,1,7000,0012\n": splitNumber,
 		nameHeader + "1,1,5,\"Acme, Inc\",b,\n":                   "",
 		nameHeader + "1,1,5,a,\"Acme\", Inc\n":                    "",
 		nameHeader + "1, 1, 5, a, b, rent\n":                      "",

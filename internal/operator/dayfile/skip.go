@@ -16,10 +16,10 @@ var (
 
 var errUnskippedTotalsRow = fmt.Errorf("%w; delete it from the file", ErrTotalsRow)
 
-// SkippedRow is a row that ReadOptions.SkippedCauses has excluded.
+// SkippedRow is a title, or a row that ReadOptions.SkippedCauses has excluded.
 type SkippedRow struct {
 	Row int `json:"row"`
-	// Kind is "totals row" or "credit note".
+	// Kind is "title row", "totals row" or "credit note".
 	Kind string `json:"kind"`
 	// Text holds the row's values.
 	Text string `json:"text"`
@@ -32,6 +32,8 @@ var (
 	// strictTotalsLabel matches "Acme Total" and "Total for Acme", but not a firm such as "Total SA".
 	strictTotalsLabel = regexp.MustCompile(`(?i)(^| )` + totalsWords + `:?$|^` + totalsWords + ` for `)
 	wholeTotalsLabel  = regexp.MustCompile(`(?i)^` + totalsWords + `:?$`)
+	// totalsID also matches "Total Acme", but not an invoice such as "TOTAL-17".
+	totalsID = regexp.MustCompile(strictTotalsLabel.String() + `|^` + totalsWords + `:? `)
 	// negativeAmount matches the notations of accounting exports: -5, (5), 5- and 5 CR.
 	negativeAmount  = regexp.MustCompile(`(?i)^([-−] ?\d[\d.,'’\pZ]*|\(\d[\d.,'’\pZ]*\)|\d[\d.,'’\pZ]*(-|CR))$`)
 	creditNoteLabel = regexp.MustCompile(`(?i)^(credit[ _-]?(note|memo)|gutschrift)$`)
@@ -63,17 +65,24 @@ func (r *row) isTotalsRow() bool {
 
 // rejectNonDebt rejects a row of an obligations file that is a total or a credit note, even if it is complete.
 func (r *row) rejectNonDebt() {
-	id, amount := r.getCell("id"), r.getCell("amount")
-	// The tests of single characters keep the patterns off the path of ordinary rows.
-	if id != "" && strings.ContainsRune("GSTZgstz", rune(id[0])) && wholeTotalsLabel.MatchString(id) {
-		r.rejectColumn("", errUnskippedTotalsRow)
+	// A subtotal may repeat the parties, and has its label in place of the invoice's number.
+	labelIndexes := []int{r.table.getCellIndex("id")}
+	if !r.hasColumn("id") {
+		labelIndexes = r.table.listUnusedIndexes()
 	}
-	if strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
+	// The tests of single characters and lengths keep the patterns off the path of ordinary rows.
+	for _, index := range labelIndexes {
+		if index < len(r.cells) && strings.ContainsAny(r.cells[index], "MTmt") && totalsID.MatchString(r.cells[index]) {
+			r.rejectColumn("", errUnskippedTotalsRow)
+		}
+	}
+	if amount := r.getCell("amount"); strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
 		r.rejectColumn("amount", fmt.Errorf("%w; expected a positive amount", ErrCreditNote))
 	}
 	// Some exports give a credit note a positive amount and a document type.
-	if slices.Contains(r.source.options.SkippedCauses, ErrCreditNote) &&
-		slices.ContainsFunc(r.cells, creditNoteLabel.MatchString) {
+	if slices.ContainsFunc(r.cells, func(cell string) bool {
+		return len(cell) >= len("creditnote") && len(cell) <= len("credit note") && creditNoteLabel.MatchString(cell)
+	}) {
 		r.rejectColumn("", ErrCreditNote)
 	}
 }

@@ -1,7 +1,7 @@
 package dayfile
 
 import (
-	"slices"
+	"cmp"
 	"strings"
 
 	"github.com/cervane/cervane/internal/base/money"
@@ -13,9 +13,8 @@ type survey struct {
 	marks map[money.DecimalMark]bool
 	// dateOrders holds, for each shape, the orders under which every value date of that shape has a reading.
 	dateOrders map[dateShape]DateOrder
-	// hasShortRows is true if a row has fewer cells than the header.
-	hasShortRows bool
-	neighbor     neighborSurvey
+	// These describe the rows that have a cell for every required column, unlike a short total or footer.
+	rowCount, minCellCount, maxCellCount int
 	// columns is indexed like the header. It counts only the cells of unused columns.
 	columns []columnSurvey
 }
@@ -23,8 +22,12 @@ type survey struct {
 type columnSurvey struct {
 	// debtorCount counts the cells that equal ReadOptions.Debtor.
 	valueCount, currencyCount, debtorCount, dateCount int
-	// futureDate is a cell that is after today in every reading, or "".
-	futureDate string
+	// digitDateCount is the part of dateCount that is written as a number. excludedOrders holds the orders
+	// under which some date has no reading.
+	digitDateCount int
+	excludedOrders DateOrder
+	// futureDates holds a cell that is after today, for each order that reads one so.
+	futureDates map[DateOrder]string
 }
 
 // surveyRows stops at a syntax error, which the main pass reports.
@@ -43,14 +46,25 @@ func (t *table) surveyRows() *survey {
 			result.marks[mark] = true
 		}
 		result.addDate(parseDate(t.getCell(cells, "value_date"), t.options.Now))
-		result.hasShortRows = result.hasShortRows || len(cells) < len(t.header)
-		result.neighbor.addRow(t, cells)
+		if len(cells) >= t.minCellCount {
+			result.rowCount++
+			result.minCellCount = min(cmp.Or(result.minCellCount, len(cells)), len(cells))
+			result.maxCellCount = max(result.maxCellCount, len(cells))
+		}
 		for _, index := range unusedIndexes {
 			if index < len(cells) && cells[index] != "" {
 				result.columns[index].addValue(t, cells[index])
 			}
 		}
 	}
+}
+
+// getOtherCellCount returns a number of cells other than cellCount that some row has.
+func (s *survey) getOtherCellCount(cellCount int) int {
+	if cellCount == s.maxCellCount {
+		return s.minCellCount
+	}
+	return s.maxCellCount
 }
 
 func (s *survey) addDate(cell dateCell) {
@@ -71,17 +85,10 @@ func (s *columnSurvey) addValue(t *table, value string) {
 	} else if t.format.isCurrency(value) {
 		s.currencyCount++
 	}
-	// Digits alone may be any number. The limit keeps the date parser off a column of text.
+	// The limit keeps the date parser off a column of text.
 	const maxNonDateCount = 100
-	if s.valueCount-s.dateCount > maxNonDateCount || strings.Trim(value, "0123456789") == "" ||
-		serialDate.MatchString(value) {
-		return
-	}
-	if readings := parseDate(value, t.options.Now).readings; len(readings) > 0 {
-		s.dateCount++
-		if !slices.ContainsFunc(readings, func(reading dateReading) bool { return reading.text <= t.today }) {
-			s.futureDate = value
-		}
+	if s.valueCount-s.dateCount <= maxNonDateCount {
+		s.addDate(t, value)
 	}
 }
 

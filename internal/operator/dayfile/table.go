@@ -50,7 +50,8 @@ type table struct {
 	cellIndexes []int
 	// headerRow is the number of lines that precede body.
 	headerRow int
-	body      []byte
+	// preamble and body are the text before and after the header.
+	preamble, body []byte
 	// getSurvey reads every row on its first call. Only ambiguous cells and unused columns need it.
 	getSurvey func() *survey
 	format    Format
@@ -65,8 +66,8 @@ type table struct {
 	minCellCount      int
 	splittableIndexes []int
 	isHeaderPadded    bool
-	// headerCurrency is the code in a header name such as "Amount (JPY)", or "".
-	headerCurrency     string
+	// headerCurrencies holds the codes and symbols in a header name such as "Amount (JPY)".
+	headerCurrencies   []string
 	isCurrencyInferred bool
 }
 
@@ -109,7 +110,9 @@ func (r *Reader) openTable(path string, layout schema) (*table, error) {
 		input.minCellCount = max(input.minCellCount, input.getCellIndex(column)+1)
 	}
 	input.splittableIndexes = input.listSplittableIndexes()
-	return input, errors.Join(input.inferCurrency(), input.checkDefaultDebtor(), input.checkUnusedDates())
+	titles, err := input.listTitleRows()
+	r.SkippedRows = append(r.SkippedRows, titles...)
+	return input, errors.Join(err, input.inferCurrency(), input.checkDefaultDebtor(), input.checkUnusedDates())
 }
 
 // findHeader finds the first line that names every required or mapped column.
@@ -128,8 +131,8 @@ func (t *table) findHeader(text []byte) error {
 		for _, separator := range separators {
 			missing := t.matchHeader(line, separator)
 			if len(missing) == 0 {
-				t.body, t.separator = text[headerEnd:], separator
-				t.isHeaderPadded = bytes.Contains(line, []byte(", "))
+				t.preamble, t.body, t.separator = text[:headerEnd-len(line)], text[headerEnd:], separator
+				t.isHeaderPadded = bytes.Contains(line, []byte{byte(separator), ' '})
 				return errors.Join(t.checkHeader(), t.removeClosingFence())
 			}
 			if len(missing) < len(fewestMissing) {
