@@ -3028,7 +3028,7 @@ func (x *RevealsQuery) GetMinAgeMs() int64 {
 type ParticipantEventsQuery struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant string                 `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	// 0 starts at the oldest retained event.
+	// 0 starts at genesis, and fails if an event of the participant may have expired.
 	AfterCursor uint64 `protobuf:"varint,2,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	// The maximum number of batches. If more may follow, next_page_token is not empty: continue after the last batch.
 	// after_cursor, and the cursor of the last batch, may be partial.
