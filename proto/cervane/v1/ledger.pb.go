@@ -519,8 +519,10 @@ type LedgerResult struct {
 	Resent bool `protobuf:"varint,70,opt,name=resent,proto3" json:"resent,omitempty"`
 	// For a duplicate in a configuration query: the ledger_count of the first command, or 0 if it is not known.
 	FirstLedgerCount uint32 `protobuf:"varint,71,opt,name=first_ledger_count,json=firstLedgerCount,proto3" json:"first_ledger_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with duplicate if the command's own request_id was new, and is now stored.
+	StoresId      bool `protobuf:"varint,72,opt,name=stores_id,json=storesId,proto3" json:"stores_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerResult) Reset() {
@@ -621,6 +623,13 @@ func (x *LedgerResult) GetFirstLedgerCount() uint32 {
 		return x.FirstLedgerCount
 	}
 	return 0
+}
+
+func (x *LedgerResult) GetStoresId() bool {
+	if x != nil {
+		return x.StoresId
+	}
+	return false
 }
 
 type PostCommand struct {
@@ -4108,7 +4117,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
 	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejectionB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xd3\x03\n" +
+	"J\x04\b\f\x10\r\"\xf0\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -4121,7 +4130,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x10obligation_state\x18\a \x01(\x0e2\x1b.cervane.v1.ObligationStateR\x0fobligationState\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x16\n" +
 	"\x06resent\x18F \x01(\bR\x06resent\x12,\n" +
-	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\"\xb6\x02\n" +
+	"\x12first_ledger_count\x18G \x01(\rR\x10firstLedgerCount\x12\x1b\n" +
+	"\tstores_id\x18H \x01(\bR\bstoresId\"\xb6\x02\n" +
 	"\vPostCommand\x12\x16\n" +
 	"\x06debtor\x18\x01 \x01(\tR\x06debtor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +

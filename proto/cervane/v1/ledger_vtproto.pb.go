@@ -573,6 +573,18 @@ func (m *LedgerResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoresId {
+		i--
+		if m.StoresId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.FirstLedgerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLedgerCount))
 		i--
@@ -4186,6 +4198,9 @@ func (m *LedgerResult) SizeVT() (n int) {
 	if m.FirstLedgerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstLedgerCount))
 	}
+	if m.StoresId {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6962,6 +6977,26 @@ func (m *LedgerResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
