@@ -211,8 +211,10 @@ var exemptKinds = map[string][]string{
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
 	},
-	"it is history, which a restore ends at the backup": {"RegistryCommand.record_actions"},
-	"a restore pauses every ledger":                     {"PauseLedger", "LedgerCommand.set_paused"},
+	"it is history, which a restore ends at the backup": {
+		"RegistryCommand.record_actions", "DayCommand.confirm_actions",
+	},
+	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},
 	"each cluster derives it from its own state": {
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
