@@ -82,6 +82,10 @@ func (l *Ledger) recheckQueues() {
 			if target.getState() != pb.LegQueued {
 				continue
 			}
+			if l.isBarredFromQueue(state) {
+				l.refuseLeg(state, target, l.swaps.getSubmission(state).refusal)
+				continue
+			}
 			switch reason := l.checkLeg(state, target, earmarked.GetCapped(swap.Supply)); reason {
 			case noRefusal:
 				l.grantLeg(state, target)

@@ -49,7 +49,7 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 	case reason == noRefusal:
 		l.grantLeg(state, added)
 	case reason == pb.RefusalReason_REFUSAL_REASON_CONTENTION && l.timeMS < added.waitUntilMS &&
-		!l.findQueue(added.payer).isFull():
+		added.payer != compact.None && !l.isBarredFromQueue(state) && !l.findQueue(added.payer).isFull():
 		l.queueSequence++
 		added.queueSequence = l.queueSequence
 		l.enqueueLeg(state, added)
@@ -58,6 +58,14 @@ func (l *Ledger) reserveLeg(prepared *preparedCommand, previousLeg *leg) swapRes
 		l.refuseLeg(state, added, reason)
 	}
 	return swapResult{leg: added}
+}
+
+// markerBarsQueueVersion is the first version that does not take a marker's reason CONTENTION for a cause to wait.
+const markerBarsQueueVersion = 4
+
+// isBarredFromQueue reports whether the legs of state may neither join a queue nor be granted from one.
+func (l *Ledger) isBarredFromQueue(state *swapState) bool {
+	return l.version >= markerBarsQueueVersion && l.swaps.getSubmission(state).refusal != noRefusal
 }
 
 func (l *Ledger) isRepetition(existing *leg, command *wire.Command) bool {
@@ -144,6 +152,10 @@ func (l *Ledger) checkDebts(target *leg, legAmount int64) (reason pb.RefusalReas
 		return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
 	}
 	for index, amount := range l.getParts(target).iterate() {
+		// Before markerBarsQueueVersion, a queued leg may name an obligation that is not open.
+		if index == compact.None {
+			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION
+		}
 		switch owed := debts.obligations.records.Get(index); {
 		case !owed.isEligible() || amount > owed.amount-owed.settled:
 			return pb.RefusalReason_REFUSAL_REASON_STALE_OBLIGATION

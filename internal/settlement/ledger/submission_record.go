@@ -58,7 +58,10 @@ func (l *Ledger) addLegRecord(state *swapState, record *pb.LegRecord) error {
 	if len(allocations) > 0 {
 		isResolved = l.resolveAllocations(added, allocations)
 	}
-	if swap.IsOpen(status.State) && !isResolved {
+	// Before markerBarsQueueVersion, this marker has let any leg with accounts wait.
+	mayBeUnresolved := status.State == pb.LegQueued && added.payer != compact.None &&
+		l.swaps.getSubmission(state).refusal == pb.RefusalReason_REFUSAL_REASON_CONTENTION
+	if swap.IsOpen(status.State) && !isResolved && !mayBeUnresolved {
 		return fmt.Errorf("state=%s, but payer=%q has no such open obligation", status.State, source.Payer)
 	}
 	added.pair = l.getDebts(added.payer).pairs.findIndex(added.payer, added.payee)
