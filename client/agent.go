@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cervane/cervane/internal/api/contract"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// maxAgentCalls bounds an agent's concurrent locks and claims.
-	maxAgentCalls = 4096
 	// With more than busyCycleCount open cycles, an agent leaves each claim to the coordinator for
 	// guardedClaimDelay, so that its calls are mostly locks. The refund guard keeps the leg claimable.
 	busyCycleCount    = 256
@@ -49,6 +48,7 @@ type AgentConfig struct {
 type Agent struct {
 	client *Client
 	config AgentConfig
+	slots  *callSlots
 
 	mutex   sync.Mutex
 	cursors map[uint32]uint64
@@ -69,7 +69,10 @@ func NewAgent(client *Client, config AgentConfig) *Agent {
 	}
 	cursors := map[uint32]uint64{}
 	maps.Copy(cursors, config.Cursors)
-	return &Agent{client: client, config: config, cursors: cursors, cycles: map[string]*agentCycle{}}
+	return &Agent{
+		client: client, config: config, cursors: cursors, cycles: map[string]*agentCycle{},
+		slots: &callSlots{total: semaphore.NewWeighted(maxAgentCalls)},
+	}
 }
 
 // GetCursors returns the agent's position in each ledger's event stream.
@@ -82,8 +85,8 @@ func (a *Agent) GetCursors() map[uint32]uint64 {
 // Run acts until ctx ends, and then returns ctx's error; it returns earlier on
 // an error that is not retryable. A later call resumes where this one stopped.
 func (a *Agent) Run(ctx context.Context) error {
+	// The stream's handler must never wait for a call, because only later events end the calls to a dead ledger.
 	calls, callCtx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxAgentCalls)
 	// reconcile takes the due actions of one cycle until none is left.
 	reconcile := func(cycleID string) {
 		for action := a.startAction(cycleID); action != nil; action = a.startAction(cycleID) {
@@ -205,7 +208,10 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Payer: a.config.Participant, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			_, err := a.client.LockLeg(ctx, request)
+			err := a.slots.runCall(ctx, request.Ledger, func() error {
+				_, err := a.client.LockLeg(ctx, request)
+				return err
+			})
 			a.finishAction(ctx, "lock", cycleID, &cycle.lockStarted, err)
 		}
 	case cycle.needsClaim():
@@ -215,7 +221,10 @@ func (a *Agent) startAction(cycleID string) func(context.Context) {
 			Ledger: leg.Leg.Ledger, Secret: cycle.secret, SubmissionId: leg.Terms.SubmissionId,
 		}
 		return func(ctx context.Context) {
-			_, err := a.client.ClaimLeg(ctx, request)
+			err := a.slots.runCall(ctx, request.Ledger, func() error {
+				_, err := a.client.ClaimLeg(ctx, request)
+				return err
+			})
 			a.finishAction(ctx, "claim", cycleID, &cycle.claimStarted, err)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 // Config describes how to reach a cluster.
 type Config struct {
 	// Addresses lists gateways as host:port. The client uses one, and moves to
-	// the next when it cannot be reached.
+	// the next when it cannot be reached, or cannot reach the cluster.
 	Addresses []string
 	// Token is a participant's or an operator's bearer token.
 	Token string

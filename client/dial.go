@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,13 +17,19 @@ import (
 // livenessPolicy detects a gateway that is frozen or has lost power. A ping is
 // sent after pingInterval without a frame. A connection fails if no byte arrives
 // within timeout of that ping, or if a step of connecting takes longer.
-type livenessPolicy struct{ pingInterval, timeout time.Duration }
+// A gateway that is cut off from the cluster still answers pings, so a followed stream is reopened
+// after silenceTimeout without a message. A healthy one reports its progress at least every 5 s.
+type livenessPolicy struct{ pingInterval, timeout, silenceTimeout time.Duration }
 
 var (
 	// With another gateway to move to, the loss of one should cost under 2 s.
-	failoverLiveness = livenessPolicy{pingInterval: 250 * time.Millisecond, timeout: time.Second}
+	failoverLiveness = livenessPolicy{
+		pingInterval: 250 * time.Millisecond, timeout: time.Second, silenceTimeout: 12 * time.Second,
+	}
 	// With only one, closing a slow connection early gains nothing.
-	singleGatewayLiveness = livenessPolicy{pingInterval: 2 * time.Second, timeout: 5 * time.Second}
+	singleGatewayLiveness = livenessPolicy{
+		pingInterval: 2 * time.Second, timeout: 5 * time.Second, silenceTimeout: time.Hour,
+	}
 )
 
 // maxPingDelay is long because, on a slow link, a ping and its answer queue
@@ -60,9 +67,16 @@ func (s *trustStore) reloadAuthorities() error {
 type gatewayDialer struct {
 	trust    *trustStore
 	liveness livenessPolicy
+	// onFailure is called also if no request waits for the connection any more.
+	onFailure func(address string)
 }
 
-func (d *gatewayDialer) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+func (d *gatewayDialer) dialTLS(ctx context.Context, network, address string) (_ net.Conn, err error) {
+	defer func() {
+		if err != nil && !errors.Is(err, context.Canceled) {
+			d.onFailure(address)
+		}
+	}()
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -74,7 +88,10 @@ func (d *gatewayDialer) dialTLS(ctx context.Context, network, address string) (n
 	// While the file is missing or being rewritten, its previous content stays in use.
 	_ = d.trust.reloadAuthorities()
 	connection := tls.Client(
-		&monitoredConnection{Conn: raw, timeout: d.liveness.pingInterval + d.liveness.timeout},
+		&monitoredConnection{
+			Conn: raw, timeout: d.liveness.pingInterval + d.liveness.timeout,
+			onTimeout: func() { d.onFailure(address) },
+		},
 		&tls.Config{
 			MinVersion: tls.VersionTLS13, ServerName: host, NextProtos: []string{"h2"},
 			RootCAs: d.trust.authorities.Load(),
@@ -95,7 +112,8 @@ func (d *gatewayDialer) dialTLS(ctx context.Context, network, address string) (n
 // not frames, because one frame can take seconds on a slow link.
 type monitoredConnection struct {
 	net.Conn
-	timeout time.Duration
+	timeout   time.Duration
+	onTimeout func()
 
 	mutex       sync.Mutex
 	hasDeadline bool
@@ -110,6 +128,9 @@ func (c *monitoredConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
 		c.enableDeadline(false)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.onTimeout()
 	}
 	return size, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -99,19 +100,27 @@ func followStream[Request, Message any](
 	handle func(*Message) error,
 ) error {
 	var delays backoff
+	silenceTimeout := c.transport.silenceTimeout
 	for {
 		var handleError error
 		streamCtx, cancel := context.WithCancel(ctx)
-		openingToken := c.httpClient.getToken()
+		openingToken, gatewayIndex := c.httpClient.getToken(), c.transport.currentIndex.Load()
+		watchdog := time.AfterFunc(silenceTimeout, cancel)
 		stream, err := open(streamCtx, request)
 		if err == nil {
 			for handleError == nil && stream.Receive() {
-				delays = backoff{}
+				watchdog.Stop()
+				delays, silenceTimeout = backoff{}, c.transport.silenceTimeout
 				handleError = handle(stream.Msg())
+				watchdog.Reset(silenceTimeout)
 			}
 			err = stream.Err()
 			cancel() // Close would otherwise drain the stream.
 			_ = stream.Close()
+		}
+		// The timeout doubles, in case the link is slow and the next message large.
+		if hasExpired := !watchdog.Stop(); hasExpired {
+			silenceTimeout *= 2
 		}
 		cancel()
 		if handleError != nil {
@@ -122,6 +131,7 @@ func followStream[Request, Message any](
 			if !apiError.Retryable && !c.httpClient.isRenewed(apiError, openingToken) {
 				return apiError
 			}
+			c.transport.leaveIfUnavailable(gatewayIndex, apiError)
 		}
 		if err := delays.waitForRetry(ctx); err != nil {
 			return err

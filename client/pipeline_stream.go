@@ -55,6 +55,9 @@ func adaptStream[Result, Request, Response any, RequestPointer interface {
 	}
 }
 
+// maxUnavailableTime is how long a stream may have no result but UNAVAILABLE before it moves to another gateway.
+const maxUnavailableTime = 2 * time.Second
+
 // sentBlockSize entries share one map entry.
 const sentBlockSize = 128
 
@@ -146,7 +149,8 @@ func (p *Pipeline[Item, Result]) runStream(
 ) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	openingToken := p.httpClient.getToken()
+	transport := p.httpClient.transport
+	openingToken, gatewayIndex := p.httpClient.getToken(), transport.currentIndex.Load()
 	stream, err := p.openStream(ctx)
 	if err != nil {
 		p.failEntries(entries, classifyError(err))
@@ -175,6 +179,9 @@ func (p *Pipeline[Item, Result]) runStream(
 	if sent.hasResults || p.httpClient.isRenewed(cause, openingToken) {
 		cause = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream ended before the result: %v", cause)
 	}
+	if !errors.Is(context.Cause(ctx), context.Canceled) {
+		transport.leaveIfUnavailable(gatewayIndex, cause)
+	}
 	p.failEntries(sent.listEntries(), cause)
 }
 
@@ -199,6 +206,7 @@ func sendEntries[Result any](
 // receiveResults completes entries until the stream fails, and returns the cause.
 func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Result], sent *sentEntries[Result]) error {
 	var answered []*pipelineEntry[Result]
+	lastProgressAt := time.Now()
 	for {
 		results, err := stream.receive()
 		if err != nil {
@@ -218,6 +226,11 @@ func (p *Pipeline[Item, Result]) receiveResults(stream *itemStream[Result], sent
 		p.completeEntries(answered, func(index int) Result { return results[index] })
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(results, func(result Result) bool { return !isUncertain(result.GetError()) }) {
+			lastProgressAt = time.Now()
+		} else if len(p.httpClient.transport.addresses) > 1 && time.Since(lastProgressAt) > maxUnavailableTime {
+			return errors.New("the gateway reaches no ledger or shard")
 		}
 	}
 }

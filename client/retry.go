@@ -49,7 +49,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 			var delays backoff
 			mayHaveApplied := false
 			for {
-				usedToken := httpClient.getToken()
+				usedToken, gatewayIndex := httpClient.getToken(), httpClient.transport.currentIndex.Load()
 				response, err := call(ctx, request)
 				if err == nil {
 					if mayHaveApplied {
@@ -64,6 +64,7 @@ func newRetryInterceptor(httpClient *authorizingClient, retryTimeout time.Durati
 					deadline = time.Now().Add(retryTimeout)
 				}
 				apiError := classifyError(err)
+				httpClient.transport.leaveIfUnavailable(gatewayIndex, apiError)
 				isRetryable := apiError.Retryable || httpClient.isRenewed(apiError, usedToken)
 				if mayHaveApplied {
 					apiError = keepUncertainty(apiError)

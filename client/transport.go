@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -8,18 +9,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "github.com/cervane/cervane/proto/cervane/v1"
 	"github.com/cervane/cervane/proto/cervane/v1/cervanev1connect"
 )
 
 // failoverTransport sends each request to the current gateway, and selects the
-// next one when a request gets no response or loses it.
+// next one when a request gets no response or loses it, or the gateway cannot reach the cluster.
 type failoverTransport struct {
 	// bulk opens a connection for each ledger's stream. Outcomes and results then do not queue
-	// behind events, and the limit of one TCP connection applies to each ledger alone.
+	// behind events, and the limit of one TCP connection applies to each ledger alone. It does so for each
+	// pipeline too, whose unread messages would use up the flow-control window that locks and claims need.
 	base, bulk      *http.Transport
 	compressStreams bool
-	addresses       []string
-	currentIndex    atomic.Int64
+	// silenceTimeout is livenessPolicy.silenceTimeout.
+	silenceTimeout time.Duration
+	addresses      []string
+	currentIndex   atomic.Int64
+	// isUntrusted holds, by index, whether the last request failed on the gateway's certificate.
+	isUntrusted []atomic.Bool
 }
 
 func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransport {
@@ -27,12 +34,14 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 	if len(addresses) > 1 {
 		liveness = failoverLiveness
 	}
+	t := &failoverTransport{addresses: slices.Clone(addresses), isUntrusted: make([]atomic.Bool, len(addresses))}
+	t.silenceTimeout = liveness.silenceTimeout
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	newTransport := func(isSingleUse bool) *http.Transport {
 		return &http.Transport{
 			Protocols:         &protocols,
-			DialTLSContext:    (&gatewayDialer{trust: trust, liveness: liveness}).dialTLS,
+			DialTLSContext:    (&gatewayDialer{trust: trust, liveness: liveness, onFailure: t.leaveAddress}).dialTLS,
 			IdleConnTimeout:   time.Minute,
 			DisableKeepAlives: isSingleUse,
 			HTTP2: &http.HTTP2Config{
@@ -42,15 +51,45 @@ func newFailoverTransport(addresses []string, trust *trustStore) *failoverTransp
 			},
 		}
 	}
-	return &failoverTransport{addresses: slices.Clone(addresses), base: newTransport(false), bulk: newTransport(true)}
+	t.base, t.bulk = newTransport(false), newTransport(true)
+	return t
+}
+
+// leaveGateway selects the gateway after the one at index. Concurrent failures on one gateway advance the index once.
+func (t *failoverTransport) leaveGateway(index int64) {
+	t.currentIndex.CompareAndSwap(index, (index+1)%int64(len(t.addresses)))
+}
+
+func (t *failoverTransport) leaveAddress(address string) {
+	if index := t.currentIndex.Load(); t.addresses[index] == address {
+		t.leaveGateway(index)
+	}
+}
+
+// leaveIfUnavailable takes the error of a call that began at index. Its gateway may be cut off from the cluster.
+func (t *failoverTransport) leaveIfUnavailable(index int64, err *pb.Error) {
+	if err.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		t.leaveGateway(index)
+	}
+}
+
+// recordTrust returns err, except that a certificate's error stays final only if every gateway has one.
+func (t *failoverTransport) recordTrust(index int64, err error) error {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	t.isUntrusted[index].Store(isUntrusted)
+	for other := range t.isUntrusted {
+		if isUntrusted && !t.isUntrusted[other].Load() {
+			return errors.New(err.Error())
+		}
+	}
+	return err
 }
 
 func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, error) {
 	index := t.currentIndex.Load()
 	reportFailure := func() {
 		if request.Context().Err() == nil {
-			// Concurrent failures on one gateway advance the index once.
-			t.currentIndex.CompareAndSwap(index, (index+1)%int64(len(t.addresses)))
+			t.leaveGateway(index)
 		}
 	}
 	target := *request.URL
@@ -58,11 +97,14 @@ func (t *failoverTransport) sendRequest(request *http.Request) (*http.Response, 
 	routed := *request
 	routed.URL, routed.Host = &target, target.Host
 	transport := t.base
-	if target.Path == cervanev1connect.ClearingServiceStreamLedgerEventsProcedure {
+	switch target.Path {
+	case cervanev1connect.ClearingServiceStreamLedgerEventsProcedure,
+		cervanev1connect.ClearingServiceWriteStreamProcedure,
+		cervanev1connect.ClearingServiceSubmitCycleStreamProcedure:
 		transport = t.bulk
 	}
 	response, err := transport.RoundTrip(&routed)
-	if err != nil {
+	if err = t.recordTrust(index, err); err != nil {
 		reportFailure()
 		return nil, err
 	}

@@ -55,8 +55,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, tlsConfig *t
 			MaxConcurrentStreams:          maxConnectionStreams,
 			MaxReceiveBufferPerConnection: receiveWindowBytes,
 			MaxReceiveBufferPerStream:     receiveWindowBytes / 2,
-			SendPingTimeout:               pingInterval,
-			PingTimeout:                   pingTimeout,
+			// Nothing is sent until a frame is complete, which on a slow link would look like a failure.
+			MaxReadFrameSize: 16 << 10,
+			SendPingTimeout:  pingInterval,
+			PingTimeout:      pingTimeout,
 		},
 	}
 	var tasks sync.WaitGroup

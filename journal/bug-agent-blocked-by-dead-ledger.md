@@ -1,0 +1,14 @@
+# One dead ledger stopped an agent on every ledger
+
+**Found by** an independent test of the SDK and the agent.
+
+**Symptom.** With over 4,096 locks due on a ledger that died, the participant's cycles on healthy ledgers were refused until it returned.
+
+**Cause.** Calls to the dead ledger took every slot, and the stream's handler waited for one. It therefore never saw the events that end those calls.
+
+**Fix.** The handler never waits. Each call waits for a slot itself, and one ledger gets at most half of them.
+
+**Cost.** One ledger has 2,048 concurrent locks instead of 4,096. Two dead ledgers can still delay the others' calls, by about
+`RetryTimeout` for each turn of the slots.
+
+**Test.** `TestDeadLedgerHoldsNoLockOnAnother`.
