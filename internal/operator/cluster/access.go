@@ -26,6 +26,8 @@ const (
 	// adminTimeout bounds one call to a node, which may be paused.
 	adminTimeout = time.Second
 	pollInterval = 50 * time.Millisecond
+	// submitTimeout bounds a command to a group, beyond a ledger's commit delay.
+	submitTimeout = 3 * time.Second
 	// toolTokenLifetime outlasts any one command. The token is never stored.
 	toolTokenLifetime = 7 * 24 * time.Hour
 )
@@ -116,9 +118,14 @@ func (a *Access) NewClientConfig() (client.Config, error) {
 // NewGroupClient returns a client of a ledger or shard, with the admin's role.
 // The caller closes it.
 func (a *Access) NewGroupClient(role config.Role, group uint32) *replica.Client {
+	timeout := submitTimeout
+	if role == config.RoleLedger {
+		timeout += a.Config.Settings.GetLedger(group).CommitDelay
+	}
 	return replica.NewClient(replica.ClientConfig{
-		Group:   config.NodeID{Role: role, Group: group}.GetGroupName(),
-		Members: a.network.GetGroupConnections(role, group),
+		Group:         config.NodeID{Role: role, Group: group}.GetGroupName(),
+		Members:       a.network.GetGroupConnections(role, group),
+		SubmitTimeout: timeout,
 	})
 }
 
