@@ -95,6 +95,9 @@ func (c *Closer) AdvanceCutOffs(ctx context.Context) (isInProgress bool, err *pb
 	}
 	calendar := p.calendar
 	if p.uncut != nil {
+		if calendar.awaitsRepeatedCutOff(p.uncut) {
+			return true, c.cutOffLaterLedgers(ctx, p)
+		}
 		return true, c.cutOffDay(ctx, calendar, p.uncut)
 	}
 	// A restored cluster is paused while its lost writes, and the closes between them, are repeated.
@@ -144,10 +147,24 @@ func buildAdvance(day *pb.LedgerDay, phase pb.DayPhase) *pb.LedgerDay {
 	}
 }
 
-func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
-	if day.IsReapplied && day.Phase < pb.DayCutOff && calendar.pausedCount > 0 {
-		return nil
+// cutOffLaterLedgers cuts each unfenced day off on the ledgers that were added after its first close. They have no
+// cut-off to repeat, and their repeated writes belong to later days.
+func (c *Closer) cutOffLaterLedgers(ctx context.Context, p progress) *pb.Error {
+	states := p.calendar.States
+	for _, day := range p.unclosed {
+		for index := int(day.LedgerCount); day.Phase < pb.DayFenced && index < len(states); index++ {
+			if states[index].FindDay(day.Date).GetPhase() >= pb.DayCutOff {
+				continue
+			}
+			if _, err := advanceDay(ctx, c.environment, uint32(index+1), buildAdvance(day, pb.DayCutOff)); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (c *Closer) cutOffDay(ctx context.Context, calendar *Calendar, day *pb.LedgerDay) *pb.Error {
 	day.LedgerCount = max(day.LedgerCount, uint32(len(calendar.States)))
 	day, err := advanceDay(ctx, c.environment, 1, buildAdvance(day, pb.DayBegun))
 	if err == nil {

@@ -123,6 +123,11 @@ func (c *Calendar) mergeDay(date uint32) *pb.LedgerDay {
 	return merged
 }
 
+// awaitsRepeatedCutOff reports whether a paused ledger may still repeat its cut-off of day, a result of mergeDay.
+func (c *Calendar) awaitsRepeatedCutOff(day *pb.LedgerDay) bool {
+	return day.IsReapplied && day.Phase < pb.DayCutOff && c.pausedCount > 0
+}
+
 // ListDays describes the days from the calendar's first date on.
 func (c *Calendar) ListDays() (days []*pb.BusinessDay) {
 	var previousDate uint32
@@ -217,7 +222,7 @@ func CheckAddedLedger(ctx context.Context, environment Environment, number uint3
 		day := calendar.mergeDay(date)
 		isReady := day.Phase >= pb.DayFenced || calendar.States[number-1].FindDay(date).GetPhase() >= pb.DayCutOff
 		// A repeated cut-off waits for the ledger's repeated writes, and a paused cluster settles nothing.
-		if !isReady && (!day.IsReapplied || calendar.pausedCount == 0) {
+		if !isReady && (!day.IsReapplied || calendar.pausedCount == 0 || number > day.LedgerCount) {
 			return newUnavailableError("date=%s has yet to reach its cut-off on ledger=%d",
 				swap.FormatDate(date), number)
 		}
