@@ -18,7 +18,7 @@ once a second, under a key that repeats, and then removes them from the ledger.
 ## Cost
 
 A replicated rule of version 4, and one more query of ledger 1 a second from each gateway. Before version 4, a gateway
-makes one attempt to record the action.
+keeps the action only in its memory.
 
 ## Tests
 

@@ -21,13 +21,6 @@ func (g *Gateway) recordDayActionsPeriodically(ctx context.Context) {
 // recordDayActions moves the closes and schedules that ledger 1 keeps into the registry. After an error they stay on
 // the ledger for the next call of any gateway. newAction is nil unless the caller of ctx has just caused it.
 func (g *Gateway) recordDayActions(ctx context.Context, newAction *pb.OperatorAction) {
-	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
-	defer cancel()
-	recordBatch := func(batch *pb.ActionBatch) bool {
-		command := &pb.RegistryCommand{Kind: &pb.RegistryCommand_RecordActions{RecordActions: batch}}
-		_, err := g.members.executeCommand(ctx, command)
-		return err == nil
-	}
 	query := &pb.LedgerQuery_Day{Day: &pb.DayQuery{Kind: &pb.DayQuery_StateFromDate{StateFromDate: math.MaxUint32}}}
 	result, err := g.ledgers[0].executeQuery(ctx, &pb.LedgerQuery{Kind: query})
 	if err != nil {
@@ -38,17 +31,16 @@ func (g *Gateway) recordDayActions(ctx context.Context, newAction *pb.OperatorAc
 		// Ledger 1 keeps no action until all of its members are upgraded.
 		now := time.Now()
 		newAction.TimeMs, newAction.Actor = now.UnixMilli(), describeOperator(ctx)
-		recordBatch(&pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: []*pb.OperatorAction{newAction}})
-	}
-	var lastBatchID uint64
-	for _, batch := range state.GetUnrecordedActions() {
-		if !recordBatch(batch) {
-			break
+		batch := &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: []*pb.OperatorAction{newAction}}
+		if g.sendActions(ctx, batch) != nil {
+			g.actions.addBatch(batch)
 		}
-		lastBatchID = batch.BatchId
 	}
-	if lastBatchID != 0 {
-		kind := &pb.DayCommand_ConfirmActions{ConfirmActions: lastBatchID}
+	for _, batch := range state.GetUnrecordedActions() {
+		if g.sendActions(ctx, batch) != nil {
+			return
+		}
+		kind := &pb.DayCommand_ConfirmActions{ConfirmActions: batch.BatchId}
 		confirmation := pb.NewDayCommand(&pb.DayCommand{Kind: kind})
 		// No caller waits for the commit, because recording an action again changes nothing.
 		g.ledgers[0].submitBatch(encodeCommands(wire.Actor{}, confirmation), 1, replica.PriorityHigh,

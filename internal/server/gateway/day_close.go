@@ -216,5 +216,5 @@ func (g *Gateway) SetCloseSchedule(
 		newAction = swap.DescribeSchedule(request.Schedule)
 	}
 	g.recordDayActions(ctx, newAction)
-	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate}, nil
+	return &pb.SetCloseScheduleResponse{Duplicate: result.Duplicate, Resent: result.Resent}, nil
 }
