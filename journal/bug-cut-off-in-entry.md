@@ -15,6 +15,9 @@ the command's position in that entry.
 The statements also count the posts that the journal has at the cut-off's cursor, and the loss report lists a cut-off
 after the other writes of its entry. Neither changes a replicated rule, so both also hold for entries of version 3.
 
+The audit had passed these statements. It now derives the unpaid amount of each debt that its events post, and compares
+that too (`TestAuditComparesUnpaidDebtsWithEvents`). `day verify` has no events, and cannot.
+
 ## Cost
 
 None. Days that are already closed keep their statements.
