@@ -160,6 +160,11 @@ func (a *Auditor) ObserveFinalState(status *pb.LedgerStatus, accounts []*pb.Acco
 	a.withLedger(status.Ledger, func(l *ledgerAudit) { l.observeFinalState(status, accounts) })
 }
 
+// ObserveUnreadShard fails the audit, because the outcomes of shard could not be read to their end.
+func (a *Auditor) ObserveUnreadShard(shard int) {
+	a.findings.addFinding(checkStream, "shard=%d could not be read to its end, so its outcomes are unchecked", shard)
+}
+
 // ObservePost records that a client was told that an obligation is posted.
 func (a *Auditor) ObservePost(ledger uint32, debtor, id, creditor string, amount int64) {
 	a.observeAcknowledgement(ledger,

@@ -32,7 +32,7 @@ It needs an operator's token, and can run under load. The exit status is 0 only 
 	command.Flags().BoolVar(&options.Reread, "reread", false,
 		"read the ledgers' histories twice and compare the readings")
 	command.Flags().DurationVar(&options.UnreachableTimeout, "unreachable-timeout", live.DefaultUnreachableTimeout,
-		"how long to wait for a ledger that does not answer")
+		"how long to wait for a ledger or shard that does not answer")
 	command.Flags().StringArrayVar(&outageTexts, "outage", nil,
 		"a known outage of a whole ledger, or of all, that may explain OVERDUE escrows and late outcomes, "+
 			"as `LEDGER,START[,END]` with RFC 3339 times (repeatable)")

@@ -92,9 +92,7 @@ func (f *Follower) readLastOutcomes(ctx context.Context) (readable []bool, err e
 	if err != nil {
 		return nil, err
 	}
-	for index, shard := range status.Shards {
-		f.shards[index].waitForCursor(ctx, shard.GetStatus().GetEventCursor(), f.options.UnreachableTimeout)
-	}
+	f.waitForShards(ctx, status)
 	readable = f.waitForLedgers(ctx, status)
 	if err := f.options.Exchange.WaitForParts(ctx); err != nil {
 		return nil, err
@@ -102,6 +100,30 @@ func (f *Follower) readLastOutcomes(ctx context.Context) (readable []bool, err e
 	f.resolveOutcomes(ctx)
 	f.outcomes.stopTasks()
 	return readable, f.options.Exchange.WaitForParts(ctx)
+}
+
+// waitForShards reads each shard's stream up to status. A detached audit has no other source of outcomes,
+// so it waits for a shard that does not answer, and fails without it.
+func (f *Follower) waitForShards(ctx context.Context, status *pb.ClusterStatus) {
+	isDetached, deadline := f.auditor.GetConfig().Detached, time.Now().Add(f.options.UnreachableTimeout)
+	for index, position := range f.shards {
+		getShardStatus := func() *pb.CoordinatorStatus {
+			if index < len(status.GetShards()) {
+				return status.Shards[index].Status
+			}
+			return nil
+		}
+		for isDetached && getShardStatus() == nil && time.Now().Before(deadline) &&
+			sleepFor(ctx, statusRetryInterval) == nil {
+			if next, err := f.api.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{}); err == nil {
+				status = next
+			}
+		}
+		isRead := position.waitForCursor(ctx, getShardStatus().GetEventCursor(), f.options.UnreachableTimeout)
+		if isDetached && (!isRead || getShardStatus() == nil) {
+			f.auditor.ObserveUnreadShard(index + 1)
+		}
+	}
 }
 
 // readLastEvents stops the ledgers' streams, and reports which of them have reached their end.
