@@ -46,12 +46,11 @@ and tests. A deposit still admits its payee: it is how most firms join, and a wr
 | **Remove, wait three polls, check again** | Chosen. A write that slipped in restores the membership. |
 
 A gateway that was cut off from shard 1 kept a removed name, and one that started during an outage read it from the ledgers' accounts.
-A removal is therefore also a permanent entry among every ledger's revocations, which each gateway polls anyway. A gateway that is
-paused across a whole removal can still use the name until its next poll; only a check in each posting would close that.
+A removal is therefore also a permanent entry among every ledger's revocations, which each gateway polls anyway. A ledger refuses
+a write to a removed name from a gateway that has yet to read that entry ([bug-member-races.md](bug-member-races.md)).
 
 A deposit admits its payee only if the ledger would apply it after the earlier deposits of its message. Checking each by itself
-admitted both names of a repeated request ID. Two concurrent calls with one ID can still both admit theirs: the name must be
-registered before the account opens.
+admitted both names of a repeated request ID. The registry lets one ID admit one name at a time, which covers concurrent calls.
 
 ## Names that predate the registry
 

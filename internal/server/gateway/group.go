@@ -118,6 +118,8 @@ type ledgerGroup struct {
 	currency      string
 	// revocationSequence is that of the last revocation read, whose removal the member cache reflects.
 	revocationSequence atomic.Uint64
+	// presenceReports has the name of each participant for which reportPresenceInBackground is running.
+	presenceReports sync.Map
 }
 
 func (g *Gateway) newLedgerGroup(index int, client *replica.Client) *ledgerGroup {

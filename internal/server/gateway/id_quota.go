@@ -51,7 +51,7 @@ func classifyID(write *routedCommand) idClass {
 
 // hasStoredID is false for a repetition, and for a failure that its client will repeat.
 func hasStoredID(result *pb.LedgerResult) bool {
-	return !result.Duplicate && !result.Error.GetRetryable() &&
+	return (!result.Duplicate || result.StoresId) && !result.Error.GetRetryable() &&
 		result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ID_CONFLICT
 }
 

@@ -11,7 +11,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// removalPropagationDelay lets the other gateways poll the registry or a ledger, and their earlier writes commit.
+// removalPropagationDelay is for the gateways of release 0.3.0, whose writes a ledger does not check against its
+// removals. It lets them poll the registry or a ledger, and their earlier writes commit.
 const removalPropagationDelay = 3 * memberPollInterval
 
 // RemoveMember implements ClearingService. The member's empty accounts and its history stay.
@@ -20,25 +21,19 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err := swap.ValidateParticipant("participant", name); err != nil {
 		return nil, err
 	}
-	if err := g.checkUnused(ctx, name); err != nil {
-		return nil, err
-	}
 	matches, err := g.members.matchNames(ctx, []string{name}, nil)
 	if err != nil {
 		return nil, err
 	}
-	if match := matches[name]; match.isRemoved {
-		// The earlier call may have failed before it reached every ledger.
-		if err := g.publishRemoval(ctx, name); err != nil {
-			return nil, pb.NewError(codeUnavailable, "%s", err.Message)
+	// An earlier call may have failed after its first step.
+	wasRemoved := matches[name].isRemoved
+	if !wasRemoved {
+		if lookalike := matches[name].member; lookalike != name {
+			return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, lookalike)
 		}
-		return &pb.RemoveMemberResponse{}, nil
-	} else if match.member != name {
-		return nil, g.members.explainNonMember(memberReference{field: "participant", name: name}, match.member)
-	}
-	// A post with one of its tokens would add the member again.
-	if _, err := g.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: name}); err != nil {
-		return nil, err
+		if err := g.checkUnused(ctx, name); err != nil {
+			return nil, err
+		}
 	}
 	// The second check must run even if the client leaves.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
@@ -48,21 +43,23 @@ func (g *Gateway) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		time.Sleep(removalPropagationDelay)
 		err = g.checkUnused(ctx, name)
 	}
+	if err != nil && (!wasRemoved || !err.Retryable) {
+		_, registryError := g.members.matchNames(ctx, []string{name},
+			map[string]memberReference{name: newMemberAddition(name)})
+		if registryError == nil && !err.Retryable {
+			return nil, err
+		}
+		err = cmp.Or(registryError, err)
+	}
+	if err == nil {
+		// This step cannot be undone, so it comes last.
+		_, err = g.revokeTokens(ctx, getMemberRevocationID(name), name)
+	}
 	if err != nil {
-		return nil, g.undoRemoval(ctx, name, err)
+		return nil, pb.NewError(codeUnavailable, "the removal may be incomplete: %s", err.Message)
 	}
 	g.logAction(ctx, "member removed", "participant", name)
 	return &pb.RemoveMemberResponse{}, nil
-}
-
-// undoRemoval adds name again after its removal has failed with cause, and returns the error of the call.
-func (g *Gateway) undoRemoval(ctx context.Context, name string, cause *pb.Error) *pb.Error {
-	_, err := g.members.matchNames(ctx, []string{name}, map[string]memberReference{name: newMemberAddition(name)})
-	code := cause.Code
-	if err != nil || cause.Retryable {
-		code = codeUnavailable
-	}
-	return pb.NewError(code, "%s; the member's tokens are revoked", cmp.Or(err, cause).Message)
 }
 
 // publishRemoval removes name from the registry, and records that among every ledger's revocations. A gateway that can

@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +19,13 @@ import (
 
 // registryTimeout bounds the wait of a write whose names are not cached. It covers a leader election.
 const registryTimeout = 2 * time.Second
+
+const (
+	// maxLookalikeKeyBytes is the size of the longest name. A longer key is replaced by its digest.
+	maxLookalikeKeyBytes = 128
+	// maxMatchedNames keeps a request below 6 MB if each name has five keys of that size.
+	maxMatchedNames = 5000
+)
 
 // memberReference is a name in a request.
 type memberReference struct {
@@ -113,6 +123,7 @@ func (d *memberDirectory) resolveMembers(
 			return pb.NewError(codeUnavailable, "a concurrent deposit to another name has the request_id of %s=%+q",
 				reference.field, reference.name)
 		case registryError == nil:
+			reference.mayRegister = reference.mayRegister && !match.isRemoved
 			return d.explainNonMember(reference, match.member)
 		case d.cache.hasNames(reference.name):
 			return nil
@@ -137,6 +148,12 @@ type memberMatch struct {
 
 func newMemberName(name string) *pb.MemberName {
 	keys := swap.GetLookalikeKeys(name)
+	for index, key := range keys {
+		// Normalization can make a key 11 times as long as its name.
+		if len(key) > maxLookalikeKeyBytes {
+			keys[index] = fmt.Sprintf("\x00%x", sha256.Sum256([]byte(key)))
+		}
+	}
 	member := &pb.MemberName{Name: name, ConfusableKeys: keys[1:]}
 	if keys[0] != name {
 		member.LookalikeKey = keys[0]
@@ -162,11 +179,32 @@ func (d *memberDirectory) matchNames(
 	if err := d.requireImport(ctx); err != nil {
 		return nil, err
 	}
+	matches := make(map[string]memberMatch, len(names))
+	for page := range slices.Chunk(names, maxMatchedNames) {
+		pageMatches, err := d.matchPage(ctx, page, additions)
+		if err != nil {
+			if len(matches) > 0 {
+				// The earlier pages may have added members.
+				err = pb.NewError(codeUnavailable, "%s", err.Message)
+			}
+			return nil, err
+		}
+		maps.Copy(matches, pageMatches)
+	}
+	return matches, nil
+}
+
+func (d *memberDirectory) matchPage(
+	ctx context.Context, names []string, additions map[string]memberReference,
+) (map[string]memberMatch, *pb.Error) {
+	action := newActionTemplate(ctx)
 	var newNames, lookupNames []*pb.MemberName
 	for _, name := range names {
 		member := newMemberName(name)
 		if addition, isNew := additions[name]; isNew {
 			member.RequestKey, member.ListsAddition = addition.requestKey, addition.isAddition
+			// A member's own token, which lasts until the end of its removal, must not undo that.
+			member.KeepsRemoval = action == nil
 			newNames = append(newNames, member)
 		} else {
 			lookupNames = append(lookupNames, member)
@@ -178,7 +216,7 @@ func (d *memberDirectory) matchNames(
 	var err *pb.Error
 	if len(newNames) > 0 {
 		kind := &pb.RegistryCommand_RegisterMembers{RegisterMembers: &pb.MemberNames{Names: newNames}}
-		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: newActionTemplate(ctx)})
+		registered, err = d.executeCommand(ctx, &pb.RegistryCommand{Kind: kind, Action: action})
 	}
 	if len(lookupNames) > 0 && err == nil {
 		kind := &pb.RegistryQuery_FindMembers{FindMembers: &pb.MemberNames{Names: lookupNames}}
@@ -196,7 +234,7 @@ func (d *memberDirectory) matchNames(
 	for index, name := range slices.Concat(newNames, lookupNames) {
 		matches[name.Name] = memberMatch{member: answers[index]}
 	}
-	for _, name := range found.GetRemovedNames() {
+	for _, name := range slices.Concat(registered.GetRemovedNames(), found.GetRemovedNames()) {
 		matches[name] = memberMatch{member: matches[name].member, isRemoved: true}
 	}
 	for _, name := range registered.GetContendedNames() {

@@ -75,6 +75,8 @@ func (d *memberDirectory) previewMembers(ctx context.Context, writes []deferredW
 	checkMember := d.resolveMembers(ctx, lookups)
 	return func(reference memberReference) *pb.Error {
 		err := checkMember(memberReference{field: reference.field, name: reference.name})
+		// A member's own token does not undo its removal.
+		reference.mayRegister = reference.mayRegister && !d.cache.hasRemoval(reference.name)
 		if err.GetCode() == codeNotFound && d.mayRegister(reference) {
 			return swap.ValidateNewID(reference.field, reference.name)
 		} else if err.GetCode() == codeNotFound {

@@ -34,9 +34,14 @@ func reportPresence(ctx context.Context, ledger *ledgerGroup, participant string
 }
 
 // reportPresenceInBackground serves an agent that polls. Its next call repeats a report that failed.
+// The reports outlast their calls, and so the limit on those: a participant has one at a time on each ledger.
 func reportPresenceInBackground(ctx context.Context, ledgers []*ledgerGroup, participant string) {
 	for _, ledger := range ledgers {
+		if _, isRunning := ledger.presenceReports.LoadOrStore(participant, nil); isRunning {
+			continue
+		}
 		go func() {
+			defer ledger.presenceReports.Delete(participant)
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), presenceTimeout)
 			defer cancel()
 			_ = reportPresence(ctx, ledger, participant)

@@ -46,22 +46,6 @@ func describeOperator(ctx context.Context) *pb.Actor {
 	return &pb.Actor{Subject: claims.Subject, TokenId: claims.TokenID, Role: pb.ActorRole_ACTOR_ROLE_OPERATOR}
 }
 
-// recordActions adds the caller and the time to actions, and stores them with recordActionBatch.
-func (g *Gateway) recordActions(ctx context.Context, actions ...*pb.OperatorAction) {
-	now, actor := time.Now(), describeOperator(ctx)
-	for _, action := range actions {
-		action.TimeMs, action.Actor = now.UnixMilli(), actor
-	}
-	g.recordActionBatch(ctx, &pb.ActionBatch{BatchId: uint64(now.UnixNano()), Actions: actions})
-}
-
-// recordActionBatch is idempotent. If the registry does not answer, it is repeated for as long as this gateway runs.
-func (g *Gateway) recordActionBatch(ctx context.Context, batch *pb.ActionBatch) {
-	if g.sendActions(ctx, batch) != nil {
-		g.actions.addBatch(batch)
-	}
-}
-
 // sendActions is idempotent.
 func (g *Gateway) sendActions(ctx context.Context, batches ...*pb.ActionBatch) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)

@@ -31,7 +31,7 @@ func TestActionsIncludeTokensAndMembership(t *testing.T) {
 		"ADD_MEMBER alice ", "ADD_MEMBER bob ",
 		"ISSUE_TOKEN alice token_id=" + member.Identity.TokenId + " scope=participant subject=alice",
 		"ISSUE_TOKEN  token_id=" + auditor.Identity.TokenId + " scope=auditor subject=alice",
-		"REVOKE_TOKEN  token_id=" + auditor.Identity.TokenId, "REVOKE_TOKEN bob all tokens", "REMOVE_MEMBER bob ",
+		"REVOKE_TOKEN  token_id=" + auditor.Identity.TokenId, "REMOVE_MEMBER bob ", "REVOKE_TOKEN bob all tokens",
 	}
 	type filter = pb.ListOperatorActionsRequest
 	for _, testCase := range []struct {

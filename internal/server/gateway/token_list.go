@@ -38,6 +38,13 @@ func buildTokenRecord(claims auth.Claims) *pb.TokenRecord {
 	}
 }
 
+func convertTokenRecord(record *pb.TokenRecord) auth.Claims {
+	return auth.Claims{
+		TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
+		IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs), AncestorIDs: record.AncestorIds,
+	}
+}
+
 // recordIssue lists a new token and the caller's action. Until then, the token must not leave the gateway.
 func (g *Gateway) recordIssue(ctx context.Context, claims auth.Claims) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
@@ -108,11 +115,7 @@ func (g *Gateway) ListTokens(ctx context.Context, request *pb.ListTokensRequest)
 	}
 	response := &pb.ListTokensResponse{}
 	for _, record := range records {
-		claims := auth.Claims{
-			TokenID: record.TokenId, Scope: auth.Scope(record.Scope), Subject: record.Subject,
-			IssuedAtMS: record.IssuedAtMs, ExpiresAt: time.UnixMilli(record.ExpiresAtMs),
-			AncestorIDs: record.AncestorIds,
-		}
+		claims := convertTokenRecord(record)
 		// An operator may have the name of a participant.
 		if getCaller(ctx).seesEverything() || claims.Scope == auth.ScopeParticipant {
 			response.Tokens = append(response.Tokens,

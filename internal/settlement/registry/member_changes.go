@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/binary"
 
+	"github.com/cervane/cervane/internal/replication/machine"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -13,27 +14,38 @@ const (
 	requestKeyLifetimeMS = 60_000
 )
 
-// registerMember returns the match of member, or reports that its request key has just added another name.
+// registerMember adds the answer for member to result.
 func (s *state) registerMember(
-	recorder changeRecorder, member *pb.MemberName, timeMS int64,
-) (match string, isContended bool) {
-	if match := s.members.findMember(member); match != "" {
-		return match, false
-	}
-	if member.RequestKey != "" {
-		key := []byte(requestKeyPrefix + member.RequestKey)
-		value := recorder.history.Get(key)
-		if value != nil && timeMS < int64(binary.BigEndian.Uint64(value))+requestKeyLifetimeMS {
-			return "", true
+	recorder changeRecorder, member *pb.MemberName, entry *machine.Entry, result *pb.RegistryResult,
+) {
+	match, wasRemoved := s.members.findMember(member), s.members.removed[s.members.names.FindString(member.Name)]
+	switch {
+	case match != "":
+	case wasRemoved && member.KeepsRemoval:
+		result.RemovedNames = append(result.RemovedNames, member.Name)
+	case member.RequestKey != "" && !claimRequestKey(recorder.history, member.RequestKey, entry.TimeMS):
+		result.ContendedNames = append(result.ContendedNames, member.Name)
+	default:
+		match = s.members.registerMember(member)
+		if match != "" && (wasRemoved || member.ListsAddition) {
+			recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_ADD_MEMBER, member.Name)
 		}
-		recorder.history.Put(key, binary.BigEndian.AppendUint64(nil, uint64(timeMS)))
+		// The name keeps its index, so the gateways would not read it otherwise.
+		if match != "" && wasRemoved && entry.Version >= 4 {
+			s.members.removalSequence++
+		}
 	}
-	wasRemoved := s.members.removed[s.members.names.FindString(member.Name)]
-	match = s.members.registerMember(member)
-	if match != "" && (wasRemoved || member.ListsAddition) {
-		recorder.recordMemberChange(pb.ActionKind_ACTION_KIND_ADD_MEMBER, member.Name)
+	result.Matches = append(result.Matches, match)
+}
+
+// claimRequestKey fails if requestKey has just added another name.
+func claimRequestKey(history machine.History, requestKey string, timeMS int64) bool {
+	key := []byte(requestKeyPrefix + requestKey)
+	if value := history.Get(key); value != nil && timeMS < int64(binary.BigEndian.Uint64(value))+requestKeyLifetimeMS {
+		return false
 	}
-	return match, false
+	history.Put(key, binary.BigEndian.AppendUint64(nil, uint64(timeMS)))
+	return true
 }
 
 func (s *state) removeMember(recorder changeRecorder, name string) (match string) {

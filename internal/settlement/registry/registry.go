@@ -36,23 +36,20 @@ func (s *state) applyCommand(
 	if err := decodeRequest(request, command); err != nil {
 		return &pb.RegistryResult{Error: err}
 	}
-	var matches, contendedNames []string
+	result := &pb.RegistryResult{}
 	// Only a gateway of version 4 sends the fields that this reads.
 	recorder := changeRecorder{history: history, template: command.Action}
 	switch kind := command.Kind.(type) {
 	case *pb.RegistryCommand_RegisterMembers:
 		for _, member := range kind.RegisterMembers.GetNames() {
-			match, isContended := s.registerMember(recorder, member, entry.TimeMS)
-			if matches = append(matches, match); isContended {
-				contendedNames = append(contendedNames, member.Name)
-			}
+			s.registerMember(recorder, member, entry, result)
 		}
 	case *pb.RegistryCommand_ImportMembers:
 		for _, member := range kind.ImportMembers.GetNames() {
 			s.members.importMember(member)
 		}
 	case *pb.RegistryCommand_RemoveMember:
-		matches = []string{s.removeMember(recorder, kind.RemoveMember)}
+		result.Matches = []string{s.removeMember(recorder, kind.RemoveMember)}
 	case *pb.RegistryCommand_RecordTokens:
 		if entry.Version >= 3 {
 			s.recordIssues(recorder, kind.RecordTokens.GetTokens())
@@ -72,9 +69,7 @@ func (s *state) applyCommand(
 	default:
 		return &pb.RegistryResult{Error: newInvalidArgumentError("RegistryCommand has no known kind")}
 	}
-	result := s.newResult()
-	result.Matches, result.ContendedNames = matches, contendedNames
-	return result
+	return s.addTotals(result)
 }
 
 func (s *state) prepareQuery(request machine.Request) machine.Continuation {
@@ -92,7 +87,7 @@ func (s *state) prepareQuery(request machine.Request) machine.Continuation {
 }
 
 func (s *state) executeQuery(query *pb.RegistryQuery) *pb.RegistryResult {
-	result := s.newResult()
+	result := s.addTotals(&pb.RegistryResult{})
 	switch kind := query.Kind.(type) {
 	case *pb.RegistryQuery_Actions:
 		// The actions are in the history.
@@ -130,11 +125,10 @@ func newInvalidArgumentError(format string, arguments ...any) *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
 }
 
-func (s *state) newResult() *pb.RegistryResult {
-	return &pb.RegistryResult{
-		MemberCount: uint32(s.members.names.GetCount()), RemovedCount: uint32(len(s.members.removed)),
-		RemovalSequence: s.members.removalSequence, ImportedClusterId: s.importedClusterID,
-	}
+func (s *state) addTotals(result *pb.RegistryResult) *pb.RegistryResult {
+	result.MemberCount, result.RemovedCount = uint32(s.members.names.GetCount()), uint32(len(s.members.removed))
+	result.RemovalSequence, result.ImportedClusterId = s.members.removalSequence, s.importedClusterID
+	return result
 }
 
 // captureSnapshot returns a function that may run concurrently with later commands.

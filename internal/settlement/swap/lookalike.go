@@ -29,8 +29,10 @@ func GetLookalikeKeys(name string) []string {
 	name = norm.NFKD.String(strings.Map(normalizeCharacter, name))
 	folded := foldCase(name)
 	keys := []string{collapseSpaces(folded)}
-	for _, spelling := range []string{name, folded, strings.ToUpper(folded)} {
-		key := collapseSpaces(foldCase(replaceConfusables(spelling)))
+	prototypes := prototypeCache{}
+	withCapitalI := strings.Map(prototypes.replaceCapitalI, name)
+	for _, spelling := range []string{name, folded, strings.ToUpper(folded), withCapitalI} {
+		key := collapseSpaces(foldCase(prototypes.replaceConfusables(spelling)))
 		if !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
@@ -60,18 +62,38 @@ func normalizeCharacter(character rune) rune {
 	return character
 }
 
-// replaceConfusables replaces each character outside ASCII with its prototype.
-func replaceConfusables(name string) string {
+// prototypeCache saves the look-ups of one name, which NFKD can make 18 times as long.
+type prototypeCache map[rune]string
+
+// getPrototype keeps a character of ASCII.
+func (c prototypeCache) getPrototype(character rune) string {
+	if character < utf8.RuneSelf {
+		return string(character)
+	}
+	prototype, isCached := c[character]
+	if !isCached {
+		// The data spells m as rn.
+		prototype = strings.ReplaceAll(confusables.Skeleton(string(character)), "rn", "m")
+		c[character] = prototype
+	}
+	return prototype
+}
+
+// replaceConfusables replaces each character with its prototype.
+func (c prototypeCache) replaceConfusables(name string) string {
 	var replaced strings.Builder
 	for _, character := range name {
-		prototype := string(character)
-		if character >= utf8.RuneSelf {
-			// The data spells m as rn.
-			prototype = strings.ReplaceAll(confusables.Skeleton(prototype), "rn", "m")
-		}
-		replaced.WriteString(prototype)
+		replaced.WriteString(c.getPrototype(character))
 	}
 	return replaced.String()
+}
+
+// replaceCapitalI returns I for a character that resembles it. The data spells all of those as l.
+func (c prototypeCache) replaceCapitalI(character rune) rune {
+	if character >= utf8.RuneSelf && c.getPrototype(character) == "l" {
+		return 'I'
+	}
+	return character
 }
 
 func isInvisible(character rune) bool {

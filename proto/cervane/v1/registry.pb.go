@@ -38,6 +38,8 @@ type MemberName struct {
 	RequestKey string `protobuf:"bytes,5,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// In register_members: list the addition among the actions. That of a removed name is listed in any case.
 	ListsAddition bool `protobuf:"varint,6,opt,name=lists_addition,json=listsAddition,proto3" json:"lists_addition,omitempty"`
+	// In register_members: do not add the name if it was removed.
+	KeepsRemoval  bool `protobuf:"varint,7,opt,name=keeps_removal,json=keepsRemoval,proto3" json:"keeps_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *MemberName) GetRequestKey() string {
 func (x *MemberName) GetListsAddition() bool {
 	if x != nil {
 		return x.ListsAddition
+	}
+	return false
+}
+
+func (x *MemberName) GetKeepsRemoval() bool {
+	if x != nil {
+		return x.KeepsRemoval
 	}
 	return false
 }
@@ -732,9 +741,10 @@ type RegistryResult struct {
 	// The number of indexes, which includes removed_count.
 	MemberCount  uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	RemovedCount uint32 `protobuf:"varint,6,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
-	// Rises with each removal, which invalidates the gateways' caches.
+	// Rises with each removal and, from version 4 on, each addition of a removed name. That invalidates the
+	// gateways' caches.
 	RemovalSequence uint64 `protobuf:"varint,7,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
-	// Those names of find_members that were removed.
+	// Those names of find_members or register_members that are removed.
 	RemovedNames []string `protobuf:"bytes,8,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// Those names of register_members whose request_key has just added another name.
 	ContendedNames []string `protobuf:"bytes,9,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
@@ -952,7 +962,7 @@ var File_cervane_v1_registry_proto protoreflect.FileDescriptor
 const file_cervane_v1_registry_proto_rawDesc = "" +
 	"\n" +
 	"\x19cervane/v1/registry.proto\x12\n" +
-	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xd5\x01\n" +
+	"cervane.v1\x1a\x18cervane/v1/actions.proto\x1a\x16cervane/v1/types.proto\"\xfa\x01\n" +
 	"\n" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
@@ -962,7 +972,8 @@ const file_cervane_v1_registry_proto_rawDesc = "" +
 	"is_removed\x18\x04 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vrequest_key\x18\x05 \x01(\tR\n" +
 	"requestKey\x12%\n" +
-	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\"\xf7\x03\n" +
+	"\x0elists_addition\x18\x06 \x01(\bR\rlistsAddition\x12#\n" +
+	"\rkeeps_removal\x18\a \x01(\bR\fkeepsRemoval\"\xf7\x03\n" +
 	"\x0fRegistryCommand\x12D\n" +
 	"\x10register_members\x18\x01 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\x0fregisterMembers\x12@\n" +
 	"\x0eimport_members\x18\x02 \x01(\v2\x17.cervane.v1.MemberNamesH\x00R\rimportMembers\x12%\n" +

@@ -48,6 +48,16 @@ func (m *MemberName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsRemoval {
+		i--
+		if m.KeepsRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ListsAddition {
 		i--
 		if m.ListsAddition {
@@ -934,6 +944,9 @@ func (m *MemberName) SizeVT() (n int) {
 	if m.ListsAddition {
 		n += 2
 	}
+	if m.KeepsRemoval {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1509,6 +1522,26 @@ func (m *MemberName) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsAddition = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+	"github.com/cervane/cervane/test/knownissue"
+)
+
+func TestRefusedRemovalKeepsTokens(t *testing.T) {
+	f, ctx := startFixture(t, append(singleProcessGroups, "ledger.2.commit_delay=2s")...), newTestContext(t)
+	f.addMembers(t, "alice", "bob")
+	alice := f.newParticipantClient("alice")
+	// Once the deposit on ledger 1 has applied, the post has been sent, and the first check precedes its commit.
+	stream, err := f.operator.WriteStream(ctx)
+	requireNoError(t, err)
+	writes := []*pb.Write{newPost(2, "bob", "1", "alice", 5), newDeposit(1, "bob", "wire", 5)}
+	requireNoError(t, stream.Send(&pb.WriteBatchRequest{Writes: writes}))
+	requireNoError(t, getError(stream.Receive()))
+	expectError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})), invalidCode)
+	requireNoError(t, getError(alice.PostObligation(ctx, newPost(1, "", "2", "bob", 5).GetPost())))
+}
+
+func TestOwnTokenDoesNotUndoRemoval(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "alice", "bob")
+	requireNoError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: "alice"})))
+	err := getError(f.newParticipantClient("alice").PostObligation(ctx, newPost(1, "", "1", "bob", 5).GetPost()))
+	expectError(t, err, notFoundCode, "not a member")
+}
+
+func TestMemberRevocationCoversTokenOfFastClock(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "alice")
+	var token string
+	issueTime := time.Now().Add(time.Hour)
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(issueTime))
+		token = f.IssueParticipantToken("alice")
+	})
+	requireNoError(t, getError(f.operator.WithToken(token).GetIdentity(ctx, &pb.GetIdentityRequest{})))
+	requireNoError(t, getError(f.operator.RevokeToken(ctx, &pb.RevokeTokenRequest{Participant: "alice"})))
+	expectRevoked(t, f.operator, token)
+}
+
+func TestNamesWithLongKeysAreChecked(t *testing.T) {
+	f, request := startFixture(t, singleProcessGroups...), &pb.PostObligationsRequest{}
+	for index := range 3000 {
+		name := fmt.Sprint(strings.Repeat("\ufdfa", 41), index)
+		request.Obligations = append(request.Obligations, newPost(1, "", name, name, 1).GetPost())
+	}
+	response, err := f.newParticipantClient("alice").CheckObligations(newTestContext(t), request)
+	requireNoError(t, err)
+	expectError(t, response.Results[0].Error, notFoundCode)
+}
+
+func TestKnownIssueNewGatewayKnowsEveryMemberWithoutRegistry(t *testing.T) {
+	f := startFixture(t, singleProcessGroups...)
+	f.addMembers(t, "bob")
+	f.applyWrites(t, newDeposit(1, "alice", "first", 5), newDeposit(1, "carol", "second", 5))
+	f.killNodes("coordinator")
+	f.killNodes("gateway")()
+	api := f.newClientWithoutRetries(t)
+	postDebt := func(creditor string) error {
+		return getError(api.PostObligation(t.Context(), newPost(1, "alice", creditor, creditor, 5).GetPost()))
+	}
+	clustertest.WaitUntil(t, func() error { return postDebt("carol") })
+	knownissue.ExpectFailure(t, "in the member registry", postDebt("bob"))
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cervane/cervane/internal/server/auth"
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// RevokeToken implements ClearingService.
+func (g *Gateway) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	revokedID, lookupError := g.findRevokedID(ctx, request)
+	// A leaked token must be revocable while the registry is down.
+	if lookupError != nil && !lookupError.Retryable {
+		return nil, lookupError
+	}
+	response, err := g.revokeTokens(ctx, revokedID, request.Participant)
+	if err != nil {
+		return nil, err
+	}
+	if response.Unchecked = lookupError != nil; response.Unchecked && !auth.HasTokenIDChecksum(revokedID) {
+		return nil, pb.NewError(codeUnavailable,
+			"the revocation is in effect, but the ID or name may be mistyped, which only the registry can tell: %s",
+			lookupError.Message)
+	}
+	return response, nil
+}
+
+// revokeTokens makes the revocation with id, which is that of participant's tokens unless that is empty.
+func (g *Gateway) revokeTokens(ctx context.Context, id, participant string) (*pb.RevokeTokenResponse, *pb.Error) {
+	// The revocation ends this call if it is of the caller's own token.
+	ctx = context.WithoutCancel(ctx)
+	revocation, response := g.buildRevocation(ctx, id, participant), &pb.RevokeTokenResponse{}
+	// The token must not outlast this call here, even if it keeps every ledger from answering.
+	g.addRevocations(0, revocation)
+	commands := []*pb.LedgerCommand{newRevokeCommand(revocation)}
+	if participant == "" {
+		response.TokenId = id
+	} else {
+		for _, postdated := range g.listPostdatedRevocations(ctx, participant, revocation.ExpiresAtMs) {
+			g.addRevocations(0, postdated)
+			commands = append(commands, newRevokeCommand(postdated))
+		}
+	}
+	errs := mapConcurrently(g.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		return getFirstError(mapConcurrently(commands, func(command *pb.LedgerCommand) *pb.Error {
+			return ledger.executeCommand(ctx, command).Error
+		})...)
+	})
+	for index, err := range errs {
+		if err != nil {
+			response.UnreachableLedgers = append(response.UnreachableLedgers, g.ledgers[index].number)
+		}
+	}
+	g.logAction(ctx, "token revoked", "token_id", response.TokenId, "participant", participant)
+	if len(response.UnreachableLedgers) == len(g.ledgers) {
+		return nil, pb.NewError(codeUnavailable,
+			"only this gateway is known to have the revocation: %s", errs[0].Message)
+	}
+	if revocation.Action != nil {
+		// After a failure, any gateway that reads the revocation sends its action.
+		_ = g.sendActions(ctx, buildRevocationBatch(revocation))
+	}
+	return response, nil
+}
+
+// listPostdatedRevocations returns a revocation for each listed token of participant that is still valid, because a
+// clock that is ahead of this gateway's has dated its issue. It omits those that the registry does not report in time.
+func (g *Gateway) listPostdatedRevocations(
+	ctx context.Context, participant string, expiresAtMS int64,
+) (revocations []*pb.RevokedToken) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	query := &pb.TokensQuery{Subject: participant, Limit: maxRecordedTokens}
+	for {
+		records, _ := g.findTokens(ctx, query)
+		for _, record := range records {
+			claims := convertTokenRecord(record)
+			if claims.Scope == auth.ScopeParticipant && !g.tokens.isRevoked(claims) {
+				revocations = append(revocations, &pb.RevokedToken{
+					TokenId:     claims.TokenID,
+					ExpiresAtMs: max(expiresAtMS, claims.IssuedAtMS+auth.MaxTokenLifetime.Milliseconds()),
+				})
+			}
+			query.AfterTokenId = record.TokenId
+		}
+		if len(records) < maxRecordedTokens {
+			return revocations
+		}
+	}
+}
+
+func (g *Gateway) buildRevocation(ctx context.Context, id, participant string) *pb.RevokedToken {
+	previous := g.tokens.getRevocation(id)
+	action := newActionTemplate(ctx)
+	action.Kind, action.Participant, action.Details = pb.ActionKind_ACTION_KIND_REVOKE_TOKEN, participant, "all tokens"
+	if participant == "" {
+		if previous != nil {
+			return previous
+		}
+		action.Details = "token_id=" + id
+	}
+	// No renewal outlasts the longest lifetime. A ledger ignores a revocation that does not extend the previous one.
+	expiresAtMS := max(action.TimeMs+auth.MaxTokenLifetime.Milliseconds(), previous.GetExpiresAtMs()+1)
+	return &pb.RevokedToken{TokenId: id, ExpiresAtMs: expiresAtMS, Action: action}
+}
+
+// findRevokedID returns the ID of the revocation that request asks for, also with a retryable error.
+func (g *Gateway) findRevokedID(ctx context.Context, request *pb.RevokeTokenRequest) (string, *pb.Error) {
+	switch given := request.Token + request.TokenId + request.Participant; given {
+	case "":
+	case request.Token:
+		claims, err := g.config.TokenVerifier.VerifySignature(given)
+		if err != nil {
+			return "", pb.NewError(codeInvalidArgument, "token: %v", err)
+		}
+		return claims.TokenID, nil
+	case request.TokenId:
+		if err := auth.ValidateTokenID(given); err != nil {
+			return "", pb.NewError(codeInvalidArgument, "%v", err)
+		}
+		records, err := g.findTokens(ctx, &pb.TokensQuery{TokenId: given})
+		if err == nil && len(records) == 0 {
+			err = pb.NewError(codeNotFound,
+				"no gateway has issued or seen token_id=%q; revoke an unused token by its text or its participant",
+				given)
+		}
+		return given, err
+	case request.Participant:
+		if err := swap.ValidateParticipant("participant", given); err != nil {
+			return "", err
+		}
+		reference := memberReference{field: "participant", name: given}
+		return getMemberRevocationID(given), g.members.resolveMember(ctx, reference)
+	}
+	return "", pb.NewError(codeInvalidArgument, "expected exactly one of token, token_id and participant")
+}
