@@ -36,7 +36,8 @@ func (s *paymentSum) addPayment(seed maphash.Seed, paid payment, amount int64) {
 }
 
 // AuditDays runs VerifyDays on closedDays, which are consecutive. It also checks that the statements hold exactly the
-// payments of the ledgers' events, for each day whose events are retained and start at sinceMS or later.
+// payments of the ledgers' events, and the right unpaid amount of each debt that those events post, for each day whose
+// events are retained and start at sinceMS or later.
 func AuditDays(
 	ctx context.Context, source archive.Source, events EventSource, closedDays []*pb.BusinessDay, sinceMS int64,
 ) (audit.DayReport, error) {
@@ -63,6 +64,7 @@ func (v *dayVerifier) compareDay(
 	isSkipped := make([]bool, len(day.Ledgers))
 	for index, ledger := range day.Ledgers {
 		collector := &eventCollector{seed: v.seed, day: day, ledger: ledger, sinceMS: sinceMS}
+		collector.unpaid = unpaidTracker{seed: v.seed, debts: map[uint64]trackedDebt{}}
 		request := &pb.StreamLedgerEventsRequest{Ledger: ledger.Ledger}
 		if index < len(previous.GetLedgers()) {
 			request.AfterCursor = previous.Ledgers[index].NextAfterCursor
@@ -78,6 +80,8 @@ func (v *dayVerifier) compareDay(
 			case archived != collector.payments:
 				return fmt.Errorf("ledger=%d: the statements' %d payments differ from the events' %d",
 					ledger.Ledger, archived.count, collector.payments.count)
+			default:
+				return collector.unpaid.compareUnpaid(ctx, v.source, v.previous[ledger.Ledger].index)
 			}
 			return nil
 		})
@@ -96,6 +100,7 @@ type eventCollector struct {
 	ledger   *pb.BusinessDayLedger
 	sinceMS  int64
 	payments paymentSum
+	unpaid   unpaidTracker
 }
 
 func (c *eventCollector) collectBatch(batch *pb.LedgerEventBatch) error {
@@ -103,6 +108,7 @@ func (c *eventCollector) collectBatch(batch *pb.LedgerEventBatch) error {
 		return errBeforePeriod
 	}
 	isInDay := batch.Cursor > c.ledger.PreviousCutOffCursor && batch.Cursor <= c.ledger.CutOffCursor
+	lastCursor := max(c.ledger.LastCursor, c.ledger.CutOffCursor)
 	for _, event := range batch.Events {
 		if transfer := event.GetTransfer(); transfer != nil && isInDay {
 			paid := payment{transfer.Payer, transfer.Payee, transfer.ObligationId, "", transfer.RequestId}
@@ -110,8 +116,13 @@ func (c *eventCollector) collectBatch(batch *pb.LedgerEventBatch) error {
 		} else if leg := event.GetLeg(); leg.GetStatus().GetState() == pb.LegClaimed {
 			c.collectClaim(leg)
 		}
+		if change := event.GetObligation(); change != nil && batch.Cursor <= lastCursor {
+			c.unpaid.collectChange(change, batch.Cursor, batch.Cursor > c.ledger.CutOffCursor)
+		} else if leg := event.GetLeg(); leg != nil && batch.Cursor <= lastCursor {
+			c.unpaid.collectLeg(leg, swap.FormatDate(leg.Terms.BusinessDate) > c.day.Date)
+		}
 	}
-	if batch.Cursor >= max(c.ledger.LastCursor, c.ledger.CutOffCursor) {
+	if batch.Cursor >= lastCursor {
 		return errEndOfDay
 	}
 	return nil
