@@ -12,9 +12,6 @@ A starting member sets its steady clock from a running peer, and is not counted 
 earlier of its own median and that of the other nodes' steady clocks. A steady clock that is a minute behind the log is known to
 be wrong and follows its wall clock, so a machine that boots without the date is not stuck with it.
 
-This also ends the case in which one slow clock stopped a ledger's time. It arose when two members had restarted together without
-the third, and so had two clocks and no median. They now wait for the third, and every member has a value for every clock.
-
 **Not kept.** Following every step at half speed would change the effect of the small skews that fault tests inject, and gains
 an hour in two. Never following a large step would leave a cluster wrong for good after a true correction.
 
@@ -28,6 +25,6 @@ which timeouts must fire and the time must be the present. So that jump is adopt
 A true step of over 30 s takes ten times its size to follow, unless every node is stopped and started. That includes the time for
 which every machine was suspended, as the monotonic clock omits it. Wrong clocks still gain 30 s, or a tenth of their duration.
 
-**Tests.** `TestLargeStepOfAMajorityOfClocksIsNotFollowed`, `TestLastingStepOfEveryClockIsFollowedInTheEnd`,
-`TestGroupThatStartsWithoutTheDateTakesItAtOnce` and `TestOneSlowClockDoesNotStopTimeWhileAMemberIsDown`. Two tests moved a
+**Tests.** `TestLargeStepOfAMajorityOfClocksIsNotFollowed`, `TestLastingStepOfEveryClockIsFollowedInTheEnd` and
+`TestGroupThatStartsWithoutTheDateTakesItAtOnce`. Two tests moved a
 ledger's time with one large step: one now takes steps of 25 s, and the other restarts the ledger alone.

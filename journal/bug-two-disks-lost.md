@@ -35,7 +35,7 @@ every restart. It asks two other ledgers, not all. And a shard's only witnesses 
 ## Cost
 
 - Two members that restart together while the third is down wait until it returns or is replaced. Before, they went on if it was
-  excluded. A test of one slow clock in that state can no longer be set up as it was; see [bug-clock-jump.md](bug-clock-jump.md).
+  excluded. A test of one slow clock in that state can no longer be set up as it was; see [bug-one-slow-clock.md](bug-one-slow-clock.md).
 - Two wiped or quarantined members need an operator, even if the third has everything.
 - A start of a majority takes one more round trip with about twelve handshakes for each member, and 2 s if a witness is silent.
 - New fields in replies and surveys, and one new service. Members of release 0.3.0 ignore them, and their logs are not checked.

@@ -185,14 +185,18 @@ func (e *Environment) claimDataDirectory() error {
 	path := filepath.Join(e.file.DataDirectory, ownerFileName)
 	actual, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) || string(actual) == "version=1 "+expected:
+	case string(actual) == ownerVersion+expected:
+	case errors.Is(err, fs.ErrNotExist) || string(actual) == "version=1 "+expected ||
+		err == nil && isOwnerDamaged(path, string(actual), ownerVersion+expected):
 		// From here on, a build of version 1 refuses the directory before it opens a file.
-		return atomicfile.Write(path, []byte(ownerVersion+expected))
+		if err := atomicfile.Write(path, []byte(ownerVersion+expected)); err != nil {
+			return err
+		}
 	case err != nil:
 		return err
-	case string(actual) != ownerVersion+expected:
+	default:
 		return fmt.Errorf("data_directory=%s was written with %q, but the configuration says %q",
 			e.file.DataDirectory, actual, ownerVersion+expected)
 	}
-	return nil
+	return writeOwnerCopy(path, ownerVersion+expected)
 }

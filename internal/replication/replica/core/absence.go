@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	// exclusionTimeouts is the silence, in election timeouts, after which a peer whose stream has not ended is absent.
@@ -14,7 +18,7 @@ const (
 
 // contact is what a member knows about a peer's presence.
 type contact struct {
-	// lastContactAt is the time of the peer's last message of any kind. isDisconnected is true before the first one,
+	// lastContactAt is the time of the peer's last message that counts. isDisconnected is true before the first one,
 	// and if the peer's stream has ended since the last.
 	lastContactAt  time.Duration
 	isDisconnected bool
@@ -29,6 +33,19 @@ type contact struct {
 
 func newContact(now time.Duration) contact {
 	return contact{lastContactAt: now, isDisconnected: true, disconnectedAt: now}
+}
+
+// observeContact ignores the requests that a member keeps sending when it hears nobody. Such a member answers no
+// survey, so it must be excluded like a silent one.
+func (c *Core) observeContact(sender *peer, message Message) {
+	messageType := message.Raft.GetType()
+	isQuestion := message.Report != nil && !message.Report.GetIsAnswer()
+	switch {
+	case !isQuestion && messageType != raftpb.MsgPreVote && messageType != raftpb.MsgVote:
+		sender.lastContactAt, sender.isDisconnected = c.now.Monotonic, false
+	case c.isOutOfContact(sender):
+		c.fence.nextQuestionAt = min(c.fence.nextQuestionAt, c.fence.lastQuestionAt+fencedQuestionInterval)
+	}
 }
 
 // getAbsenceStart returns the time from which other is absent, unless it is heard before.

@@ -90,6 +90,8 @@ type peer struct {
 	// maxVersion is the newest state-machine version that the peer supports, or 0 until it answers.
 	maxVersion uint8
 	digest     peerDigest
+	// appliedTimeMS is the peer's applied time at its latest answer, or 0 if it was fenced.
+	appliedTimeMS int64
 
 	contact
 
@@ -163,7 +165,7 @@ func (c *Core) Receive(now Instant, message Message) {
 	if sender == nil {
 		return
 	}
-	sender.lastContactAt, sender.isDisconnected = now.Monotonic, false
+	c.observeContact(sender, message)
 	switch {
 	case message.Report != nil:
 		c.receiveReport(sender, message.Report)

@@ -121,6 +121,7 @@ func (c *Core) receiveReport(sender *peer, report *pb.MemberReport) {
 		sender.maxVersion = uint8(report.GetMaxVersion())
 		c.compareDigests(sender, report)
 		c.observeLeaderLog(sender, report)
+		sender.observeAppliedTime(report)
 		sender.reportedAbsent = memberSet(report.GetAbsentMembers())
 		sender.reportedAt = time.Duration(report.GetAskedAtNs())
 		if !c.fence.isLifted {

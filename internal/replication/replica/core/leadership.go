@@ -26,6 +26,9 @@ type leadership struct {
 	nextTickAt          time.Duration
 	durableIndex        uint64
 	slowDiskTickCount   int
+	// silentTickCount is the number of consecutive ticks before which the leader has heard no quorum.
+	silentTickCount int
+	lastTickAt      time.Duration
 }
 
 // GetLeadership returns the member's term and whether it admits commands.
@@ -82,6 +85,8 @@ func (c *Core) runLeaderTimer() {
 		l.slowDiskTickCount = 0
 		c.transferLeadership()
 	}
+	c.handOverIfUnreachable()
+	c.handOverIfApplyStalls()
 }
 
 func (c *Core) getLeaderDeadline() time.Duration {

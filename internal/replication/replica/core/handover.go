@@ -1,0 +1,67 @@
+package core
+
+import (
+	"math/bits"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+const (
+	// maxSilentTicks is one less than the ticks of an election timeout, because the silence begins between two ticks.
+	maxSilentTicks = ticksPerElectionTimeout - 1
+	// maxApplyStall is the time for which a leader may apply nothing while a follower goes on.
+	maxApplyStall = time.Second
+)
+
+// handOverIfUnreachable runs at each tick. A leader that can send but hears no quorum keeps its followers from
+// campaigning until it steps down, so it tells one of them to campaign. Raft's own transfer would wait for a response.
+func (c *Core) handOverIfUnreachable() {
+	l := &c.leadership
+	heard := c.selectPeers(func(other *peer) bool { return other.lastHeardAt >= l.lastTickAt })
+	l.lastTickAt = c.now.Monotonic
+	l.silentTickCount++
+	if 2*(1+bits.OnesCount8(uint8(heard))) > c.config.MemberCount {
+		l.silentTickCount = 0
+	}
+	if l.silentTickCount != maxSilentTicks {
+		return
+	}
+	var successorID, successorMatch uint64
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.config.MemberID && !c.IsBlocked(id) && progress.Match > successorMatch {
+			successorID, successorMatch = id, progress.Match
+		}
+	})
+	if successorID != raft.None {
+		c.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.config.MemberID), To: new(successorID),
+			Term: new(c.hardState.GetTerm()),
+		})
+	}
+}
+
+func (p *peer) observeAppliedTime(answer *pb.MemberReport) {
+	p.appliedTimeMS = 0
+	if !answer.GetIsFenced() {
+		p.appliedTimeMS = answer.GetCommittedTimeMs()
+	}
+}
+
+// handOverIfApplyStalls runs at each tick, and covers a state machine that waits for a hung read. An entry that is slow
+// on every member causes no transfer, because no follower gets ahead.
+func (c *Core) handOverIfApplyStalls() {
+	if c.backlog.queuedBytes == 0 || c.now.Monotonic-c.backlog.progressAt < maxApplyStall {
+		return
+	}
+	for _, other := range c.peers {
+		if c.isResponsive(other.id) && other.appliedTimeMS > c.applied.TimeMS+maxApplyStall.Milliseconds() {
+			c.callRaft(func() { c.raft.TransferLeader(other.id) })
+			return
+		}
+	}
+}
