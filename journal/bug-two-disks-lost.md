@@ -36,7 +36,9 @@ every restart. It asks two other ledgers, not all. And a shard's only witnesses 
 
 - Two members that restart together while the third is down wait until it returns or is replaced. Before, they went on if it was
   excluded. A test of one slow clock in that state can no longer be set up as it was; see [bug-one-slow-clock.md](bug-one-slow-clock.md).
-- Two wiped or quarantined members need an operator, even if the third has everything.
+- Two wiped or quarantined members need an operator, even if the third has everything. So does one, while another has
+  not received its first entry yet. The simulation found that in 2 of 1,000 seeds, and now accepts the loss in that state only.
+  Believing that member's permit would also believe two machines that were set up again from old files.
 - A start of a majority takes one more round trip with about twelve handshakes for each member, and 2 s if a witness is silent.
 - New fields in replies and surveys, and one new service. Members of release 0.3.0 ignore them, and their logs are not checked.
 

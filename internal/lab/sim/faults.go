@@ -44,6 +44,7 @@ func (w *world) scheduleFaults() {
 	for _, g := range w.groups {
 		g.checkMajorities()
 		g.checkReadiness()
+		g.acceptApparentLoss()
 	}
 	kinds = slices.DeleteFunc(kinds, func(fault) bool { return w.drawPercent(40) })
 	for range min(len(kinds), 1) * w.random.IntN(25) {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/cervane/cervane/internal/replication/replica/core"
 )
 
 const (
@@ -117,4 +119,18 @@ func (g *group) checkReadiness() {
 			}
 		}
 	})
+}
+
+// acceptApparentLoss stands for the operator while a member of g has never served. With one lost disk, a majority is
+// then empty and the group refuses, although the third log has every commit. The reference checks that it has.
+func (g *group) acceptApparentLoss() {
+	if !slices.ContainsFunc(g.members, func(m *member) bool { return !m.hasServed }) {
+		return
+	}
+	g.world.scheduleEvent(livenessSampleInterval, g.acceptApparentLoss)
+	for _, m := range g.members {
+		if m.incarnationState != nil && m.pauseCount == 0 && m.core.GetStatus(m.readClocks()).GetDataLoss() != "" {
+			m.driveCore(func(now core.Instant) { m.core.AcceptDataLoss(now) })
+		}
+	}
 }

@@ -41,6 +41,8 @@ type member struct {
 	extraWriteLatency time.Duration
 	// killCount is the number of faults that keep the member down.
 	killCount int
+	// hasServed is true once an incarnation has caught up.
+	hasServed bool
 
 	// incarnationState is nil while the member is down.
 	*incarnationState
