@@ -63,8 +63,13 @@ export function patchChildren(target, source) {
     } else if (getNodeKey(kept) !== getNodeKey(node)) {
       kept.replaceWith(node);
     } else if (kept instanceof Element && node instanceof Element) {
+      const selectedValue = kept instanceof HTMLSelectElement ? kept.value : undefined;
       patchAttributes(kept, node);
       patchChildren(kept, node);
+      // If its option is gone, nothing is selected.
+      if (kept instanceof HTMLSelectElement && kept.value !== selectedValue) {
+        kept.value = selectedValue ?? '';
+      }
     }
   });
   current.slice(expected.length).forEach((node) => node.remove());

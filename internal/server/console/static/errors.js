@@ -22,6 +22,10 @@ const MESSAGES = {
   resource_exhausted: 'The network is too busy for this request. Try again in a moment.',
 };
 
+/** The errors that are not retryable, but depend on the token or the gateway of an attempt. */
+const ATTEMPT_ERROR_CODES = ['ERROR_CODE_UNAUTHENTICATED', 'ERROR_CODE_PERMISSION_DENIED', 'ERROR_CODE_UNKNOWN_LEDGER',
+  'ERROR_CODE_BATCH_TOO_LARGE'];
+
 export class ApiError extends Error {
   /**
    * @param {string} code The RPC status, such as "not_found".
@@ -42,12 +46,17 @@ export function hasErrorCode(error, ...codes) {
 
 /** Reports whether a failed request may still have taken effect. @param {unknown} error */
 export function isResultUnknown(error) {
-  return hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
+  return !(error instanceof ApiError) ||
+    hasErrorCode(error, 'unavailable', 'deadline_exceeded', 'canceled', 'internal', 'unknown');
 }
 
-/** Reports whether a request was turned away before a ledger gave its result. @param {unknown} error */
-export function isTemporaryRejection(error) {
-  return hasErrorCode(error, 'unauthenticated') || (error instanceof ApiError && error.detail.retryable === true);
+/**
+ * Reports whether every attempt of a write would end with error. Any other error describes one attempt alone.
+ * @param {unknown} error
+ */
+export function isVerdict(error) {
+  const {code, retryable} = error instanceof ApiError ? error.detail : {};
+  return code !== undefined && !retryable && !isResultUnknown(error) && !ATTEMPT_ERROR_CODES.includes(code);
 }
 
 /** Describes an error to the user. @param {unknown} error */

@@ -15,6 +15,7 @@ import {createSearchPage} from './pages/search.js';
 import {restorePosition, switchPosition} from './position.js';
 import {runSections} from './refresh.js';
 import {isParticipant, loadSession, session} from './session.js';
+import {ActionPanel, writeNotices} from './widgets/actions.js';
 
 /** @import {Page} from './types.js' */
 
@@ -98,6 +99,7 @@ function showPage(main) {
   const position = switchPosition(main, name);
   setChildren(main, page.controls ?? []);
   restorePosition(main, position, runSections(main, page));
+  ActionPanel.renderWriteNotices();
 }
 
 /** Moves a token from the fragment, which is never sent to a server, out of the address bar. */
@@ -139,11 +141,13 @@ async function startConsole() {
   if (!await openSession()) {
     return;
   }
-  if (!isParticipant()) {
+  if (isParticipant()) {
+    ActionPanel.restorePanels();
+  } else {
     runMonitor();
   }
   const main = createElement('main', {tabindex: -1});
-  setChildren(document.body, [createHeader(), main]);
+  setChildren(document.body, [createHeader(), writeNotices, main]);
   addEventListener('hashchange', () => showPage(main));
   showPage(main);
 }

@@ -8,6 +8,9 @@ const positions = new Map();
 /** The history entry whose page is shown. */
 let shownEntry = {id: '', pageName: ''};
 
+/** A new page resets the inputs of forms and actions, so a restored focus there would act on other values. */
+const RESTORED_CONTROLS = 'a, button[name=refresh], :is(input, select):not(form *)';
+
 history.scrollRestoration = 'manual';
 
 /** Identifies a control among the renderings of a page. @param {Element} element */
@@ -36,7 +39,7 @@ export function switchPosition(main, pageName) {
 /** The focus of a control that is absent goes to main. @param {HTMLElement} main @param {Position} position */
 function restoreFocus(main, {focusKey}) {
   if (focusKey !== undefined && [document.body, main].some((element) => element === document.activeElement)) {
-    const controls = /** @type {HTMLElement[]} */ ([...main.querySelectorAll('a, button, input, select')]);
+    const controls = /** @type {HTMLElement[]} */ ([...main.querySelectorAll(RESTORED_CONTROLS)]);
     (controls.find((control) => getFocusKey(control) === focusKey) ?? main).focus({preventScroll: true});
   }
 }

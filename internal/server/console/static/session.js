@@ -7,7 +7,7 @@ import {callApi} from './api.js';
 /** @type {{identity: Identity, network: Network}} */
 export const session = {
   identity: {role: '', subject: ''},
-  network: {ledgers: [], firstTimeoutMs: 0, faultInjection: false},
+  network: {ledgers: [], firstTimeoutMs: 0, retentionMs: 0, faultInjection: false},
 };
 
 export async function loadSession() {

@@ -6,7 +6,7 @@
 
 /** @typedef {{role: string, subject: string}} Identity */
 /** @typedef {{ledger: number, currency: string, decimalPlaces: number, commitDelayMs: number}} LedgerDescription */
-/** @typedef {{ledgers: LedgerDescription[], firstTimeoutMs: number, faultInjection: boolean}} Network */
+/** @typedef {{ledgers: LedgerDescription[], firstTimeoutMs: number, retentionMs: number, faultInjection: boolean}} Network */
 
 /**
  * @typedef {object} Account

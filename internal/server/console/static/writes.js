@@ -1,7 +1,7 @@
 // Sends a write until its result is known. It keeps its request ID, also over a reload, so it applies at most once.
 
-import {callApi} from './api.js';
-import {isResultUnknown, isTemporaryRejection} from './errors.js';
+import {callApi, getToken} from './api.js';
+import {isResultUnknown, isVerdict} from './errors.js';
 import {session} from './session.js';
 
 /** @import {ObligationKey, WriteResult} from './types.js' */
@@ -10,13 +10,17 @@ import {session} from './session.js';
  * @typedef {object} Write
  * @property {'AmendObligation' | 'HoldObligation' | 'PayObligation'} method
  * @property {{requestId: string, amount?: string, release?: boolean, valueDate?: string}} fields
+ * @property {number} startedAtMs
  */
 
+const STORAGE_PREFIX = 'cervane.write';
 const RETRY_INTERVAL_MS = 1000;
+/** After this long, only the user repeats a write. */
+const RETRY_TIMEOUT_MS = 120_000;
 
 /** @param {ObligationKey} key */
 function getStorageKey({ledger, debtor, id}) {
-  return JSON.stringify(['cervane.write', session.identity.subject, ledger, debtor, id]);
+  return JSON.stringify([STORAGE_PREFIX, session.identity.subject, ledger, debtor, id]);
 }
 
 /** Returns this tab's write of an obligation that has no result. @param {ObligationKey} key @returns {Write | null} */
@@ -24,30 +28,51 @@ export function loadUnfinishedWrite(key) {
   return JSON.parse(sessionStorage.getItem(getStorageKey(key)) ?? 'null');
 }
 
+/** @param {ObligationKey} key */
+export function deleteUnfinishedWrite(key) {
+  sessionStorage.removeItem(getStorageKey(key));
+}
+
+/** Lists the obligations for which loadUnfinishedWrite has a write. @returns {ObligationKey[]} */
+export function listUnfinishedWriteKeys() {
+  return Object.keys(sessionStorage).filter((name) => name.startsWith(`["${STORAGE_PREFIX}"`))
+    .map((name) => JSON.parse(name))
+    .filter(([, subject]) => subject === session.identity.subject)
+    .map(([, , ledger, debtor, id]) => ({ledger, debtor, id}));
+}
+
+/** Reports whether the ledger still has the request ID of write, which it keeps with its history. @param {Write} write */
+export function isRepeatable(write) {
+  return Date.now() - write.startedAtMs < session.network.retentionMs;
+}
+
 /**
- * Resolves to the result of write, or rejects with an error that proves it had no effect.
+ * Resolves to the result of write, or rejects with an error that proves it had no effect. If the retries end
+ * first, it resolves to undefined, and the write stays unfinished.
  * @param {ObligationKey} key
  * @param {Write} write
+ * @param {AbortSignal} signal Ends the retries.
  * @param {(error: unknown) => void} handleRetry Receives each failure that leaves the result unknown.
- * @returns {Promise<WriteResult>}
+ * @returns {Promise<WriteResult | undefined>}
  */
-export async function executeWrite(key, write, handleRetry) {
+export async function executeWrite(key, write, signal, handleRetry) {
+  const [token, deadlineMs] = [getToken(), Date.now() + RETRY_TIMEOUT_MS];
   let mayHaveApplied = loadUnfinishedWrite(key) !== null;
   sessionStorage.setItem(getStorageKey(key), JSON.stringify(write));
-  try {
-    for (;;) {
-      try {
-        return await callApi(write.method, {...key, ...write.fields});
-      } catch (error) {
-        if (!isResultUnknown(error) && !(mayHaveApplied && isTemporaryRejection(error))) {
-          throw error;
-        }
-        mayHaveApplied = true;
-        handleRetry(error);
+  while (!signal.aborted && Date.now() < deadlineMs && getToken() === token && isRepeatable(write)) {
+    try {
+      const result = await callApi(write.method, {...key, ...write.fields});
+      deleteUnfinishedWrite(key);
+      return result;
+    } catch (error) {
+      mayHaveApplied ||= isResultUnknown(error);
+      if (!mayHaveApplied || isVerdict(error)) {
+        deleteUnfinishedWrite(key);
+        throw error;
       }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+      handleRetry(error);
     }
-  } finally {
-    sessionStorage.removeItem(getStorageKey(key));
+    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
   }
+  return undefined;
 }

@@ -7,7 +7,7 @@ import {
 import {formatAmount, formatEnum, formatMoney, formatTime} from '../format.js';
 import {ActionPanel} from '../widgets/actions.js';
 import {
-  createCycleLink, createNotDueBadge, createParticipantLink, createStateBadge, getIncrease, getRemainder,
+  createCycleLink, createNotDueBadge, createParticipantLink, createStateBadge, getIncrease, getRemainder, listHolders,
 } from '../widgets/tables.js';
 
 /** @import {Obligation, ObligationKey, Page} from '../types.js' */
@@ -80,8 +80,8 @@ export function createObligationPage(parameters) {
     actions.showObligation(obligation);
     return [
       createHeading(`Obligation ${obligation.id}`, createStateBadge(obligation.state),
-        obligation.heldByDebtor && createBadge('warning', 'held by the debtor'),
-        obligation.heldByCreditor && createBadge('warning', 'held by the creditor'), createNotDueBadge(obligation)),
+        ...listHolders(obligation).map((party) => createBadge('warning', `held by the ${party}`)),
+        createNotDueBadge(obligation)),
       createDetails(obligation),
     ];
   }

@@ -47,12 +47,15 @@ async function renderPosition(filter) {
   ], response.positions, getEmptyText(response, 'No open debts.')))];
 }
 
-/** @param {Filter} filter */
-async function renderAccounts(filter) {
-  const response = await readListPage('ListAccounts', filter);
-  return [createCard('Accounts', null, createPartialNotice(response), createAccountTable(response),
-    response.accounts.length > 0 && createStatementForm(filter.participant,
-      response.accounts.map(({ledger}) => ledger)))];
+function createAccountsSection() {
+  /** A ledger stays a choice while it is unreachable, so that it stays selected. @type {Set<number>} */
+  const ledgers = new Set();
+  return async (/** @type {Filter} */ filter) => {
+    const response = await readListPage('ListAccounts', filter);
+    response.accounts.forEach(({ledger}) => ledgers.add(ledger));
+    return [createCard('Accounts', null, createPartialNotice(response), createAccountTable(response),
+      ledgers.size > 0 && createStatementForm(filter.participant, [...ledgers].sort((a, b) => a - b)))];
+  };
 }
 
 /** @param {Filter} filter */
@@ -98,7 +101,7 @@ export function createParticipantPage(parameters) {
       async () => [await checkAccounts()
         ? createHeading(`Participant ${filter.participant}`)
         : createNotice('warning', `No ledger has an account or a debt of “${filter.participant}”.`)],
-      ...[renderPosition, createAdviceSection(filter.participant), renderAccounts,
+      ...[renderPosition, createAdviceSection(filter.participant), createAccountsSection(),
         createDaysSection(filter.participant), renderCycles, renderObligations, renderLegs].map(createSection),
     ],
   };

@@ -1,41 +1,57 @@
 // The controls that hold, release, pay and postpone an obligation. They accept one write at a time.
 
+import {readListPage} from '../api.js';
 import {
   createButton, createCard, createElement, createForm, createNotice, getFormInput, patchChildren,
 } from '../dom.js';
 import {getErrorMessage} from '../errors.js';
-import {formatClock, formatMoney, parseAmount} from '../format.js';
+import {formatClock, formatMoney, formatTime, parseAmount} from '../format.js';
 import {requestRefresh} from '../refresh.js';
 import {isParticipant, session} from '../session.js';
-import {executeWrite, loadUnfinishedWrite} from '../writes.js';
+import {
+  deleteUnfinishedWrite, executeWrite, isRepeatable, listUnfinishedWriteKeys, loadUnfinishedWrite,
+} from '../writes.js';
+import {createObligationLink} from './tables.js';
 
 /** @import {Obligation, ObligationKey, Tone} from '../types.js' */
 /** @import {Write} from '../writes.js' */
 
 /**
- * A notice that has isHeld is shown only while the user's hold is in that state.
- * @typedef {{tone: Tone, text: string, isHeld?: boolean}} Notice
+ * A notice that has isHeld or valueDate is shown only while the debt is open and in that state.
+ * @typedef {{tone: Tone, text: string, isHeld?: boolean, valueDate?: string}} Notice
  */
+
+const MAX_SEARCHED_PAYMENT_COUNT = 1000;
 
 /** A panel outlives its page, because its write goes on. @type {Map<string, ActionPanel>} */
 const panels = new Map();
+
+/** Shows, on every page, the writes of other pages that are unfinished or whose result the user has not seen. */
+export const writeNotices = createElement('aside', {'aria-live': 'polite'});
 
 export class ActionPanel {
   element = createElement('div');
   /** @type {Obligation | undefined} */
   #obligation;
-  #isBusy = false;
+  /** Set while a write is being sent; it ends the retries. @type {AbortController | undefined} */
+  #retryController;
   /** @type {Notice | undefined} */
   #notice;
+  /** The result of a write that ended while another page was shown. @type {Notice | undefined} */
+  #unseenResult;
   #key;
 
-  /** Resumes the write that a reload has interrupted, if any. @param {ObligationKey} key */
+  /** Shows the write that a reload or a sign-out has interrupted, if any, and sends nothing. @param {ObligationKey} key */
   constructor(key) {
     this.#key = key;
     const unfinished = loadUnfinishedWrite(key);
     if (unfinished) {
-      this.#sendWrite(unfinished);
+      this.#showUnknownResult(unfinished);
     }
+  }
+
+  get #isBusy() {
+    return loadUnfinishedWrite(this.#key) !== null;
   }
 
   /** @param {Obligation} obligation */
@@ -64,28 +80,81 @@ export class ActionPanel {
   }
 
   /** @param {Write} write */
-  async #sendWrite(write) {
+  #showSuccess(write) {
     const [progress, success] = this.#describeWrite(write);
-    this.#isBusy = true;
-    this.#showNotice('info', `${progress}…`);
-    try {
-      const result = await executeWrite(this.#key, write, (error) => this.#showNotice('warning',
-        `${progress}: no result yet. ${getErrorMessage(error)} Retrying; it applies at most once.`));
-      // A duplicate may describe the obligation as it was.
-      this.#obligation = (!result.duplicate && result.obligation) || this.#obligation;
-      this.#notice = {tone: 'good', text: `${success}. Confirmed at ${formatClock(Date.now())} UTC.`,
-        isHeld: write.fields.release === undefined ? undefined : !write.fields.release};
-    } catch (error) {
-      this.#notice = {tone: 'bad', text: getErrorMessage(error)};
-    }
-    this.#isBusy = false;
+    const {release, valueDate} = write.fields;
+    this.#showResult({tone: 'good', text: `${success}. Confirmed at ${formatClock(Date.now())} UTC.`, valueDate,
+      isHeld: release === undefined ? undefined : !release}, `${progress}: applied.`);
+  }
+
+  /** @param {Notice} notice @param {string} summary Stays true whatever happens to the debt afterwards. */
+  #showResult(notice, summary = notice.text) {
+    this.#notice = notice;
+    this.#unseenResult = this.element.isConnected ? undefined : {tone: notice.tone, text: summary};
     this.#renderControls();
     requestRefresh();
   }
 
+  /** A payment is looked up, because its debt lists it with its request ID. @param {Write} write */
+  async #showUnknownResult(write) {
+    this.#showNotice('warning', `${this.#describeWrite(write)[0]}: result unknown. It may have applied, and this tab ` +
+      `no longer sends it.${write.startedAtMs ? ` Requested at ${formatTime(write.startedAtMs)}.` : ''}`);
+    if (write.method !== 'PayObligation') {
+      return;
+    }
+    const {requestId} = write.fields;
+    const payments = await readListPage('ListPayments', {...this.#key, limit: MAX_SEARCHED_PAYMENT_COUNT})
+      .then((response) => response.payments, () => []);
+    if (payments.some((payment) => payment.requestId === requestId) && !this.#retryController &&
+      loadUnfinishedWrite(this.#key)?.fields.requestId === requestId) {
+      deleteUnfinishedWrite(this.#key);
+      this.#showSuccess(write);
+    }
+  }
+
+  /** @param {Write} write */
+  async #sendWrite(write) {
+    const [progress] = this.#describeWrite(write);
+    this.#retryController = new AbortController();
+    const attempts = executeWrite(this.#key, write, this.#retryController.signal, (error) => this.#showNotice('warning',
+      `${progress}: no result yet. ${getErrorMessage(error)} Retrying; it applies at most once.`));
+    this.#showNotice('info', `${progress}…`);
+    const [outcome] = await Promise.allSettled([attempts]);
+    this.#retryController = undefined;
+    if (outcome.status === 'rejected') {
+      this.#showResult({tone: 'bad', text: `${progress}: refused. ${getErrorMessage(outcome.reason)}`});
+    } else if (outcome.value) {
+      // A duplicate may describe the obligation as it was.
+      this.#obligation = (!outcome.value.duplicate && outcome.value.obligation) || this.#obligation;
+      this.#showSuccess(write);
+    } else {
+      this.#showUnknownResult(write);
+    }
+  }
+
   /** @param {Write['method']} method @param {Omit<Write['fields'], 'requestId'>} fields */
   #startWrite(method, fields) {
-    this.#sendWrite({method, fields: {...fields, requestId: crypto.randomUUID()}});
+    this.#sendWrite({method, fields: {...fields, requestId: crypto.randomUUID()}, startedAtMs: Date.now()});
+  }
+
+  #repeatWrite() {
+    const write = loadUnfinishedWrite(this.#key);
+    if (write) {
+      this.#sendWrite(write);
+    }
+  }
+
+  #discardWrite() {
+    deleteUnfinishedWrite(this.#key);
+    this.#showNotice('warning', 'The request is discarded. An earlier attempt may still apply, so check this debt.');
+  }
+
+  #createUnfinishedWriteControls() {
+    const write = loadUnfinishedWrite(this.#key);
+    return write && createElement('div', {class: 'row'}, ...this.#retryController
+      ? [createButton('stop', 'Stop retrying', () => this.#retryController?.abort())]
+      : [isRepeatable(write) && createButton('repeat', 'Send it again', () => this.#repeatWrite()),
+        createButton('discard', 'Discard it', () => this.#discardWrite())]);
   }
 
   /** @param {HTMLFormElement} form */
@@ -136,7 +205,10 @@ export class ActionPanel {
     const isOpen = obligation?.state === 'OBLIGATION_STATE_OPEN';
     const isDebtor = this.#key.debtor === session.identity.subject;
     const isHeld = (isDebtor ? obligation?.heldByDebtor : obligation?.heldByCreditor) ?? false;
-    const notice = (this.#notice?.isHeld ?? isHeld) === isHeld ? this.#notice : undefined;
+    const {isHeld: expectedHeld, valueDate: expectedDate} = this.#notice ?? {};
+    const isCurrent = (expectedHeld === undefined || (isOpen && expectedHeld === isHeld)) &&
+      (expectedDate === undefined || (isOpen && expectedDate === obligation.valueDate));
+    const notice = isCurrent ? this.#notice : undefined;
     const card = isParticipant() && (isOpen || notice) && createCard('Actions', null,
       isOpen && createElement('div', {class: 'row'},
         isDebtor && this.#createPaymentForm(),
@@ -144,15 +216,33 @@ export class ActionPanel {
         createButton('release', 'Release my hold', () => this.#startWrite('HoldObligation', {release: true}),
           isBusy || !isHeld),
         isDebtor && this.#createValueDateForm()),
-      createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)));
+      createElement('div', {role: 'status'}, notice && createNotice(notice.tone, notice.text)),
+      this.#createUnfinishedWriteControls());
     patchChildren(this.element, createElement('div', {}, card));
+    ActionPanel.renderWriteNotices();
   }
 
-  /** Returns a new panel, unless the obligation has one with a write in progress. @param {ObligationKey} key */
+  /** Updates writeNotices. */
+  static renderWriteNotices() {
+    patchChildren(writeNotices, createElement('div', {}, ...[...panels.values()].flatMap((panel) => {
+      const notice = panel.#isBusy ? panel.#notice : panel.#unseenResult;
+      const {ledger, debtor, id} = panel.#key;
+      return notice && !panel.element.isConnected
+        ? [createNotice(notice.tone, createObligationLink(ledger, debtor, id), `: ${notice.text}`)] : [];
+    })));
+  }
+
+  /** Creates a panel for each write that an earlier load of this tab has left unfinished. */
+  static restorePanels() {
+    listUnfinishedWriteKeys().forEach((key) => ActionPanel.openPanel(key));
+  }
+
+  /** Returns a new panel, unless the obligation has one with an unfinished or unseen write. @param {ObligationKey} key */
   static openPanel(key) {
     const id = JSON.stringify(key);
     const earlier = panels.get(id);
-    const panel = earlier && earlier.#isBusy ? earlier : new ActionPanel(key);
+    const panel = earlier && (earlier.#isBusy || earlier.#unseenResult) ? earlier : new ActionPanel(key);
+    panel.#unseenResult = undefined;
     panels.set(id, panel);
     return panel;
   }

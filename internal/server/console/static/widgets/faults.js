@@ -15,8 +15,18 @@ const ERROR_DISPLAY_MS = 10_000;
 /** @typedef {'requested' | 'active' | 'unknown' | 'refused'} FaultState */
 /** @typedef {{description: string, state: FaultState, endMs: number, note?: string}} Fault */
 
-/** The latest fault that this tab has requested for each target. @type {Map<string, Fault>} */
-const faults = new Map();
+const FAULTS_KEY = 'cervane.faults';
+
+/** Returns the latest fault that a tab of this browser has requested for each target. @returns {Record<string, Fault>} */
+function loadFaults() {
+  return JSON.parse(localStorage.getItem(FAULTS_KEY) ?? '{}');
+}
+
+/** @param {string} target @param {Fault} fault */
+function saveFault(target, fault) {
+  localStorage.setItem(FAULTS_KEY, JSON.stringify({...loadFaults(), [target]: fault}));
+  requestRefresh();
+}
 
 /** The gateway is no target: it serves this page. */
 function listTargets() {
@@ -34,26 +44,24 @@ function listTargets() {
 
 /** @param {{action: string, target: string, durationMs: number}} request @param {string} description */
 async function injectFault(request, description) {
-  const earlier = faults.get(request.target);
+  const {target, durationMs} = request;
+  const earlier = loadFaults()[target];
   // A target such as a leader would now be another replica, whose loss can cost the group its quorum.
   if (earlier && earlier.state !== 'refused' && earlier.endMs > Date.now()) {
-    earlier.note = 'Until it ends, this target takes no other fault.';
-    requestRefresh();
+    saveFault(target, {...earlier, note: 'Until it ends, this target takes no other fault.'});
     return;
   }
-  /** @type {Fault} */
-  const fault = {description, state: 'requested', endMs: Infinity};
-  faults.set(request.target, fault);
-  requestRefresh();
+  // This entry remains if the tab is reloaded before the response.
+  saveFault(target, {description, state: 'requested', endMs: Date.now() + durationMs + ERROR_DISPLAY_MS});
   try {
     await callApi('InjectFault', request);
-    Object.assign(fault, {state: 'active', endMs: Date.now() + request.durationMs});
+    saveFault(target, {...loadFaults()[target], state: 'active', endMs: Date.now() + durationMs});
   } catch (error) {
-    Object.assign(fault, isResultUnknown(error)
-      ? {state: 'unknown', endMs: Date.now() + request.durationMs + ERROR_DISPLAY_MS}
-      : {state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS, note: /** @type {Error} */ (error).message});
+    saveFault(target, isResultUnknown(error)
+      ? {description, state: 'unknown', endMs: Date.now() + durationMs + ERROR_DISPLAY_MS}
+      : {description, state: 'refused', endMs: Date.now() + ERROR_DISPLAY_MS,
+        note: /** @type {Error} */ (error).message});
   }
-  requestRefresh();
 }
 
 /** @param {Fault} fault */
@@ -68,9 +76,9 @@ function describeFault({description, state, endMs, note = ''}) {
   return `${description}: ${texts[state]} ${note}`;
 }
 
-/** Lists the faults of this tab that have not ended. */
+/** Lists the faults of this browser that have not ended. */
 export function renderFaults() {
-  return [...faults.values()].filter(({endMs}) => endMs > Date.now())
+  return Object.values(loadFaults()).filter(({endMs}) => endMs > Date.now())
     .map((fault) => createMutedText(describeFault(fault)));
 }
 

@@ -30,6 +30,11 @@ export function createNotDueBadge({state, dueAtMs}) {
   return state === 'OBLIGATION_STATE_OPEN' && dueAtMs > Date.now() && createBadge('neutral', 'not yet due');
 }
 
+/** A closed obligation keeps its flags, but nobody holds it. @param {Obligation} obligation */
+export function listHolders({state, heldByDebtor, heldByCreditor}) {
+  return state === 'OBLIGATION_STATE_OPEN' ? [heldByDebtor && 'debtor', heldByCreditor && 'creditor'].filter(Boolean) : [];
+}
+
 /** Links only to a participant whose page the token can read. @param {string} id */
 export function createParticipantLink(id) {
   const text = createIdText(id);
@@ -116,7 +121,7 @@ export function createObligationTable(response) {
     {title: 'Debtor', getCell: ({debtor}) => createParticipantLink(debtor)},
     {title: 'Creditor', getCell: ({creditor}) => createParticipantLink(creditor)},
     {title: 'State', getCell: (obligation) => [createStateBadge(obligation.state),
-      (obligation.heldByDebtor || obligation.heldByCreditor) && createBadge('warning', 'held'),
+      listHolders(obligation).length > 0 && createBadge('warning', 'held'),
       createNotDueBadge(obligation)]},
     {title: 'Posted amount', isNumeric: true, getCell: ({ledger, postedAmount}) => formatMoney(ledger, postedAmount)},
     {title: 'Raised by', isNumeric: true, getCell: (obligation) =>
