@@ -200,6 +200,10 @@ func (d *Decoder) decodeObligation(decoded *event) {
 
 // getActorRole tells which party of the current record has made its write.
 func (d *Decoder) getActorRole() actorRole {
+	// An operator may have the name of a participant.
+	if d.reader.Actor.IsOperator() {
+		return actorOther
+	}
 	switch actor := d.finder.names.findName(d.reader.Actor.Subject); actor {
 	case compact.None:
 	case d.participants[d.reader.Payer]:

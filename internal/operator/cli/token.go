@@ -239,7 +239,7 @@ func newTokenRevokeCommand() *cobra.Command {
 				fmt.Fprintf(writer, "Revoked token %s.\n", response.TokenId)
 			}
 			if response.Unchecked {
-				fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so a mistyped argument would not be noticed.")
+				fmt.Fprintln(writer, "Coordinator shard 1 did not answer, so only the ID's checksum was checked.")
 			}
 			if len(response.UnreachableLedgers) > 0 {
 				fmt.Fprintf(writer, "Ledgers %v did not record it; repeat the command when they are back.\n",

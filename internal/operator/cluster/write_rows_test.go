@@ -206,13 +206,14 @@ var exemptKinds = map[string][]string{
 	"a restore undoes cycles; growth_test.go and operations_test.go run them under load": {
 		"SubmitCycle", "SubmitCycles", "SubmitCycleStream", "LockLeg", "ClaimLeg", "LedgerCommand.abandon",
 		"LedgerCommand.lock", "LedgerCommand.claim",
-		"LedgerCommand.relay", "LedgerCommand.retain",
+		"LedgerCommand.relay", "LedgerCommand.retain", "LedgerCommand.confirm_refusals",
 	},
 	"a restored cluster refuses every earlier token": {
 		"IssueToken", "RenewToken", "RevokeToken", "LedgerCommand.revoke_token", "RegistryCommand.record_tokens",
 	},
 	"it is history, which a restore ends at the backup": {
 		"RegistryCommand.record_actions", "DayCommand.confirm_actions",
+		"RegistryCommand.record_action_batches", "RegistryCommand.action",
 	},
 	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},
 	"each cluster derives it from its own state": {
@@ -220,6 +221,7 @@ var exemptKinds = map[string][]string{
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them": {"DayCommand.pay_due"},
+	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

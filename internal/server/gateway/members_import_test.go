@@ -31,6 +31,7 @@ func startRegistryGroup(t *testing.T) *group {
 	member, err := replica.Start(replica.Config{
 		Group: "registry", MemberID: 1, Members: members, Directory: filepath.Join(t.TempDir(), "replica"),
 		StateMachine: registry.NewHost(ledger.New(ledger.Config{ID: 1, LedgerCount: 1})),
+		Permit:       replica.PermitGenesis,
 		Identify: func(context.Context) (replica.Caller, error) {
 			return replica.Caller{Role: machine.RoleGateway}, nil
 		},

@@ -132,6 +132,9 @@ func (l *Ledger) applyOnce(
 		if result.Error == nil && l.version >= 3 {
 			l.emitRequest(command)
 		}
+		if result.Duplicate && l.version >= 4 {
+			result.StoresId = true
+		}
 		return result
 	}
 	if record.Digest != digest {
