@@ -220,8 +220,9 @@ var exemptKinds = map[string][]string{
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
 		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
 	},
-	"it logs a pay_obligation for each payment; day_close_test.go restores them": {"DayCommand.pay_due"},
+	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},
+	"it accompanies each write that a restore repeats":                              {"LedgerCommand.reapplication"},
 	"changes no stored state": {"CheckObligations", "InjectFault"},
 }
 

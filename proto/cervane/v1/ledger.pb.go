@@ -170,7 +170,9 @@ type LedgerCommand struct {
 	Kind isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	// Set by a gateway that the member registry or an earlier read has told to refuse a command with a request_id. The
 	// ledger makes it the final result unless the ID is used. It is not compared when request_id is reused.
-	Rejection     *Error `protobuf:"bytes,70,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection *Error `protobuf:"bytes,70,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Set by the admin for a write that a restore has undone. Version 3 ignores it.
+	Reapplication *Reapplication `protobuf:"bytes,80,opt,name=reapplication,proto3" json:"reapplication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *LedgerCommand) GetRejection() *Error {
 	return nil
 }
 
+func (x *LedgerCommand) GetReapplication() *Reapplication {
+	if x != nil {
+		return x.Reapplication
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -499,6 +508,70 @@ func (*LedgerCommand_Relay) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Retain) isLedgerCommand_Kind() {}
 
+// Reapplication is not compared when request_id is reused.
+type Reapplication struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The actor of the first execution, which the events name instead of the batch's.
+	Actor *Actor `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The client's command, if another one is needed for its effect. A repetition is compared with it.
+	Original *LedgerCommand `protobuf:"bytes,2,opt,name=original,proto3" json:"original,omitempty"`
+	// True if the first execution changed nothing, so that this one only uses up the request_id.
+	HasNoEffect   bool `protobuf:"varint,3,opt,name=has_no_effect,json=hasNoEffect,proto3" json:"has_no_effect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reapplication) Reset() {
+	*x = Reapplication{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reapplication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reapplication) ProtoMessage() {}
+
+func (x *Reapplication) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reapplication.ProtoReflect.Descriptor instead.
+func (*Reapplication) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reapplication) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+func (x *Reapplication) GetOriginal() *LedgerCommand {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *Reapplication) GetHasNoEffect() bool {
+	if x != nil {
+		return x.HasNoEffect
+	}
+	return false
+}
+
 type LedgerResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -527,7 +600,7 @@ type LedgerResult struct {
 
 func (x *LedgerResult) Reset() {
 	*x = LedgerResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +612,7 @@ func (x *LedgerResult) String() string {
 func (*LedgerResult) ProtoMessage() {}
 
 func (x *LedgerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[3]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +625,7 @@ func (x *LedgerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerResult.ProtoReflect.Descriptor instead.
 func (*LedgerResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LedgerResult) GetError() *Error {
@@ -654,7 +727,7 @@ type PostCommand struct {
 
 func (x *PostCommand) Reset() {
 	*x = PostCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +739,7 @@ func (x *PostCommand) String() string {
 func (*PostCommand) ProtoMessage() {}
 
 func (x *PostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[4]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +752,7 @@ func (x *PostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostCommand.ProtoReflect.Descriptor instead.
 func (*PostCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PostCommand) GetDebtor() string {
@@ -770,7 +843,7 @@ type AmendCommand struct {
 
 func (x *AmendCommand) Reset() {
 	*x = AmendCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +855,7 @@ func (x *AmendCommand) String() string {
 func (*AmendCommand) ProtoMessage() {}
 
 func (x *AmendCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[5]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +868,7 @@ func (x *AmendCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendCommand.ProtoReflect.Descriptor instead.
 func (*AmendCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AmendCommand) GetRequestId() string {
@@ -853,7 +926,7 @@ type CancelObligationCommand struct {
 
 func (x *CancelObligationCommand) Reset() {
 	*x = CancelObligationCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +938,7 @@ func (x *CancelObligationCommand) String() string {
 func (*CancelObligationCommand) ProtoMessage() {}
 
 func (x *CancelObligationCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[6]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +951,7 @@ func (x *CancelObligationCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelObligationCommand.ProtoReflect.Descriptor instead.
 func (*CancelObligationCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelObligationCommand) GetRequestId() string {
@@ -925,7 +998,7 @@ type PayObligationCommand struct {
 
 func (x *PayObligationCommand) Reset() {
 	*x = PayObligationCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1010,7 @@ func (x *PayObligationCommand) String() string {
 func (*PayObligationCommand) ProtoMessage() {}
 
 func (x *PayObligationCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[7]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1023,7 @@ func (x *PayObligationCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayObligationCommand.ProtoReflect.Descriptor instead.
 func (*PayObligationCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PayObligationCommand) GetRequestId() string {
@@ -1005,7 +1078,7 @@ type HoldObligationCommand struct {
 
 func (x *HoldObligationCommand) Reset() {
 	*x = HoldObligationCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1090,7 @@ func (x *HoldObligationCommand) String() string {
 func (*HoldObligationCommand) ProtoMessage() {}
 
 func (x *HoldObligationCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[8]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1103,7 @@ func (x *HoldObligationCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldObligationCommand.ProtoReflect.Descriptor instead.
 func (*HoldObligationCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldObligationCommand) GetRequestId() string {
@@ -1089,7 +1162,7 @@ type TransferCommand struct {
 
 func (x *TransferCommand) Reset() {
 	*x = TransferCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1174,7 @@ func (x *TransferCommand) String() string {
 func (*TransferCommand) ProtoMessage() {}
 
 func (x *TransferCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[9]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1187,7 @@ func (x *TransferCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCommand.ProtoReflect.Descriptor instead.
 func (*TransferCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferCommand) GetRequestId() string {
@@ -1161,7 +1234,7 @@ type ConfigureAccountCommand struct {
 
 func (x *ConfigureAccountCommand) Reset() {
 	*x = ConfigureAccountCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1246,7 @@ func (x *ConfigureAccountCommand) String() string {
 func (*ConfigureAccountCommand) ProtoMessage() {}
 
 func (x *ConfigureAccountCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[10]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1259,7 @@ func (x *ConfigureAccountCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureAccountCommand.ProtoReflect.Descriptor instead.
 func (*ConfigureAccountCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfigureAccountCommand) GetRequestId() string {
@@ -1242,7 +1315,7 @@ type InheritControlsCommand struct {
 
 func (x *InheritControlsCommand) Reset() {
 	*x = InheritControlsCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1327,7 @@ func (x *InheritControlsCommand) String() string {
 func (*InheritControlsCommand) ProtoMessage() {}
 
 func (x *InheritControlsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[11]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1340,7 @@ func (x *InheritControlsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritControlsCommand.ProtoReflect.Descriptor instead.
 func (*InheritControlsCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InheritControlsCommand) GetAccounts() []*Account {
@@ -1299,7 +1372,7 @@ type SetPausedCommand struct {
 
 func (x *SetPausedCommand) Reset() {
 	*x = SetPausedCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1384,7 @@ func (x *SetPausedCommand) String() string {
 func (*SetPausedCommand) ProtoMessage() {}
 
 func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[12]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1397,7 @@ func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPausedCommand.ProtoReflect.Descriptor instead.
 func (*SetPausedCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetPausedCommand) GetRequestId() string {
@@ -1380,7 +1453,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1465,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1478,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokedToken) GetTokenId() string {
@@ -1470,7 +1543,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1555,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1568,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbandonCommand) GetSubmissionId() string {
@@ -1552,7 +1625,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1637,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1650,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -1605,7 +1678,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1690,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1703,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -1662,7 +1735,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1747,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1760,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1732,7 +1805,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1817,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1830,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1804,7 +1877,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1889,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1902,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1876,7 +1949,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1961,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1974,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -1970,7 +2043,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2055,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2068,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2339,7 +2412,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2424,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2437,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -2385,7 +2458,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2470,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2483,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -2430,7 +2503,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2515,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2528,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2475,7 +2548,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2560,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2573,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2520,7 +2593,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2605,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2618,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2567,7 +2640,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2652,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2665,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2641,7 +2714,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2726,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2739,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2756,7 +2829,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2841,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2854,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2807,7 +2880,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2892,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2905,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2855,7 +2928,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2940,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2953,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2917,7 +2990,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3002,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3015,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -2985,7 +3058,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3070,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3083,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3048,7 +3121,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3133,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3146,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3114,7 +3187,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3199,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3212,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3187,7 +3260,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3272,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3285,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3236,7 +3309,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3321,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3334,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3306,7 +3379,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3391,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3404,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3404,7 +3477,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3489,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3502,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3646,7 +3719,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3731,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3744,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3852,7 +3925,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3937,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3950,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -3930,7 +4003,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4015,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4028,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4009,7 +4082,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4094,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4107,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -4093,7 +4166,7 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xa1\t\n" +
+	"writeCount\"\xe2\t\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -4115,9 +4188,14 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x05claim\x18\v \x01(\v2\x18.cervane.v1.ClaimCommandH\x00R\x05claim\x120\n" +
 	"\x05relay\x18\r \x01(\v2\x18.cervane.v1.RelayCommandH\x00R\x05relay\x123\n" +
 	"\x06retain\x18( \x01(\v2\x19.cervane.v1.RetainCommandH\x00R\x06retain\x12/\n" +
-	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejectionB\x06\n" +
+	"\trejection\x18F \x01(\v2\x11.cervane.v1.ErrorR\trejection\x12?\n" +
+	"\rreapplication\x18P \x01(\v2\x19.cervane.v1.ReapplicationR\rreapplicationB\x06\n" +
 	"\x04kindJ\x04\b\t\x10\n" +
-	"J\x04\b\f\x10\r\"\xf0\x03\n" +
+	"J\x04\b\f\x10\r\"\x93\x01\n" +
+	"\rReapplication\x12'\n" +
+	"\x05actor\x18\x01 \x01(\v2\x11.cervane.v1.ActorR\x05actor\x125\n" +
+	"\boriginal\x18\x02 \x01(\v2\x19.cervane.v1.LedgerCommandR\boriginal\x12\"\n" +
+	"\rhas_no_effect\x18\x03 \x01(\bR\vhasNoEffect\"\xf0\x03\n" +
 	"\fLedgerResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x126\n" +
@@ -4446,160 +4524,165 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
 	(*LedgerCommand)(nil),           // 2: cervane.v1.LedgerCommand
-	(*LedgerResult)(nil),            // 3: cervane.v1.LedgerResult
-	(*PostCommand)(nil),             // 4: cervane.v1.PostCommand
-	(*AmendCommand)(nil),            // 5: cervane.v1.AmendCommand
-	(*CancelObligationCommand)(nil), // 6: cervane.v1.CancelObligationCommand
-	(*PayObligationCommand)(nil),    // 7: cervane.v1.PayObligationCommand
-	(*HoldObligationCommand)(nil),   // 8: cervane.v1.HoldObligationCommand
-	(*TransferCommand)(nil),         // 9: cervane.v1.TransferCommand
-	(*ConfigureAccountCommand)(nil), // 10: cervane.v1.ConfigureAccountCommand
-	(*InheritControlsCommand)(nil),  // 11: cervane.v1.InheritControlsCommand
-	(*SetPausedCommand)(nil),        // 12: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 13: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 14: cervane.v1.AbandonCommand
-	(*RefusalPosition)(nil),         // 15: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 16: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 17: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 18: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 19: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 20: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 21: cervane.v1.LedgerQuery
-	(*LegProgressQuery)(nil),        // 22: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 23: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 24: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 25: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 26: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 27: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 28: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 29: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 30: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 31: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 32: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 33: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 34: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 35: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 36: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 37: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 38: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 39: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 40: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 41: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 42: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 43: cervane.v1.LegRecord
-	nil,                             // 44: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 45: cervane.v1.DayCommand
-	(*Error)(nil),                   // 46: cervane.v1.Error
-	(*Obligation)(nil),              // 47: cervane.v1.Obligation
-	(*Account)(nil),                 // 48: cervane.v1.Account
-	(*LegStatus)(nil),               // 49: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 50: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 51: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 52: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 53: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 54: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 55: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 56: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 57: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 58: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 59: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 60: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 61: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 62: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 63: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 64: cervane.v1.Leg
+	(*Reapplication)(nil),           // 3: cervane.v1.Reapplication
+	(*LedgerResult)(nil),            // 4: cervane.v1.LedgerResult
+	(*PostCommand)(nil),             // 5: cervane.v1.PostCommand
+	(*AmendCommand)(nil),            // 6: cervane.v1.AmendCommand
+	(*CancelObligationCommand)(nil), // 7: cervane.v1.CancelObligationCommand
+	(*PayObligationCommand)(nil),    // 8: cervane.v1.PayObligationCommand
+	(*HoldObligationCommand)(nil),   // 9: cervane.v1.HoldObligationCommand
+	(*TransferCommand)(nil),         // 10: cervane.v1.TransferCommand
+	(*ConfigureAccountCommand)(nil), // 11: cervane.v1.ConfigureAccountCommand
+	(*InheritControlsCommand)(nil),  // 12: cervane.v1.InheritControlsCommand
+	(*SetPausedCommand)(nil),        // 13: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),            // 14: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),          // 15: cervane.v1.AbandonCommand
+	(*RefusalPosition)(nil),         // 16: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 17: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 18: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 19: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 20: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 21: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 22: cervane.v1.LedgerQuery
+	(*LegProgressQuery)(nil),        // 23: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 24: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 25: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 26: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 27: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 28: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 29: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 30: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 31: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 32: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 33: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 34: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 35: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 36: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 37: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 38: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 39: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 40: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 41: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 42: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 43: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 44: cervane.v1.LegRecord
+	nil,                             // 45: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 46: cervane.v1.DayCommand
+	(*Error)(nil),                   // 47: cervane.v1.Error
+	(*Actor)(nil),                   // 48: cervane.v1.Actor
+	(*Obligation)(nil),              // 49: cervane.v1.Obligation
+	(*Account)(nil),                 // 50: cervane.v1.Account
+	(*LegStatus)(nil),               // 51: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 52: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 53: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 54: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 55: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 56: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 57: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 58: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 59: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 60: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 61: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 62: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 63: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 64: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 65: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 66: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
-	3,  // 1: cervane.v1.LedgerResponse.results:type_name -> cervane.v1.LedgerResult
-	4,  // 2: cervane.v1.LedgerCommand.post:type_name -> cervane.v1.PostCommand
-	5,  // 3: cervane.v1.LedgerCommand.amend:type_name -> cervane.v1.AmendCommand
-	6,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
-	9,  // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
-	10, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	12, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	13, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	14, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
-	7,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
-	8,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
-	11, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	45, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	15, // 14: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	18, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	19, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	20, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	17, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	46, // 19: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	46, // 20: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	47, // 21: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	48, // 22: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	49, // 23: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	50, // 24: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	51, // 25: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	52, // 26: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	46, // 27: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	48, // 28: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	53, // 29: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	50, // 30: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	54, // 31: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	23, // 32: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	27, // 33: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	28, // 34: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	31, // 35: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	32, // 36: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	33, // 37: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	26, // 38: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	34, // 39: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	35, // 40: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	36, // 41: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	37, // 42: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	38, // 43: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	24, // 44: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	25, // 45: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	55, // 46: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	30, // 47: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	56, // 48: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	22, // 49: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	10, // 50: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	4,  // 51: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	9,  // 52: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	51, // 53: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	57, // 54: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	29, // 55: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	46, // 56: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	40, // 57: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	48, // 58: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	47, // 59: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	41, // 60: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	20, // 61: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	58, // 62: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	59, // 63: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	60, // 64: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	61, // 65: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	61, // 66: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	3,  // 67: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	53, // 68: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	52, // 69: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	62, // 70: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	15, // 71: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	44, // 72: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	13, // 73: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	42, // 74: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	50, // 75: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	63, // 76: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	43, // 77: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	64, // 78: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	49, // 79: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	4,  // 1: cervane.v1.LedgerResponse.results:type_name -> cervane.v1.LedgerResult
+	5,  // 2: cervane.v1.LedgerCommand.post:type_name -> cervane.v1.PostCommand
+	6,  // 3: cervane.v1.LedgerCommand.amend:type_name -> cervane.v1.AmendCommand
+	7,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
+	10, // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
+	11, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	14, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	15, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	8,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
+	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
+	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
+	46, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	16, // 14: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	19, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	20, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	21, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	18, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	47, // 19: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,  // 20: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	48, // 21: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,  // 22: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	47, // 23: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	49, // 24: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	50, // 25: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	51, // 26: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	52, // 27: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	53, // 28: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	54, // 29: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	47, // 30: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	50, // 31: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	55, // 32: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	52, // 33: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	56, // 34: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	24, // 35: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	28, // 36: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	29, // 37: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	32, // 38: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	33, // 39: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	34, // 40: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	27, // 41: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	35, // 42: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	36, // 43: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	37, // 44: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	38, // 45: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	39, // 46: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	25, // 47: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	26, // 48: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	57, // 49: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	31, // 50: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	58, // 51: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	23, // 52: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 53: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	5,  // 54: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 55: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	53, // 56: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	59, // 57: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	30, // 58: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	47, // 59: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	41, // 60: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	50, // 61: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	49, // 62: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	42, // 63: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	21, // 64: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	60, // 65: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	61, // 66: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	62, // 67: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	63, // 68: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	63, // 69: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 70: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	55, // 71: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	54, // 72: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	64, // 73: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	16, // 74: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	45, // 75: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	14, // 76: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	43, // 77: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	52, // 78: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	65, // 79: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	44, // 80: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	66, // 81: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	51, // 82: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4632,9 +4715,9 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Relay)(nil),
 		(*LedgerCommand_Retain)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4656,14 +4739,14 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_UnloggedRefusals)(nil),
 		(*LedgerQuery_Configuration)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
