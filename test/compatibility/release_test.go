@@ -12,7 +12,7 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// The archives of format 2 were written by commit 1bb8e3e.
+// The archives of format 2 were written by commit 1bb8e3e, and those of format 3 by commit 8a524f9.
 func TestReleaseKilledUnderLoadOpensWhole(t *testing.T) {
 	for _, path := range listArchives(t, "testdata/releases/*-crash-*.zip") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
