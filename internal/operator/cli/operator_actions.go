@@ -19,8 +19,8 @@ var operatorActionTable = messageTable[*pb.OperatorAction]{
 		if action.Ledger != 0 {
 			ledger = fmt.Sprint(action.Ledger)
 		}
-		if action.Amount != 0 {
-			amount = s.formatAmount(action.Ledger, action.Amount) + " " + s.getCurrency(action.Ledger)
+		if changed := getChangedAmount(action); changed != 0 {
+			amount = s.formatAmount(action.Ledger, changed) + " " + s.getCurrency(action.Ledger)
 		}
 		return []any{
 			ledger, formatTime(action.TimeMs), action.Actor.GetSubject(), cmp.Or(action.Actor.GetTokenId(), "-"),
@@ -30,10 +30,29 @@ var operatorActionTable = messageTable[*pb.OperatorAction]{
 	},
 }
 
+// getChangedAmount returns what action has posted, moved or written off, or 0. For a change of an obligation,
+// action.Amount is the total that remains.
+func getChangedAmount(action *pb.OperatorAction) int64 {
+	switch action.Kind {
+	case pb.ActionKind_ACTION_KIND_CANCEL:
+		return action.Obligation.GetCancelled()
+	case pb.ActionKind_ACTION_KIND_AMEND, pb.ActionKind_ACTION_KIND_HOLD, pb.ActionKind_ACTION_KIND_RELEASE:
+		return 0
+	}
+	return action.Amount
+}
+
 // describeAction names what the action has changed, in its state after the action.
 func describeAction(s *session, action *pb.OperatorAction) string {
 	if obligation := action.Obligation; obligation != nil {
-		return obligation.Id + describeIneligibility(obligation)
+		description := obligation.Id
+		switch action.Kind {
+		case pb.ActionKind_ACTION_KIND_AMEND:
+			description += " (total " + s.formatAmount(action.Ledger, obligation.Amount) + ")"
+		case pb.ActionKind_ACTION_KIND_CANCEL:
+			description += " (its whole write-off so far)"
+		}
+		return description + describeIneligibility(obligation)
 	}
 	if account := action.Account; account != nil {
 		return fmt.Sprintf("suspended=%t cap=%s mandate=%t",

@@ -227,7 +227,7 @@ func (c *consoleTest) checkOutages(t *testing.T) {
 		chromedp.SetValue(chromedp.CSS("[name=target]"), "ledger/2"),
 		chromedp.SetValue(chromedp.CSS("[name=duration]"), "300000"),
 		chromedp.Click(chromedp.CSS("button[name=pause]")))
-	c.waitForText(t, `Pause all of ledger 2: ends in`, `No quorum on ledger 2`, `Overdue escrows\s+unknown`,
+	c.waitForText(t, `Pause all of ledger 2: ends in`, `No quorum on ledger 2`, `Overdue legs\s+unknown`,
 		`Open obligations\s+≥ `, `no quorum\s+1 down\s*2 down\s*3 down`)
 	c.saveScreenshot(t, "overview-ledger-down")
 

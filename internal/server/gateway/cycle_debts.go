@@ -8,13 +8,8 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-const (
-	// submissionSlackMS covers the skew between a ledger's clock and a shard's, and the age of the finder's view.
-	submissionSlackMS = 3000
-	// A leg names the oldest maxCandidateDebts of the first maxPairDebts that its ledger lists.
-	maxCandidateDebts = 10
-	maxPairDebts      = 1000
-)
+// submissionSlackMS covers the skew between a ledger's clock and a shard's, and the age of the finder's view.
+const submissionSlackMS = 3000
 
 // listCandidateDebts returns Cycle.candidate_debts of a redacted cycle. It leaves out a ledger
 // that does not answer within probeTimeout, because the cycle's outcome does not depend on it.
@@ -28,18 +23,27 @@ func (g *Gateway) listCandidateDebts(ctx context.Context, cycle *pb.Cycle) []*pb
 	return slices.Concat(mapConcurrently(cycle.Legs, func(leg *pb.Leg) []*pb.Obligation {
 		// A redacted leg has no ledger.
 		ledger, err := g.getLedger(leg.Ledger)
-		if err != nil || len(leg.Allocations) > 0 || slices.Contains(cycle.UnconfirmedLedgers, leg.Ledger) {
+		if err != nil || len(leg.Allocations) > 0 || slices.Contains(cycle.UnconfirmedLedgers, leg.Ledger) ||
+			mayHaveReserved(cycle, slices.Index(cycle.Legs, leg)) {
 			return nil
 		}
 		query := &pb.ObligationsQuery{
-			Debtor: leg.Payer, Counterparty: leg.Payee, Limit: maxPairDebts,
+			Debtor: leg.Payer, Counterparty: leg.Payee, Limit: 2,
 			DueFromMs: timeMS - submissionSlackMS, DueUntilMs: timeMS + submissionSlackMS,
 		}
-		result, _ := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
-		debts := result.Obligations
-		slices.SortFunc(debts, func(left, right *pb.Obligation) int {
-			return cmp.Compare(left.Sequence, right.Sequence)
-		})
-		return debts[:min(len(debts), maxCandidateDebts)]
+		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: &pb.LedgerQuery_Obligations{Obligations: query}})
+		// The ledger chooses among several debts only when it reserves the leg.
+		if err != nil || len(result.Obligations) != 1 || len(result.NextPageToken) > 0 {
+			return nil
+		}
+		return result.Obligations
 	})...)
+}
+
+// mayHaveReserved reports whether a ledger has accepted the leg at legIndex, and so may have chosen its debts.
+func mayHaveReserved(cycle *pb.Cycle, legIndex int) bool {
+	return slices.ContainsFunc(cycle.LegStatuses, func(status *pb.LegStatus) bool {
+		return int(status.LegIndex) == legIndex && status.State != pb.LegState_LEG_STATE_UNSPECIFIED &&
+			status.State != pb.LegState_LEG_STATE_REFUSED
+	})
 }

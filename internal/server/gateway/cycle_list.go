@@ -43,9 +43,10 @@ func (g *Gateway) ListCycles(ctx context.Context, request *pb.ListCyclesRequest)
 func (g *Gateway) readCyclePage(
 	ctx context.Context, request *pb.ListCyclesRequest, position pagePosition,
 ) (page[*pb.Cycle], *pb.Error) {
-	if request.Selection == selectRecent || request.Selection == selectNewestFirst {
-		merged, scans, err := mergeNewestCycles(ctx, g.shards, request, position.token)
-		if err == nil && request.Selection == selectNewestFirst {
+	if request.Selection == selectRecent || request.Selection == selectNewestFirst ||
+		request.Selection == selectFinished && len(g.shards) > 1 {
+		merged, scans, err := mergeCycles(ctx, g.shards, request, position.token)
+		if err == nil && request.Selection != selectRecent {
 			merged.next, err = getNextScanPosition(ctx, scans, request)
 		}
 		return merged, err

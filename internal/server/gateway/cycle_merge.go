@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -9,7 +10,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// shardScan is one shard's input to a page of outcomes in descending order of finish time.
+// ascendingTokenPrefix starts the token of a merged list of selectFinished. It is an invalid protobuf tag, so the
+// token is never taken for the position of one shard, nor the reverse.
+var ascendingTokenPrefix = []byte{0}
+
+// shardScan is one shard's input to a page of outcomes in order of finish time: ascending for selectFinished,
+// and otherwise descending.
 type shardScan struct {
 	shard *shardGroup
 	// token is the shard's position of result.Cycles[0].
@@ -39,32 +45,45 @@ func openScans(shards []*shardGroup, token []byte) (scans []*shardScan) {
 func (s *shardScan) readCycles(ctx context.Context, request *pb.ListCyclesRequest, limit int) *pb.Error {
 	ctx, cancel := context.WithTimeout(ctx, getSourceTimeout(request.AllowPartial))
 	defer cancel()
-	s.result, s.err = s.shard.executeQuery(ctx, &pb.CoordinatorQuery{Kind: &pb.CoordinatorQuery_Recent{
-		Recent: &pb.RecentCyclesQuery{
+	query := &pb.CoordinatorQuery{}
+	if request.Selection == selectFinished {
+		query.Kind = &pb.CoordinatorQuery_Finished{Finished: &pb.FinishedCyclesQuery{
 			Participant: request.Participant, Status: request.Status, Limit: uint32(limit), PageToken: s.token,
-		},
-	}})
+		}}
+	} else {
+		query.Kind = &pb.CoordinatorQuery_Recent{Recent: &pb.RecentCyclesQuery{
+			Participant: request.Participant, Status: request.Status, Limit: uint32(limit), PageToken: s.token,
+		}}
+	}
+	s.result, s.err = s.shard.executeQuery(ctx, query)
 	if s.err == nil && len(s.token) == 0 {
-		// Later pages must exclude the outcomes that follow this read.
+		// Later pages of a descending list must exclude the outcomes that follow this read.
+		// An ascending list ignores StartCursor, and reads this token as the shard's start.
 		s.token = pb.Encode(&pb.CycleListPosition{StartCursor: s.result.Cursor})
 	}
 	return s.err
 }
 
-// selectNewestScan returns the scan with the newest unmerged cycle. It returns nil
-// if there is none, or if an unread part of some shard may hold a newer one.
-func selectNewestScan(scans []*shardScan) (newest *shardScan) {
+// selectNextScan returns the scan with the first unmerged cycle in the list's order. It returns nil
+// if there is none, or if an unread part of some shard may hold one that precedes it.
+func selectNextScan(scans []*shardScan, isAscending bool) (next *shardScan) {
+	getSortKey := func(scan *shardScan) int64 {
+		if isAscending {
+			return scan.getNextCycle().FinishedAtMs
+		}
+		return -scan.getNextCycle().FinishedAtMs
+	}
 	for _, scan := range scans {
 		switch {
 		case scan.mergedCount < len(scan.result.GetCycles()):
-			if newest == nil || scan.getNextCycle().FinishedAtMs > newest.getNextCycle().FinishedAtMs {
-				newest = scan
+			if next == nil || getSortKey(scan) < getSortKey(next) {
+				next = scan
 			}
 		case len(scan.result.GetNextPageToken()) > 0:
 			return nil
 		}
 	}
-	return newest
+	return next
 }
 
 func (s *shardScan) getNextCycle() *pb.Cycle { return s.result.Cycles[s.mergedCount] }
@@ -75,18 +94,31 @@ func (s *shardScan) advanceToken(ctx context.Context, request *pb.ListCyclesRequ
 		if s.mergedCount == 0 {
 			return nil
 		}
+		firstID := s.result.Cycles[0].SubmissionId
 		if err := s.readCycles(ctx, request, s.mergedCount); err != nil {
 			return err
+		}
+		// If the first outcome has expired since, this read ends after outcomes that the page does not have.
+		if cycles := s.result.Cycles; request.Selection == selectFinished && len(cycles) > 0 &&
+			cycles[0].SubmissionId != firstID {
+			return pb.NewError(codeUnavailable, "outcomes of shard=%d expired while the page was read", s.shard.number)
 		}
 	}
 	s.token = s.result.NextPageToken
 	return nil
 }
 
-// mergeNewestCycles merges the shards' outcomes from token on into one page, and returns the scans that it read.
-func mergeNewestCycles(
+// mergeCycles merges the shards' outcomes from token on into one page, and returns the scans that it read.
+func mergeCycles(
 	ctx context.Context, shards []*shardGroup, request *pb.ListCyclesRequest, token []byte,
 ) (merged page[*pb.Cycle], scans []*shardScan, err *pb.Error) {
+	isAscending := request.Selection == selectFinished
+	if isAscending && len(token) > 0 {
+		var hasPrefix bool
+		if token, hasPrefix = bytes.CutPrefix(token, ascendingTokenPrefix); !hasPrefix {
+			return merged, nil, pb.NewError(codeInvalidArgument, "page_token is of a list of one shard; start again")
+		}
+	}
 	scans = openScans(shards, token)
 	mapConcurrently(scans, func(scan *shardScan) *pb.Error {
 		return scan.readCycles(ctx, request, pb.GetPageSize(request.Limit))
@@ -98,7 +130,7 @@ func mergeNewestCycles(
 		}
 	}
 	for budget := pb.NewPageBudget(request.Limit); !budget.IsSpent(); {
-		scan := selectNewestScan(scans)
+		scan := selectNextScan(scans, isAscending)
 		if scan == nil {
 			break
 		}
@@ -122,6 +154,9 @@ func getNextScanPosition(
 		return nil, nil
 	}
 	next := &pagePosition{}
+	if request.Selection == selectFinished {
+		next.token = bytes.Clone(ascendingTokenPrefix)
+	}
 	for _, scan := range scans {
 		if scan.err != nil || len(scan.token) > 0 {
 			next.token = protowire.AppendBytes(protowire.AppendVarint(next.token, uint64(scan.shard.number)),

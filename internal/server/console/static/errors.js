@@ -26,6 +26,8 @@ const MESSAGES = {
 const ATTEMPT_ERROR_CODES = ['ERROR_CODE_UNAUTHENTICATED', 'ERROR_CODE_PERMISSION_DENIED', 'ERROR_CODE_UNKNOWN_LEDGER',
   'ERROR_CODE_BATCH_TOO_LARGE'];
 
+const DAY_PROBLEM = /(no day from|[\d-]{10} is not closed yet;|no account on the closed days) .*[\d-]{10}$/;
+
 export class ApiError extends Error {
   /**
    * @param {string} code The RPC status, such as "not_found".
@@ -68,6 +70,11 @@ export function getErrorMessage(error) {
     const cause = error.message.match(/expired|revoked/)?.[0];
     return cause ? `This token is ${cause}. Ask the operator for a new one.`
       : 'This is not a token of this network. Check that it was copied whole.';
+  }
+  // These messages of final statements name only dates.
+  const dayProblem = error.message.match(DAY_PROBLEM)?.[0];
+  if (dayProblem && error.code === 'not_found') {
+    return `No statement: ${dayProblem}.`;
   }
   const silentLedger = error.message.match(/^ledger=(\d+) did not answer/)?.[1];
   return silentLedger ? `Ledger ${silentLedger} does not answer.`

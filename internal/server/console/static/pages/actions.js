@@ -10,16 +10,40 @@ import {
   getListTitle,
 } from './lists.js';
 
-/** @import {OperatorAction, Page} from '../types.js' */
+/** @import {Obligation, OperatorAction, Page} from '../types.js' */
 
 const KINDS = ['post', 'amend', 'cancel', 'pay', 'hold', 'release', 'deposit', 'withdraw', 'transfer', 'configure',
   'lock', 'claim', 'pause', 'resume', 'issue_token', 'revoke_token', 'add_member', 'remove_member',
   'close_day', 'schedule_close'];
 
+/** For a change of an obligation, action.amount is the total that remains. @param {OperatorAction} action */
+function getChangedAmount({kind, amount, obligation}) {
+  if (formatEnum(kind) === 'cancel') {
+    return obligation?.cancelled ?? '0';
+  }
+  return ['amend', 'hold', 'release'].includes(formatEnum(kind)) ? '0' : amount;
+}
+
+/** @param {string} kind @param {Obligation} obligation */
+function describeObligationChange(kind, {ledger, debtor, creditor, amount, valueDate, heldByDebtor, heldByCreditor}) {
+  const holders = [heldByDebtor && debtor, heldByCreditor && creditor].filter(Boolean);
+  switch (formatEnum(kind)) {
+    case 'amend':
+      return ` (total ${formatMoney(ledger, amount)}${valueDate && `, value date ${valueDate}`})`;
+    case 'cancel':
+      return ' (its whole write-off so far)';
+    case 'hold':
+    case 'release':
+      return ` (held by ${holders.join(' and ') || 'nobody'})`;
+    default:
+      return '';
+  }
+}
+
 /** Names what the action has changed, in its state after the action. @param {OperatorAction} action */
-function describeAction({ledger, obligation, account, requestId, cycleId, details}) {
+function describeAction({ledger, kind, obligation, account, requestId, cycleId, details}) {
   if (obligation) {
-    return createObligationLink(ledger, obligation.debtor, obligation.id);
+    return [createObligationLink(ledger, obligation.debtor, obligation.id), describeObligationChange(kind, obligation)];
   }
   if (account) {
     return [
@@ -61,8 +85,8 @@ export function createActionsPage(parameters) {
           (participant ? createParticipantLink(participant) : undefined)},
         {title: 'Counterparty', getCell: ({counterparty}) =>
           (counterparty ? createParticipantLink(counterparty) : undefined)},
-        {title: 'Amount', isNumeric: true, getCell: ({ledger, amount}) =>
-          (amount === '0' ? undefined : formatMoney(ledger, amount))},
+        {title: 'Amount', isNumeric: true, getCell: (action) =>
+          (getChangedAmount(action) === '0' ? undefined : formatMoney(action.ledger, getChangedAmount(action)))},
         {title: 'Details', getCell: describeAction},
       ], response.actions, getEmptyText(response)))];
     }],

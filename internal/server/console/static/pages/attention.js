@@ -28,7 +28,13 @@ export function createAttentionPage() {
       ],
       async () => {
         const response = await callApi('ListOpenLegs', {...REQUEST, overdueOnly: true});
-        return [createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(response))];
+        const escrows = {...response, legs: response.legs.filter(({leg}) => !leg.setOff)};
+        const setOffs = {...response, legs: response.legs.filter(({leg}) => leg.setOff)};
+        return [
+          createCard('OVERDUE escrows', null, createPartialNotice(response), createOpenLegTable(escrows)),
+          setOffs.legs.length > 0 && createCard('OVERDUE set-off legs', createMutedText('they hold debts, but no funds'),
+            createPartialNotice(response), createOpenLegTable(setOffs)),
+        ];
       },
       () => renderCycles('IN_DOUBT cycles',
         {selection: 'CYCLE_SELECTION_IN_FLIGHT', status: 'CYCLE_STATUS_IN_DOUBT'}, {status: 'in-doubt'}),

@@ -29,7 +29,11 @@ function sumStatuses(groups, getValue) {
  * @param {(status: Status) => number} getValue
  */
 function formatTotal(groups, getValue) {
-  const total = sumStatuses(groups, getValue);
+  return formatSum(groups, sumStatuses(groups, getValue));
+}
+
+/** @param {{status?: unknown}[]} groups @param {number} total The sum over those of groups that answered. */
+function formatSum(groups, total) {
   if (groups.every(({status}) => status)) {
     return formatCount(total);
   }
@@ -57,10 +61,11 @@ function listProblems({ledgers, shards, finders}) {
       `No quorum on ${formatList('ledger', silentLedgers)}. New cycles with a leg there are refused, and the totals below leave it out.`),
     silentShards.length > 0 && createNotice('bad',
       `No quorum on ${formatList('coordinator shard', silentShards)}. The ledgers claim or refund its cycles by themselves.`),
-    inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatCount(inDoubtCount)}. `,
+    inDoubtCount > 0 && createNotice('bad', `Cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}. `,
       createLink('attention', {}, 'List them')),
     unconfirmedCount > 0 && createNotice('bad',
-      `Refused cycles that may be in escrow on an unreachable ledger: ${formatCount(unconfirmedCount)}. `,
+      'Refused cycles that may be in escrow on an unreachable ledger: ',
+      `${formatTotal(shards, (status) => status.unconfirmedCount)}. `,
       createLink('attention', {}, 'List them')),
     silentNodes.length > 0 && createNotice('warning', `No answer from ${silentNodes.join(', ')}.`),
     pausedLedgers.length > 0 && createNotice('warning',
@@ -86,14 +91,15 @@ function createTiles({ledgers, shards}) {
   const latest = monitor.samples.at(-1);
   const overdueText = formatTotal(ledgers, (status) => status.overdueLegCount);
   return createElement('div', {class: 'tiles'},
-    createTile('Cycles settled', formatSample(latest?.settled, formatCount), 'per second'),
-    createTile('Obligations discharged', formatSample(latest?.discharged, formatCount), 'per second'),
+    createTile('Cycles settled', formatSample(latest?.settled, (rate) => formatSum(shards, rate)), 'per second'),
+    createTile('Obligations discharged', formatSample(latest?.discharged, (rate) => formatSum(ledgers, rate)),
+      'per second'),
     createTile('Settlement latency', formatSample(latest?.p99Ms, formatDuration), 'p99, from submission'),
     createTile('Cycles in flight', formatTotal(shards, (status) => status.inFlightCount),
       createLink('cycles', {view: 'in-flight'}, 'list')),
     createTile('Open obligations', formatTotal(ledgers, (status) => status.openObligationCount),
       createLink('obligations', {state: 'open'}, 'list')),
-    createTile('Overdue escrows', overdueText,
+    createTile('Overdue legs', overdueText,
       createLink('attention', {}, `cycles in doubt: ${formatTotal(shards, (status) => status.inDoubtCount)}`),
         overdueText === '0' ? '' : 'bad'));
 }
@@ -124,12 +130,14 @@ function createOutcomeTable({shards}) {
   }
   const outcomes = [...totals.values()].sort((a, b) => b.count - a.count);
   const total = outcomes.reduce((sum, {count}) => sum + count, 0);
+  const isComplete = shards.every(({status}) => status);
   return createTable([
     {title: 'Outcome', getCell: ({status}) => createStateBadge(status)},
     {title: 'Reason', getCell: ({reason}) => describeRefusalReason(reason)},
-    {title: 'Cycles', isNumeric: true, getCell: ({count}) => formatCount(count)},
-    {title: 'Share', isNumeric: true, getCell: ({count}) => `${(100 * count / total).toFixed(1)}%`},
-  ], outcomes, shards.some(({status}) => status) ? 'No cycle has finished yet.' : 'No coordinator shard answers.');
+    {title: 'Cycles', isNumeric: true, getCell: ({count}) => formatSum(shards, count)},
+    {title: 'Share', isNumeric: true, getCell: ({count}) =>
+      (isComplete ? `${(100 * count / total).toFixed(1)}%` : undefined)},
+  ], outcomes, isComplete ? 'No cycle has finished yet.' : 'Unknown: a coordinator shard does not answer.');
 }
 
 /** @param {{timeMs: number}} data */

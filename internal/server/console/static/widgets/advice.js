@@ -3,34 +3,38 @@
 import {callApi} from '../api.js';
 import {createCard, createElement, createNotice, createTable} from '../dom.js';
 import {formatClock, formatMoney} from '../format.js';
+import {createPartialNotice, getEmptyText} from './tables.js';
 
-/** @import {FundingAdvice} from '../types.js' */
+/** @import {FundingAdvice, ListResponse} from '../types.js' */
 
 /** All members share the finder's time for advice, so it is requested less often than other data. */
 const ADVICE_INTERVAL_MS = 10_000;
 
-/** @param {FundingAdvice} advice @param {number} timeMs */
-function createAdviceCard({options, truncated, ageMs}, timeMs) {
-  return createCard('Funding advice', null,
+/** @param {FundingAdvice} advice @param {ListResponse} coverage @param {number} timeMs */
+function createAdviceCard({options, truncated, ageMs}, coverage, timeMs) {
+  return createCard('Funding advice', null, createPartialNotice(coverage),
     truncated && createNotice('warning', 'The search reached its work limit, so deposits may clear more than this shows.'),
     createTable([
       {title: 'Ledger', getCell: ({ledger}) => ledger},
       {title: 'Deposit', isNumeric: true, getCell: ({ledger, deposit}) => formatMoney(ledger, deposit)},
       {title: 'Clears about', isNumeric: true, getCell: ({ledger, cleared}) => formatMoney(ledger, cleared)},
-    ], options, 'No deposit was found that lets a cycle clear more debts.'),
+    ], options, getEmptyText(coverage, 'No deposit was found that lets a cycle clear more debts.')),
     options.length > 0 && createElement('p', {}, options.length > 1 && 'The rows are alternatives. ',
       `Estimated from the debts at ${formatClock(timeMs - ageMs)} UTC.`));
 }
 
 /** @param {string} participant */
 export function createAdviceSection(participant) {
-  /** @type {{advice: FundingAdvice, timeMs: number} | undefined} */
+  /** @type {{advice: FundingAdvice, coverage: ListResponse, timeMs: number} | undefined} */
   let latest;
   return async () => {
     const timeMs = Date.now();
     if (!latest || timeMs - latest.timeMs >= ADVICE_INTERVAL_MS) {
-      latest = {advice: await callApi('GetFundingAdvice', {participant}), timeMs};
+      // The advice leaves out the cycles through an unreachable ledger, and does not name it.
+      const [advice, {unreachableLedgers}] = await Promise.all([
+        callApi('GetFundingAdvice', {participant}), callApi('ListAccounts', {participant, allowPartial: true})]);
+      latest = {advice, coverage: {unreachableLedgers}, timeMs};
     }
-    return [createAdviceCard(latest.advice, latest.timeMs)];
+    return [createAdviceCard(latest.advice, latest.coverage, latest.timeMs)];
   };
 }

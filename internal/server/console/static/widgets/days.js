@@ -2,13 +2,13 @@
 
 import {callApi} from '../api.js';
 import {
-  createBadge, createCard, createElement, createForm, createMutedText, createTable, getFormInput,
+  createBadge, createCard, createElement, createForm, createMutedText, createNotice, createTable, getFormInput,
 } from '../dom.js';
 import {hasErrorCode} from '../errors.js';
 import {formatTime} from '../format.js';
 import {createDownloadButton, downloadFile} from './statement.js';
 
-/** @import {BusinessDay} from '../types.js' */
+/** @import {BusinessDay, Child} from '../types.js' */
 
 const LISTED_DAY_COUNT = 7;
 const MAX_PAGE_SIZE = 366;
@@ -64,22 +64,26 @@ export function createDaysSection(participant) {
     } while (fromDate);
     return read.slice(-LISTED_DAY_COUNT);
   }
+  /** @returns {Promise<Child[]>} */
   return async () => {
+    let isPartial = false;
     try {
       days = await readDays();
     } catch (error) {
-      // The list needs every ledger, and the other sections name one that is unreachable. A closed day never changes.
+      // The list needs every ledger. A closed day never changes.
       if (!hasErrorCode(error, 'unavailable')) {
         throw error;
       }
+      isPartial = true;
     }
     const newestFirst = [...days].reverse();
     const latest = newestFirst.find(isClosed);
-    return [days.length > 0 && createCard('Closed days', null, createTable([
+    const notice = isPartial && createNotice('warning', 'Incomplete: the list needs an answer from every ledger.');
+    return [(days.length > 0 || isPartial) && createCard('Closed days', null, notice, createTable([
       {title: 'Business date', getCell: ({date}) => date},
       {title: 'Cut-off', getCell: ({ledgers}) => (ledgers[0].cutOffAtMs ? formatTime(ledgers[0].cutOffAtMs) : '')},
       {title: 'Statement',
         getCell: (day) => (isClosed(day) ? createBadge('good', 'final') : createBadge('info', 'closing'))},
-    ], newestFirst), latest && createDownloadForm(participant, latest.date))];
+    ], newestFirst, 'Unknown.'), latest && createDownloadForm(participant, latest.date))];
   };
 }

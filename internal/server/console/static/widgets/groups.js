@@ -60,7 +60,7 @@ export function createLedgerTable(cluster) {
       (watcherLagMs >= HIGH_LAG_MS ? createBadge('warning', formatDuration(watcherLagMs))
         : formatDuration(watcherLagMs))},
     {title: 'Open debts', isNumeric: true, getCell: ({status}) => status && formatCount(status.openObligationCount)},
-    {title: 'Escrows', isNumeric: true, getCell: ({status}) => status && formatCount(status.lockedLegCount)},
+    {title: 'Locked legs', isNumeric: true, getCell: ({status}) => status && formatCount(status.lockedLegCount)},
     {title: 'In escrow', isNumeric: true, getCell: ({description, status}) => status &&
       formatAmount(description.ledger, status.escrowTotal)},
   ], cluster.ledgers);

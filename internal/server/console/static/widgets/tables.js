@@ -161,6 +161,7 @@ export function createOpenLegTable(response) {
     {title: 'State', getCell: ({status}) => (status.awaitedLedgers.length > 0
       ? [createBadge('bad', 'OVERDUE'), ` awaits ${formatList('ledger', status.awaitedLedgers)}`]
       : createStateBadge(status.state))},
+    {title: 'Funded by', getCell: ({leg}) => (leg.setOff ? 'set-off, no escrow' : 'cash')},
     {title: 'Amount', isNumeric: true, getCell: ({leg, terms}) => formatMoney(leg.ledger, terms.amount)},
     {title: 'Timeout', isNumeric: true, getCell: ({timeoutMs}) => formatTime(timeoutMs)},
   ], response.legs, getEmptyText(response));
