@@ -56,6 +56,12 @@ func (w *world) startGateway(name string) {
 				tracker.CheckWaiters(context.Background())
 			}
 		})
+		g.startTask(func() {
+			for {
+				g.awaitCompletion(outcome.CollectInterval, func(func()) {})
+				tracker.CollectRefusals(context.Background())
+			}
+		})
 	}
 	w.gateways = append(w.gateways, g)
 }
@@ -149,7 +155,10 @@ func (g *gateway) QueryLedger(
 		w.ledgers[ledger-1].queryLinearizable(g.caller, pb.Encode(query), done)
 	})
 	if response == nil {
-		w.rules.observeSilentLedger()
+		// The collection of refusals derives no outcome, so its failures excuse nothing.
+		if query.GetUnloggedRefusals() == 0 {
+			w.rules.observeSilentLedger()
+		}
 		return nil
 	}
 	return decodeMessage[pb.LedgerQueryResult](w, response)
@@ -180,13 +189,13 @@ func (g *gateway) ExecuteOnLedger(
 	}
 }
 
-func (g *gateway) SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse)) {
+func (g *gateway) SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool)) {
 	g.world.shards[shard-1].submitCommand(g.caller, pb.Encode(request), false, func(encoded []byte) {
 		response := decodeMessage[pb.CoordinatorResponse](g.world, encoded)
 		if encoded == nil {
 			response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard=%d did not answer", shard)
 		}
-		done(response)
+		done(response, false)
 	})
 }
 

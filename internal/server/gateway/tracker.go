@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,13 @@ func newOutcomeTracker(g *Gateway, shard *shardGroup) *outcomeTracker {
 }
 
 func (t *outcomeTracker) checkPeriodically(ctx context.Context) {
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	collector.Go(func() {
+		for wait.SleepUnlessDone(ctx, outcome.CollectInterval) {
+			t.CollectRefusals(ctx)
+		}
+	})
 	for wait.SleepUnlessDone(ctx, outcome.CheckInterval) {
 		t.CheckWaiters(ctx)
 	}
@@ -107,14 +115,15 @@ func (e outcomeEnvironment) ExecuteOnLedger(
 }
 
 func (e outcomeEnvironment) SubmitToShard(
-	shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse),
+	shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool),
 ) {
 	target := e.gateway.shards[shard-1]
-	target.client.Submit(pb.Encode(request), replica.PriorityNormal, func(reply []byte, replyError error) {
+	finish := func(reply []byte, isResent bool, replyError error) {
 		response := &pb.CoordinatorResponse{}
 		if err := target.decodeReply(reply, replyError, response); err != nil {
 			response.Error = err
 		}
-		done(response)
-	})
+		done(response, isResent)
+	}
+	target.client.SubmitReportingResend(pb.Encode(request), replica.PriorityNormal, finish)
 }

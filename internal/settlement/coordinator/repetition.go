@@ -2,10 +2,7 @@ package coordinator
 
 import (
 	"cmp"
-	"encoding/binary"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/cervane/cervane/internal/replication/machine"
 	"github.com/cervane/cervane/internal/settlement/swap"
@@ -44,32 +41,13 @@ func (m *Machine) registerFinderBatch(firstID string) bool {
 	return isNew
 }
 
-// computeDigest is equal for every rotation of the legs. It need not resist
-// collisions: a match by one would repeat an outcome, and start nothing.
-func computeDigest(submission *wire.Submission) uint64 {
-	legs, firstIndex := submission.GetLegs(), 0
-	for index := range legs {
-		if legs[index].Payer < legs[firstIndex].Payer {
-			firstIndex = index
-		}
-	}
-	var buffer [512]byte
-	fields := binary.AppendVarint(buffer[:0], submission.Amount)
-	for offset := range legs {
-		leg := &legs[(firstIndex+offset)%len(legs)]
-		fields = append(append(append(fields, leg.Ledger), leg.Payer...), 0)
-		fields = append(binary.AppendUvarint(fields, uint64(len(leg.Allocations))), leg.Allocations...)
-	}
-	return xxhash.Sum64(fields)
-}
-
 // storeUsedID makes a client's outcome the answer to every repetition (S7), also beyond the retention of history.
 func (m *Machine) storeUsedID(history machine.History, outcome *wire.Outcome, cursor uint64, offset uint32) {
 	verdict := uint16(outcome.Status)<<reasonBits | uint16(outcome.Reason)
 	if outcome.NoWait {
 		verdict |= verdictNoWait
 	}
-	record := machine.IDRecord{Digest: computeDigest(&outcome.Submission), Cursor: cursor, Detail: offset,
+	record := machine.IDRecord{Digest: outcome.ComputeDigest(), Cursor: cursor, Detail: offset,
 		Verdict: verdict}
 	m.putID(history, getIDKey(outcome.ID), record)
 }
@@ -84,7 +62,7 @@ func checkRepetition(submission *wire.Submission, amount int64, noWait bool, dig
 		return pb.NewError(code, format, submission.ID, "amount", amount, submission.Amount)
 	case submission.NoWait != noWait:
 		return pb.NewError(code, format, submission.ID, "no_wait", noWait, submission.NoWait)
-	case computeDigest(submission) != digest:
+	case submission.ComputeDigest() != digest:
 		return pb.NewError(code, "submission_id=%q was used with other legs or another amount", submission.ID)
 	}
 	return nil
@@ -93,7 +71,7 @@ func checkRepetition(submission *wire.Submission, amount int64, noWait bool, dig
 func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *Record) *pb.SubmissionResult {
 	first := &m.outcome.Submission
 	record.decodeSubmission(first)
-	conflict := checkRepetition(submission, first.Amount, first.NoWait, computeDigest(first))
+	conflict := checkRepetition(submission, first.Amount, first.NoWait, first.ComputeDigest())
 	return &pb.SubmissionResult{Error: conflict, Duplicate: conflict == nil}
 }
 

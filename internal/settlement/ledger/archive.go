@@ -13,6 +13,7 @@ import (
 func (l *Ledger) archiveSubmission(record *pb.SubmissionRecord) {
 	l.storeMessage(l.buildKey(keySubmission, record.SubmissionId), record)
 	recordSubmissionID(l.history, record)
+	l.recordRefusedID(record)
 }
 
 // indexHashlock lets a swap that times out be found by its cycle ID.
@@ -55,7 +56,10 @@ func (l *Ledger) isClaimedInJournal(id string) bool {
 // loadSubmission is readSubmission during Apply.
 func (l *Ledger) loadSubmission(id string, depth searchDepth) *pb.SubmissionRecord {
 	if depth == searchKeys || l.version >= keyedLookupVersion {
-		return loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id))
+		if record := loadMessage[pb.SubmissionRecord](l, l.buildKey(keySubmission, id)); record != nil {
+			return record
+		}
+		return l.loadMarker(id)
 	}
 	record, err := readSubmission(l.drainJournal().GetLookup(), l.buildKey(keySubmission, id), id)
 	requireReadable(err)
@@ -112,6 +116,6 @@ func findClaimCursor(lookup *journal.Lookup, id string) (uint64, error) {
 	if isFinderID(id) {
 		return lookup.FindClaimCursor(id)
 	}
-	used, _, err := lookup.Source.GetID(machine.NewIDKey(idSubmission, "", id))
+	used, _, err := lookup.Source.GetID(getSubmissionIDKey(id))
 	return used.Cursor, err
 }

@@ -14,6 +14,8 @@ const (
 	keyHashlock = 'h'
 	// keyCancelled, debtor, ID: a pb.Obligation that its cancellation has closed.
 	keyCancelled = 'x'
+	// keyRefusalQueue, shard: a pb.RefusalQueueRecord. With an index after it: a pb.DerivedRefusal of that queue.
+	keyRefusalQueue = 'u'
 )
 
 // appendKey appends the history key of kind and components to buffer.

@@ -257,6 +257,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 		return l.revokeToken(kind.RevokeToken)
 	case *pb.LedgerCommand_Abandon:
 		return l.abandonSubmission(kind.Abandon)
+	case *pb.LedgerCommand_ConfirmRefusals:
+		return l.confirmRefusals(kind.ConfirmRefusals)
 	case *pb.LedgerCommand_Lock:
 		return l.describeResult(l.applyLockMessage(kind.Lock, caller == machine.RoleGateway))
 	case *pb.LedgerCommand_Claim:

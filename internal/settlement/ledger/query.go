@@ -74,6 +74,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		return l.listOperatorActions(kind.OperatorActions, result)
 	case *pb.LedgerQuery_Submissions:
 		step = l.getSubmissions(kind.Submissions, result)
+	case *pb.LedgerQuery_UnloggedRefusals:
+		step = listUnloggedRefusals(kind.UnloggedRefusals, result)
 	case *pb.LedgerQuery_LegProgress:
 		result.Notices, err = l.reportLegProgress(kind.LegProgress.GetHashlocks())
 	case *pb.LedgerQuery_Positions:

@@ -152,7 +152,7 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 	first := l.openSubmission(id, compact.HashString(id), searchJournal)
 	target, isUnseen := &first.owner, !first.hasAttempt()
 	if isUnseen && (l.hasJoinedSubmission(id) || l.isClaimedInJournal(id)) {
-		// Only the journal has the cycle, or its history has expired. It may have settled.
+		// The ID has a marker already, or a cycle that may have settled: in the journal, or expired from it.
 		return &pb.LedgerResult{Refusal: target.refusal}
 	}
 	isCopy := command.Reason != noRefusal
@@ -160,6 +160,9 @@ func (l *Ledger) abandonSubmission(command *pb.AbandonCommand) *pb.LedgerResult 
 		// Another cycle that reuses the ID has another first timeout.
 		isCopy = isCopy && state.firstTimeoutMS == command.FirstTimeoutMs &&
 			state.legsByState[pb.LegClaimed] == 0
+	}
+	if isUnseen && target.refusal == noRefusal {
+		l.storeMarker(command, cmp.Or(command.Reason, swap.ReasonAbandoned))
 	}
 	if isUnseen || isCopy {
 		target.setRefusal(cmp.Or(command.Reason, swap.ReasonAbandoned))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -37,12 +38,26 @@ func readEndedSubmissions(lookup *journal.Lookup, ids []string, records []*pb.Su
 		}
 		for position, index := range indexesByCursor[cursor] {
 			records[index] = claimed[position]
-			if records[index] == nil {
-				records[index] = &pb.SubmissionRecord{}
-			}
+		}
+	}
+	for index, id := range ids {
+		var err error
+		if records[index], err = addUsedID(lookup.Source, id, records[index]); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// addUsedID completes a record without attempts, or nil, with what the used ID of a client's submission tells.
+func addUsedID(source journal.Source, id string, record *pb.SubmissionRecord) (*pb.SubmissionRecord, error) {
+	if isFinderID(id) || len(record.GetSwaps()) > 0 {
+		return cmp.Or(record, &pb.SubmissionRecord{}), nil
+	}
+	used, isUsed, err := source.GetID(getSubmissionIDKey(id))
+	record = cmp.Or(record, restoreMarker(id, used), &pb.SubmissionRecord{Expired: isUsed})
+	record.RefusalDigest = used.Digest
+	return record, err
 }
 
 // locateSubmissions answers a SubmissionsQuery with cursors_only.

@@ -130,24 +130,45 @@ func (t *Tracker) selectUnanswered(waiters []*waiter) []*waiter {
 
 func (t *Tracker) checkWithLedgers(ctx context.Context, ledgers *ledgerRound, waiters []*waiter) {
 	waiters = t.selectUnanswered(waiters)
-	derivations, submissions := make([]*derivation, len(waiters)), make([]*pb.CycleSubmission, len(waiters))
+	derivations := make([]*derivation, len(waiters))
 	for index, pending := range waiters {
-		submission := pending.buildSubmission()
-		submissions[index] = submission
-		derivations[index] = &derivation{
-			submissionID: submission.SubmissionId, ledgers: listLedgers(submission), mayAbandon: true,
-		}
+		derivations[index] = t.newDerivation(pending)
 	}
 	t.deriveCycles(ctx, ledgers, derivations)
 	for index, pending := range waiters {
-		cycle := derivations[index].describeSubmission(submissions[index])
-		pending.isUndecidedOnLedgers = !cycle.Status.IsFinal()
+		derived := derivations[index]
+		if derived.isConflict && t.answerConflict(pending) {
+			continue
+		}
+		cycle := derived.describeSubmission(derived.submission)
+		pending.isUndecidedOnLedgers, pending.isUsedOnLedgers = !cycle.Status.IsFinal(), derived.isUsed
 		if cycle.Status.IsFinal() {
 			t.config.OnDerived()
-			t.rememberRefusal(submissions[index], cycle)
+			t.rememberRefusal(derived.submission, cycle)
 		}
 		t.updateWaiter(pending, cycle)
 	}
+}
+
+func (t *Tracker) newDerivation(pending *waiter) *derivation {
+	submission, digest := pending.buildSubmission(), pending.computeDigest()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return &derivation{
+		submissionID: pending.id, ledgers: listLedgers(submission), submission: submission, digest: digest,
+		shard: uint32(t.config.Shard), isAccepted: pending.isAccepted,
+	}
+}
+
+// answerConflict returns false if the shard has accepted the waiter meanwhile.
+func (t *Tracker) answerConflict(pending *waiter) bool {
+	now := t.environment.GetTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !pending.isAccepted {
+		t.answerLocked(pending, nil, newConflict(pending.id), now)
+	}
+	return pending.isAnswered
 }
 
 // updateWaiter answers a waiter if its cycle is final, is another client's, or
@@ -156,6 +177,8 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 	now, submission := t.environment.GetTime(), pending.buildSubmission()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// A cycle that the waiter has not sent is an earlier submission's.
+	pending.isDuplicate = pending.isDuplicate || pending.isUnsent && cycle.CycleId != ""
 	switch {
 	case cycle.Status.IsFinal() || !matchesSubmission(cycle, submission):
 		t.answerCycleLocked(pending, cycle, now)
@@ -165,8 +188,10 @@ func (t *Tracker) updateWaiter(pending *waiter, cycle *pb.Cycle) bool {
 		cycle.Status = pb.CycleStatus_CYCLE_STATUS_IN_DOUBT
 		t.answerLocked(pending, cycle, nil, now)
 	case !pending.isAnswered:
-		// No group is known to have the submission. The shard ignores this refusal if it has.
-		t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned})
+		if !pending.isUsedOnLedgers {
+			// No group is known to have the submission. The shard ignores this refusal if it has.
+			t.addRefusalLocked(&pb.DerivedRefusal{Submission: submission, Reason: swap.ReasonAbandoned})
+		}
 		t.answerLocked(pending, nil, pb.NewError(codeUnavailable,
 			"shard=%d did not answer, and no ledger has a result for submission_id=%q; repeat it with the same ID",
 			t.config.Shard, pending.id), now)

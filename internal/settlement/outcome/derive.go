@@ -9,8 +9,12 @@ import (
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
-// maxMarkerRounds lets one derivation write a marker, and then copy it to the other ledgers.
-const maxMarkerRounds = 2
+const (
+	// maxMarkerRounds lets one derivation write a marker, and then copy it to the other ledgers.
+	maxMarkerRounds = 2
+	// maxMarkerBytes keeps a request of markers, each with up to 72 KiB, below a replica's payload limit.
+	maxMarkerBytes = 2 << 20
+)
 
 // ledgerViews holds the answer of each reachable ledger about one submission.
 type ledgerViews = map[uint32]swap.LedgerView
@@ -20,12 +24,20 @@ type derivation struct {
 	submissionID string
 	// ledgers holds the cycle's ledgers, if the caller knows them.
 	ledgers []uint32
-	// mayAbandon permits the refusal of a cycle that one of ledgers has not seen.
-	mayAbandon bool
+	// submission is nil for a look-up. A waiter's is refused if one of ledgers has not seen it. digest and shard
+	// are those of its markers. isAccepted is that of the waiter, and makes any marker on ledgers its own.
+	submission *pb.CycleSubmission
+	digest     uint64
+	shard      uint32
+	isAccepted bool
 
 	// cycle is nil if no reachable ledger has a trace of the submission.
 	cycle *pb.Cycle
 	views ledgerViews
+	// The other fields are set only by observeMarkers. isUsed is true if a ledger remembers the ID, and
+	// isConflict if submission must be answered with ID_CONFLICT. marker belongs on every ledger.
+	isUsed, isConflict bool
+	marker             *pb.SubmissionRecord
 }
 
 // readSubmissions returns one element for each submission ID of query, then one
@@ -66,14 +78,29 @@ func (r *Resolver) deriveCycles(ctx context.Context, ledgers *ledgerRound, pendi
 		pending = slices.DeleteFunc(pending, func(next *derivation) bool { return !next.addMarkerCommands(commands) })
 		targets := slices.Sorted(maps.Keys(commands))
 		r.environment.RunConcurrently(len(targets), len(targets), func(index int) {
-			r.environment.ExecuteOnLedger(ctx, targets[index], commands[targets[index]], probeTimeout)
+			for unsent := commands[targets[index]]; len(unsent) > 0; {
+				count := max(pb.CountFittingItems(unsent, maxMarkerBytes), 1)
+				r.environment.ExecuteOnLedger(ctx, targets[index], unsent[:count], probeTimeout)
+				unsent = unsent[count:]
+			}
 		})
 	}
 }
 
 func (d *derivation) observeViews(views ledgerViews) {
 	cycle := swap.DeriveCycle(d.submissionID, views)
-	if isKnownByMarkerOnly(cycle) && d.ledgers != nil {
+	lacksAttempts := cycle == nil || isKnownByMarkerOnly(cycle)
+	switch {
+	case !lacksAttempts:
+		d.isUsed, d.isConflict, d.marker = false, false, nil
+	case len(d.cycle.GetLegs()) > 0 && d.cycle.Status.IsFinal():
+		return
+	case d.submission != nil && !d.isAccepted && d.observeMarkers(views):
+		return
+	case d.ledgers == nil && hasExpiredCycle(views):
+		// That cycle may have settled before the marker's submission reused its ID.
+		cycle = nil
+	case d.ledgers != nil:
 		// A marker on another ledger is of a different cycle that reused the ID, and does not stop this one.
 		ownViews := maps.Clone(views)
 		maps.DeleteFunc(ownViews, func(ledger uint32, _ swap.LedgerView) bool {
@@ -86,29 +113,13 @@ func (d *derivation) observeViews(views ledgerViews) {
 	}
 }
 
-// addMarkerCommands adds the markers that the ledgers lack, and reports whether there is one.
-// On a ledger that has not seen the cycle, a marker makes REFUSED final even if the shard returns.
-func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
-	abandon, ledgers := &pb.AbandonCommand{SubmissionId: d.submissionID}, d.ledgers
-	switch status := d.cycle.GetStatus(); {
-	case status == pb.CycleStatus_CYCLE_STATUS_REFUSED:
-		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
-		if !isKnownByMarkerOnly(d.cycle) {
-			ledgers = listLedgers(d.cycle)
-		}
-	case !d.mayAbandon || status.IsFinal() || d.cycle != nil && !isKnown(d.cycle):
-		return false
-	}
-	for _, ledger := range ledgers {
-		view, hasAnswered := d.views[ledger]
-		isMarked := view.Record.GetRefusal() != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
-		if hasAnswered && !isMarked && (d.cycle.GetStatus().IsFinal() || len(view.Record.GetSwaps()) == 0) {
-			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
-			commands[ledger] = append(commands[ledger], command)
-			hasAdded = true
+func hasExpiredCycle(views ledgerViews) bool {
+	for _, view := range views {
+		if view.Record.GetExpired() {
+			return true
 		}
 	}
-	return hasAdded
+	return false
 }
 
 // describeSubmission returns the derived cycle, completed by the content of submission.

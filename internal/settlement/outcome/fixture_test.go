@@ -32,7 +32,7 @@ type gateway struct {
 	// beforeCall, if set, receives each query and each list of ledger commands.
 	beforeCall func(message any)
 	// unanswered holds the callbacks of the requests that an unreachable shard has not received.
-	unanswered []func(*pb.CoordinatorResponse)
+	unanswered []func(*pb.CoordinatorResponse, bool)
 }
 
 func newGateway(t *testing.T, cluster *sim.Cluster) *gateway {
@@ -88,12 +88,12 @@ func (g *gateway) ExecuteOnLedger(_ context.Context, ledger uint32, commands []*
 	}
 }
 
-func (g *gateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse)) {
+func (g *gateway) SubmitToShard(_ int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse, bool)) {
 	if g.isShardUnreachable {
 		g.unanswered = append(g.unanswered, done)
 		return
 	}
-	done(g.cluster.Shard.Execute(machine.RoleGateway, request))
+	done(g.cluster.Shard.Execute(machine.RoleGateway, request), false)
 }
 
 // answers implements outcome.Receiver.
@@ -114,6 +114,7 @@ func (g *gateway) startSubmissions(submissions ...*pb.CycleSubmission) *answers 
 func (g *gateway) runFor(duration time.Duration) {
 	for range duration / outcome.CheckInterval {
 		g.cluster.RunFor(outcome.CheckInterval)
+		g.tracker.CollectRefusals(context.Background())
 		g.tracker.CheckWaiters(context.Background())
 	}
 }
@@ -145,6 +146,7 @@ func (g *gateway) requireAnswer(submission *pb.CycleSubmission, expected string)
 const (
 	answerSettled     = "CYCLE_STATUS_SETTLED REFUSAL_REASON_UNSPECIFIED"
 	answerAbandoned   = "CYCLE_STATUS_REFUSED REFUSAL_REASON_COORDINATOR_UNAVAILABLE"
+	answerConflict    = "ERROR_CODE_ID_CONFLICT"
 	answerUnavailable = "ERROR_CODE_UNAVAILABLE"
 )
 

@@ -8,7 +8,7 @@ import (
 )
 
 // maxUnloggedRefusals bounds the memory that a dead shard costs (S10). A refusal
-// beyond it rests on its markers alone.
+// beyond it waits on its ledgers for CollectRefusals.
 const maxUnloggedRefusals = 100_000
 
 // maxRefusalsPerRequest keeps a request of the largest submissions, 72 KiB each, below a replica's payload limit.
@@ -29,11 +29,13 @@ func (t *Tracker) addRefusal(refusal *pb.DerivedRefusal) {
 	t.addRefusalLocked(refusal)
 }
 
-func (t *Tracker) addRefusalLocked(refusal *pb.DerivedRefusal) {
+// addRefusalLocked reports whether the tracker has a refusal with that ID afterwards.
+func (t *Tracker) addRefusalLocked(refusal *pb.DerivedRefusal) bool {
 	id := refusal.Submission.SubmissionId
 	if t.unloggedRefusals[id] == nil && len(t.unloggedRefusals) < maxUnloggedRefusals {
 		t.unloggedRefusals[id] = refusal
 	}
+	return t.unloggedRefusals[id] != nil
 }
 
 // listRefusals returns the unlogged refusals of waiters, which their submissions must not overtake.
@@ -61,7 +63,7 @@ func (t *Tracker) logRefusals() {
 	t.mutex.Unlock()
 	for chunk := range slices.Chunk(refusals, maxRefusalsPerRequest) {
 		request := &pb.CoordinatorRequest{Refusals: chunk}
-		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
+		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse, _ bool) {
 			if response.Error != nil {
 				return
 			}

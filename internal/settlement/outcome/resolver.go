@@ -32,7 +32,8 @@ type Environment interface {
 	// ExecuteOnLedger sends commands with high priority, and waits up to timeout for their commit.
 	ExecuteOnLedger(ctx context.Context, ledger uint32, commands []*pb.LedgerCommand, timeout time.Duration)
 	// SubmitToShard does not block. It calls done once, with a response whose Error is set if none arrived.
-	SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(*pb.CoordinatorResponse))
+	// isResent is true if the response may be that of a later copy of request.
+	SubmitToShard(shard int, request *pb.CoordinatorRequest, done func(response *pb.CoordinatorResponse, isResent bool))
 }
 
 // Resolver finds the state of cycles. It is safe for concurrent use.

@@ -60,6 +60,8 @@ type Tracker struct {
 	nextScanAt time.Time
 	// unloggedRefusals holds, by submission ID, the reported refusals that the shard has yet to confirm.
 	unloggedRefusals map[string]*pb.DerivedRefusal
+	// refusalPages is indexed by ledger - 1. Only CollectRefusals uses it.
+	refusalPages []refusalPage
 	// lastProgressAt is when the shard's clock was last seen to advance, which needs a quorum.
 	lastProgressAt time.Time
 	// lastProbeReplyAt is when the shard last answered a probe, or else when the Tracker was created.
@@ -74,7 +76,7 @@ type Tracker struct {
 func (r *Resolver) NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		Resolver: r, config: config, lastProbeReplyAt: r.environment.GetTime(),
-		unloggedRefusals: map[string]*pb.DerivedRefusal{},
+		unloggedRefusals: map[string]*pb.DerivedRefusal{}, refusalPages: make([]refusalPage, len(r.ledgers)),
 	}
 }
 
@@ -87,8 +89,12 @@ func (t *Tracker) TrackBatch(batch *Batch) {
 }
 
 func (t *Tracker) trackWaiters(waiters []*waiter) {
-	admittedCount := t.registerWaiters(waiters)
-	t.submitToShard(waiters[:admittedCount], true)
+	// A request would wait for the shard's return, and then overtake the refusal of an earlier use of its ID.
+	isHeldBack := t.hasOutageTimedOut()
+	admittedCount := t.registerWaiters(waiters, isHeldBack)
+	if !isHeldBack {
+		t.submitToShard(waiters[:admittedCount], true)
+	}
 	if admittedCount == len(waiters) {
 		return
 	}
@@ -109,13 +115,16 @@ func (t *Tracker) getWaiterLimit() int {
 }
 
 // registerWaiters registers as many waiters as the limit allows, and returns their number.
-func (t *Tracker) registerWaiters(waiters []*waiter) int {
+func (t *Tracker) registerWaiters(waiters []*waiter, isHeldBack bool) int {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	waiters = waiters[:min(len(waiters), max(t.getWaiterLimit()-t.waiters.count, 0))]
 	for _, pending := range waiters {
-		pending.startedAt = now
+		pending.startedAt, pending.isUnsent = now, isHeldBack
+		if isHeldBack {
+			t.requestCheckLocked(pending)
+		}
 		t.waiters.addWaiter(pending)
 	}
 	t.config.OnRegistered(len(waiters))
@@ -125,9 +134,12 @@ func (t *Tracker) registerWaiters(waiters []*waiter) int {
 // resubmitToShard takes waiters of any clients.
 func (t *Tracker) resubmitToShard(waiters []*waiter) {
 	byToken := map[string][]*waiter{}
+	t.mutex.Lock()
 	for _, pending := range waiters {
 		byToken[pending.actor.GetTokenId()] = append(byToken[pending.actor.GetTokenId()], pending)
+		pending.isUnsent = false
 	}
+	t.mutex.Unlock()
 	for _, tokenID := range slices.Sorted(maps.Keys(byToken)) {
 		t.submitToShard(byToken[tokenID], false)
 	}
@@ -145,14 +157,14 @@ func (t *Tracker) submitToShard(waiters []*waiter, isFirstAttempt bool) {
 		request := &pb.CoordinatorRequest{
 			SubmissionBatch: batch, Actor: chunk[0].actor, Refusals: t.listRefusals(chunk),
 		}
-		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse) {
-			t.submitForwarded(t.handleReply(chunk, response.Results, response.Error, isFirstAttempt))
+		t.environment.SubmitToShard(t.config.Shard, request, func(response *pb.CoordinatorResponse, isResent bool) {
+			t.submitForwarded(t.handleReply(chunk, response.Results, response.Error, isFirstAttempt, isResent))
 		})
 	}
 }
 
 func (t *Tracker) handleReply(
-	waiters []*waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt bool,
+	waiters []*waiter, results []*pb.SubmissionResult, err *pb.Error, isFirstAttempt, isResent bool,
 ) (forwarded forwarding) {
 	now := t.environment.GetTime()
 	t.mutex.Lock()
@@ -164,7 +176,9 @@ func (t *Tracker) handleReply(
 			result, results = results[0], results[1:]
 		}
 		// The tracker's own resubmission is no duplicate to the client.
-		pending.isDuplicate = pending.isDuplicate || isFirstAttempt && result.GetDuplicate()
+		if isFirstAttempt && result.GetDuplicate() {
+			pending.isDuplicate, pending.isResent = true, isResent || pending.isChecked
+		}
 		switch rejection := cmp.Or(err, result.GetError()); {
 		case rejection != nil && !isRejectionFinal(pending, rejection):
 			t.requestCheckLocked(pending)
@@ -256,9 +270,11 @@ func (t *Tracker) answerCycleLocked(pending *waiter, cycle *pb.Cycle, now time.T
 		t.answerLocked(pending, cycle, nil, now)
 		return
 	}
-	conflict := pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT,
-		"submission_id=%q was used with other fields", cycle.SubmissionId)
-	t.answerLocked(pending, nil, conflict, now)
+	t.answerLocked(pending, nil, newConflict(pending.id), now)
+}
+
+func newConflict(submissionID string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_ID_CONFLICT, "submission_id=%q was used with other fields", submissionID)
 }
 
 // answerLocked delivers a waiter's first answer and removes the waiter.
@@ -269,7 +285,7 @@ func (t *Tracker) answerLocked(pending *waiter, cycle *pb.Cycle, err *pb.Error, 
 func (t *Tracker) deliverResultLocked(pending *waiter, result *pb.SubmitResult, now time.Time) {
 	if t.removeWaiterLocked(pending) {
 		t.config.OnAnswered(now.Sub(pending.startedAt))
-		result.Index, result.Duplicate = pending.index, pending.isDuplicate
+		result.Index, result.Duplicate, result.Resent = pending.index, pending.isDuplicate, pending.isResent
 		pending.receiver.AddResult(result)
 	}
 }

@@ -23,11 +23,14 @@ func TestRejectionDuringACheckIsNotTheAnswer(t *testing.T) {
 		for expected, staysUnreachable := range map[string]bool{answerSettled: false, answerAbandoned: true} {
 			cluster := sim.NewCluster(t)
 			g := newIsolatedGateway(t, cluster)
-			cluster.RunFor(6 * time.Second)
 			received := g.startSubmissions(preparePair(cluster, "cycle", 1, 2))
-			g.beforeCall = func(any) {
+			cluster.RunFor(6 * time.Second)
+			g.beforeCall = func(message any) {
+				if _, isProbe := message.(*pb.CoordinatorQuery); !isProbe {
+					return
+				}
 				g.beforeCall, g.isShardUnreachable = func(any) {}, staysUnreachable
-				g.unanswered[0](reply)
+				g.unanswered[0](reply, false)
 			}
 			if actual := describeResult(g.waitForAnswer(received)); actual != expected {
 				t.Errorf("reply=%s gave answer=%s, expected %s", name, actual, expected)
@@ -41,7 +44,7 @@ func TestOverloadBeforeAnyCheckHasNoEffect(t *testing.T) {
 	g := newIsolatedGateway(t, cluster)
 	submission := preparePair(cluster, "cycle", 1, 2)
 	received := g.startSubmissions(submission)
-	g.unanswered[0](buildFailure(pb.ErrorCode_ERROR_CODE_OVERLOADED))
+	g.unanswered[0](buildFailure(pb.ErrorCode_ERROR_CODE_OVERLOADED), false)
 	if actual := describeResult(g.waitForAnswer(received)); actual != "ERROR_CODE_OVERLOADED" {
 		t.Fatalf("answer=%s, expected OVERLOADED", actual)
 	}
@@ -56,7 +59,7 @@ func TestUndecodableReplyIsNotTheAnswer(t *testing.T) {
 	received := g.startSubmissions(submission)
 	cluster.Submit(submission)
 	g.isShardUnreachable = false
-	g.unanswered[0](buildFailure(pb.ErrorCode_ERROR_CODE_INTERNAL))
+	g.unanswered[0](buildFailure(pb.ErrorCode_ERROR_CODE_INTERNAL), false)
 	if actual := describeResult(g.waitForAnswer(received)); actual != answerSettled {
 		t.Fatalf("answer=%s, expected %s", actual, answerSettled)
 	}

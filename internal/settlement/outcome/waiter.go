@@ -34,8 +34,9 @@ type waiter struct {
 	index    uint64
 	receiver Receiver
 	actor    *pb.Actor
-	// isUndecidedOnLedgers is true once the ledgers have given no outcome. Only CheckWaiters uses it.
-	isUndecidedOnLedgers bool
+	// isUndecidedOnLedgers is true once the ledgers have given no outcome, and isUsedOnLedgers
+	// if they remember its ID nevertheless. Only CheckWaiters uses them.
+	isUndecidedOnLedgers, isUsedOnLedgers bool
 
 	// The tracker's mutex guards the other fields.
 
@@ -44,6 +45,10 @@ type waiter struct {
 	isAccepted bool
 	// isDuplicate is true if the shard had the submission before this waiter sent it.
 	isDuplicate bool
+	// isResent is true if the copy that the shard had may be an earlier one of this waiter.
+	isResent bool
+	// isUnsent is true while the submission is held back from an unreachable shard.
+	isUnsent bool
 	// needsCheck is true if the shard's stream may never carry the outcome.
 	needsCheck bool
 	// isChecked is true once CheckWaiters may resubmit or abandon the submission. From then on, a rejection of
@@ -54,12 +59,23 @@ type waiter struct {
 	next *waiter
 }
 
-func (w *waiter) buildSubmission() *pb.CycleSubmission {
-	var submission wire.Submission
+func (w *waiter) decodeSubmission() *wire.Submission {
+	submission := &wire.Submission{}
 	if err := submission.DecodeFields(w.submission); err != nil {
 		panic(fmt.Sprintf("decode submission_id=%q: %v", w.id, err))
 	}
-	return submission.BuildMessage()
+	return submission
+}
+
+func (w *waiter) buildSubmission() *pb.CycleSubmission { return w.decodeSubmission().BuildMessage() }
+
+// computeDigest returns pb.AbandonCommand.digest, which covers what a shard compares. It is stored, and is not 0.
+func (w *waiter) computeDigest() uint64 {
+	submission := w.decodeSubmission()
+	if submission.NoWait {
+		return ^submission.ComputeDigest() | 1
+	}
+	return submission.ComputeDigest() | 1
 }
 
 // Batch collects one client's submissions for one shard.

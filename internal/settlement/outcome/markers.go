@@ -1,0 +1,101 @@
+package outcome
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/settlement/swap"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A gateway that refuses a submission first marks the cycle's own ledgers, which keeps it from settling, and then every
+// other reachable one. It reports the refusal only after that, so a reuse of the ID meets a marker or is seen.
+
+// markerSummary is what the ledgers say about the ID of a waiter's submission if none has an attempt of it.
+type markerSummary struct {
+	// same is a marker of the submission, and rival one of other content.
+	same, rival *pb.SubmissionRecord
+	// isBlocked is true if one of the submission's ledgers has a marker.
+	isBlocked bool
+	// These tell where a cycle with the ID has expired from history.
+	hasExpiredOnOwnLedger, hasExpiredOnOtherLedger bool
+}
+
+func (d *derivation) summarizeMarkers(views ledgerViews) (summary markerSummary) {
+	for _, ledger := range slices.Sorted(maps.Keys(views)) {
+		record, isOwn := views[ledger].Record, slices.Contains(d.ledgers, ledger)
+		summary.hasExpiredOnOwnLedger = summary.hasExpiredOnOwnLedger || isOwn && record.GetExpired()
+		summary.hasExpiredOnOtherLedger = summary.hasExpiredOnOtherLedger || !isOwn && record.GetExpired()
+		if !isMarked(record) {
+			continue
+		}
+		summary.isBlocked = summary.isBlocked || isOwn
+		switch {
+		case record.RefusalDigest == d.digest:
+			summary.same = record
+		case record.RefusalDigest != 0:
+			summary.rival = record
+		}
+	}
+	return summary
+}
+
+func isMarked(record *pb.SubmissionRecord) bool {
+	return record.GetRefusal() != pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
+// observeMarkers is observeViews for a waiter of whose ID no ledger has an attempt. It
+// returns false if no marker has a digest and nothing has expired, so that the content plays no part.
+func (d *derivation) observeMarkers(views ledgerViews) (isObserved bool) {
+	summary := d.summarizeMarkers(views)
+	switch {
+	case summary.hasExpiredOnOtherLedger:
+		d.cycle, d.marker, d.isConflict = nil, nil, true
+	case summary.hasExpiredOnOwnLedger, summary.same != nil && summary.rival != nil:
+		// Only the shard knows the outcome, or can tell which of two concurrent uses is the first.
+		d.cycle, d.marker, d.isConflict = nil, nil, false
+	case summary.rival != nil:
+		// The shard may yet admit this submission, so the conflict is final only once it cannot settle.
+		d.cycle, d.marker, d.isConflict = nil, summary.rival, summary.isBlocked
+	case summary.same != nil:
+		d.marker = summary.same
+		d.cycle = swap.DeriveCycle(d.submissionID, map[uint32]swap.LedgerView{0: {Record: summary.same}})
+	default:
+		return false
+	}
+	d.views, d.isUsed = views, true
+	return true
+}
+
+// addMarkerCommands adds the markers that the ledgers lack, and reports whether there is one.
+// On a ledger that has not seen the cycle, a marker makes REFUSED final even if the shard returns.
+func (d *derivation) addMarkerCommands(commands map[uint32][]*pb.LedgerCommand) (hasAdded bool) {
+	abandon, ledgers := &pb.AbandonCommand{SubmissionId: d.submissionID}, d.ledgers
+	switch status := d.cycle.GetStatus(); {
+	case d.marker != nil:
+		abandon.Reason, abandon.Digest = d.marker.Refusal, d.marker.RefusalDigest
+		ledgers = slices.Sorted(maps.Keys(d.views))
+	case status == pb.CycleStatus_CYCLE_STATUS_REFUSED:
+		abandon.Reason, abandon.FirstTimeoutMs = d.cycle.Reason, d.cycle.FirstTimeoutMs
+		if !isKnownByMarkerOnly(d.cycle) {
+			ledgers = listLedgers(d.cycle)
+		}
+	case d.submission == nil || d.isUsed || status.IsFinal():
+		return false
+	case d.cycle == nil:
+		abandon.Digest, abandon.Submission, abandon.Shard = d.digest, d.submission, d.shard
+	case isKnown(d.cycle) && matchesSubmission(d.cycle, d.submission):
+		abandon.Digest = d.digest
+	default:
+		return false
+	}
+	for _, ledger := range ledgers {
+		view, hasAnswered := d.views[ledger]
+		if hasAnswered && !isMarked(view.Record) && (d.cycle.GetStatus().IsFinal() || len(view.Record.GetSwaps()) == 0) {
+			command := &pb.LedgerCommand{Kind: &pb.LedgerCommand_Abandon{Abandon: abandon}}
+			commands[ledger] = append(commands[ledger], command)
+			hasAdded = true
+		}
+	}
+	return hasAdded
+}

@@ -1,0 +1,65 @@
+package outcome
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// CollectInterval is the pause between calls of Tracker.CollectRefusals.
+const CollectInterval = time.Second
+
+// refusalPage is the part of one ledger's unlogged refusals that a Tracker has taken and not yet confirmed.
+type refusalPage struct {
+	// end is nil if there is no such part.
+	end *pb.RefusalPosition
+	ids map[string]bool
+}
+
+// CollectRefusals takes the refusals that the ledgers keep for the shard, whichever gateway has reported
+// them, and confirms those that the shard has logged. CheckWaiters logs them. Calls must not overlap.
+func (t *Tracker) CollectRefusals(ctx context.Context) {
+	t.environment.RunConcurrently(len(t.ledgers), len(t.ledgers), func(index int) {
+		t.collectFromLedger(ctx, t.ledgers[index], &t.refusalPages[index])
+	})
+}
+
+func (t *Tracker) collectFromLedger(ctx context.Context, ledger uint32, page *refusalPage) {
+	if page.end != nil && !t.hasUnloggedRefusal(page.ids) {
+		confirmation := &pb.LedgerCommand{Kind: &pb.LedgerCommand_ConfirmRefusals{ConfirmRefusals: page.end}}
+		t.environment.ExecuteOnLedger(ctx, ledger, []*pb.LedgerCommand{confirmation}, queryTimeout)
+		*page = refusalPage{}
+	}
+	query := &pb.LedgerQuery{Kind: &pb.LedgerQuery_UnloggedRefusals{UnloggedRefusals: uint32(t.config.Shard)}}
+	result := t.environment.QueryLedger(ctx, ledger, query, probeTimeout)
+	if result.GetRefusalPosition() == nil {
+		return
+	}
+	taken := refusalPage{end: result.RefusalPosition, ids: map[string]bool{}}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, refusal := range result.UnloggedRefusals {
+		id := refusal.Submission.GetSubmissionId()
+		if !page.ids[id] && !t.addRefusalLocked(refusal) {
+			return
+		}
+		taken.ids[id] = true
+	}
+	*page = taken
+}
+
+// hasUnloggedRefusal includes the trackers to which a refusal may have been forwarded.
+func (t *Tracker) hasUnloggedRefusal(submissionIDs map[string]bool) bool {
+	for id := range submissionIDs {
+		for holder := t; holder != nil; holder = holder.getNextTracker(id) {
+			holder.mutex.Lock()
+			isUnlogged := holder.unloggedRefusals[id] != nil
+			holder.mutex.Unlock()
+			if isUnlogged {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,26 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ComputeDigest is equal for every rotation of the legs. It need not resist
+// collisions: a match by one would repeat an outcome, and start nothing.
+func (s *Submission) ComputeDigest() uint64 {
+	legs, firstIndex := s.GetLegs(), 0
+	for index := range legs {
+		if legs[index].Payer < legs[firstIndex].Payer {
+			firstIndex = index
+		}
+	}
+	var buffer [512]byte
+	fields := binary.AppendVarint(buffer[:0], s.Amount)
+	for offset := range legs {
+		leg := &legs[(firstIndex+offset)%len(legs)]
+		fields = append(append(append(fields, leg.Ledger), leg.Payer...), 0)
+		fields = append(binary.AppendUvarint(fields, uint64(len(leg.Allocations))), leg.Allocations...)
+	}
+	return xxhash.Sum64(fields)
+}
