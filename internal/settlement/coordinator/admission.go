@@ -50,6 +50,8 @@ type load struct {
 	pendingCount, inDoubtCount, cancellingCount int
 	// unconfirmedCount is the part of cancellingCount that has a leg on an unavailable ledger.
 	unconfirmedCount int
+	// unadmittedCount is part of no other count.
+	unadmittedCount int
 	// pendingCounts is maintained only while conditions.isLagging.
 	pendingCounts byLedger[int]
 }
@@ -232,6 +234,8 @@ func (r *Record) getAwaitedLedgers(unavailable wire.LedgerSet) wire.LedgerSet {
 func (m *Machine) countRecord(record *Record, delta int) {
 	switch {
 	case record.phase == phaseRetired:
+	case record.isUnadmitted:
+		m.load.unadmittedCount += delta
 	case record.phase == phaseCancelling:
 		m.load.cancellingCount += delta
 		if record.getUnconfirmedLedgers(m.conditions.unavailable) != 0 {

@@ -122,7 +122,7 @@ func (m *Machine) applyAbort(record *Record, abort *pb.AbortDecision) {
 func (m *Machine) finishCycle(record *Record, status pb.CycleStatus, reason pb.RefusalReason) {
 	m.reportOutcome(record, status, reason)
 	m.records.releaseSubmissionID(record)
-	if record.phase == phaseAborted {
+	if record.phase == phaseAborted && !record.isUnadmitted {
 		m.endPhase(record, phaseCancelling)
 	} else {
 		m.endPhase(record, phaseRetired)

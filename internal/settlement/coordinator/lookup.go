@@ -17,9 +17,9 @@ type cycleLookup struct {
 	history    machine.HistoryReader
 	renderer   wire.Renderer
 	outcome    wire.Outcome
-	// reader is on the record at cursor, which the next client's cycle is likely to share.
+	// record is the one at cursor, which the next client's cycle is likely to share.
 	cursor uint64
-	reader wire.OutcomeReader
+	record []byte
 }
 
 func (m *Machine) prepareCyclesQuery(query *pb.CyclesQuery) (queryStep, *pb.Error) {
@@ -144,11 +144,10 @@ func (l *cycleLookup) findByUsedID(submissionID string) (*pb.Cycle, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.cursor, l.reader = used.Cursor, wire.NewOutcomeReader(record)
+		l.cursor, l.record = used.Cursor, record
 	}
-	l.reader.SetOffset(used.Detail)
-	if !l.reader.ReadOutcome(&l.outcome) {
-		return nil, l.reader.GetError()
+	if isFound, err := readOutcomeAt(l.record, used.Detail, submissionID, &l.outcome); !isFound {
+		return nil, err
 	}
 	return l.renderer.BuildCycle(&l.outcome), nil
 }

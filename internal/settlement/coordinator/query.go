@@ -60,7 +60,7 @@ func (m *Machine) prepareQuery(request machine.Request, result *pb.CoordinatorQu
 func (m *Machine) GetStatus() *pb.CoordinatorStatus {
 	status := &pb.CoordinatorStatus{
 		Shard:                  uint32(m.shard),
-		InFlightCount:          uint64(m.load.pendingCount + m.load.inDoubtCount),
+		InFlightCount:          uint64(m.load.pendingCount + m.load.inDoubtCount + m.load.unadmittedCount),
 		InDoubtCount:           uint64(m.load.inDoubtCount),
 		CancellingCount:        uint64(m.load.cancellingCount),
 		UnconfirmedCount:       uint64(m.load.unconfirmedCount),

@@ -33,6 +33,7 @@ type Record struct {
 	// pairLegs name no obligations.
 	setOffLegs, pairLegs legSet
 	noWait, isOrdered    bool
+	isUnadmitted         bool
 	reason               pb.RefusalReason
 	// idHash is the hash of the submission ID in this process.
 	idHash         uint32
@@ -128,6 +129,7 @@ func (e *recordRenderer) renderRecord(r *Record) *pb.CycleRecord {
 		Reservation: pb.ReservationStrategy_RESERVATION_STRATEGY_OPTIMISTIC, SubmittedAtMs: r.submittedAtMS,
 		Reason: r.reason, BlockingLegIndex: wire.BuildLegIndex(r.blockingLeg),
 		AwaitedLedgers: r.awaitedLedgers.ListLedgers(), ContendedLegIndex: wire.BuildLegIndex(r.contendedLeg),
+		Unadmitted: r.isUnadmitted,
 	}
 	if r.isOrdered {
 		e.message.Reservation = pb.ReservationStrategy_RESERVATION_STRATEGY_ORDERED
@@ -149,7 +151,7 @@ func convertRecord(message *pb.CycleRecord) (Record, error) {
 		return Record{}, fmt.Errorf("coordinator snapshot has a malformed record for sequence=%d", message.Sequence)
 	}
 	record := Record{
-		sequence: message.Sequence, phase: message.Phase, reason: message.Reason,
+		sequence: message.Sequence, phase: message.Phase, reason: message.Reason, isUnadmitted: message.Unadmitted,
 		blockingLeg:  wire.ConvertLegIndex(message.BlockingLegIndex),
 		contendedLeg: wire.ConvertLegIndex(message.ContendedLegIndex),
 		setOffLegs:   legSet(wire.ListSetOffLegs(message.Legs)),

@@ -78,7 +78,7 @@ func (m *Machine) answerRepetitionInFlight(submission *wire.Submission, record *
 // repeatReader keeps the last record that an entry has read, which the next repetition is likely to share.
 type repeatReader struct {
 	cursor    uint64
-	reader    wire.OutcomeReader
+	record    []byte
 	readBytes int
 }
 
@@ -90,7 +90,7 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 	amount, noWait, first, repeats := submission.Amount, used.Verdict&verdictNoWait != 0, &m.outcome, &m.repeats
 	switch {
 	case used.Cursor == m.cursor:
-		repeats.cursor, repeats.reader = 0, wire.NewOutcomeReader(m.events)
+		repeats.cursor, repeats.record = 0, m.events
 	case used.Cursor == repeats.cursor:
 	case repeats.readBytes >= maxRepeatReadBytes:
 		// The gateway then asks with a query, which does not delay the log.
@@ -99,13 +99,13 @@ func (m *Machine) answerFinishedRepetition(submission *wire.Submission, used mac
 		return &pb.SubmissionResult{Error: cmp.Or(checkRepetition(submission, amount, noWait, used.Digest), unread)}
 	default:
 		record := m.history.GetRecord(machine.StreamEvents, used.Cursor)
-		repeats.cursor, repeats.reader = used.Cursor, wire.NewOutcomeReader(record)
+		repeats.cursor, repeats.record = used.Cursor, record
 		if record != nil {
 			repeats.readBytes += max(len(record), minRecordReadBytes)
 		}
 	}
-	repeats.reader.SetOffset(used.Detail)
-	isRetained := repeats.reader.ReadOutcome(first)
+	// The used ID answers for a record that cannot be decoded, as for an expired one.
+	isRetained, _ := readOutcomeAt(repeats.record, used.Detail, submission.ID, first)
 	if isRetained {
 		amount = first.Amount
 	}

@@ -66,6 +66,7 @@ func (d *Driver) advanceAborted(c *cycle) {
 		if isReleased || d.isPastReleaseBound(c) && d.selectUnavailableLegs(c) == 0 {
 			d.proposeDecision(c, proposal{kind: proposalRetire})
 		}
+	case d.endUnreachableRefusal(c):
 	case c.refusalMarker != reasonNone && !d.mayMissAbandonment(c):
 		d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.refusalMarker)
 	case c.refusalMarker == reasonNone && c.answered[taskCancel]|d.selectUnavailableLegs(c) == allLegs:

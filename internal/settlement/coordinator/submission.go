@@ -84,7 +84,7 @@ func (m *Machine) applyRefusal(refusal *pb.DerivedRefusal, caller machine.Role) 
 	return false
 }
 
-// applySubmission returns nil if it admits a new cycle. idKey is nil for a finder's
+// applySubmission returns nil if it starts a new cycle. idKey is nil for a finder's
 // submission. A new submission is refused with knownReason, unless that is reasonNone.
 func (m *Machine) applySubmission(
 	submission *wire.Submission, idKey *machine.IDKey, knownReason pb.RefusalReason,
@@ -109,8 +109,11 @@ func (m *Machine) applySubmission(
 	timing, reason := m.beginCycle(submission, &record), knownReason
 	if reason == reasonNone {
 		reason = m.checkAdmission(&record, timing)
+		if reason != reasonNone && idKey != nil && m.canWriteMarkers(&record, timing) {
+			record.phase, record.reason, record.isUnadmitted = phaseAborted, reason, true
+		}
 	}
-	if reason == reasonNone {
+	if reason == reasonNone || record.isUnadmitted {
 		stored := m.records.addRecord(&record)
 		m.countRecord(stored, 1)
 		m.publishChange(stored)

@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// A client's cycle that is refused at admission starts as an aborted one, so that its markers precede its outcome.
+// A gateway without the shard then finds that reason on the ledgers, and the shard finds a gateway's.
+
+const (
+	// unadmittedVersion is the first version with such cycles.
+	unadmittedVersion = 4
+	// maxUnadmittedCycles bounds the work that refusals add to an overload (S10). Further ones write no marker.
+	maxUnadmittedCycles = 1_000
+)
+
+// canWriteMarkers reports whether a client's cycle that checkAdmission has refused becomes an unadmitted one.
+// The timeouts of a cycle whose clocks are far apart would make its ledgers retain their history for longer.
+func (m *Machine) canWriteMarkers(record *Record, timing timing) bool {
+	return m.entry.Version >= unadmittedVersion && m.load.unadmittedCount < maxUnadmittedCycles &&
+		record.getLedgerSet()&^m.conditions.unavailable != 0 && timing.clockSpreadMS <= m.getMaxClockSpreadMS()
+}
+
+// endUnreachableRefusal reports an unadmitted cycle of which no ledger can be asked. It holds nothing there.
+func (d *Driver) endUnreachableRefusal(c *cycle) (hasEnded bool) {
+	if !c.record.isUnadmitted || c.answered[taskCancel] != 0 || d.selectUnavailableLegs(c) != c.allLegs {
+		return false
+	}
+	d.proposeOutcome(c, pb.CycleStatus_CYCLE_STATUS_REFUSED, c.record.reason)
+	return true
+}
