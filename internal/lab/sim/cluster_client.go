@@ -76,7 +76,8 @@ func (c *Cluster) PostCycle(submissionID string, amount int64, hops ...Hop) *pb.
 	return submission
 }
 
-// Submit commits submissions as a gateway does, and returns their results.
+// Submit commits submissions as a gateway does, and returns their results. One that is refused
+// at admission has a cycle with that reason, also if its outcome has yet to wait for its markers.
 func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionResult {
 	c.t.Helper()
 	request := &pb.CoordinatorRequest{SubmissionBatch: wire.EncodeSubmissions(submissions...)}
@@ -88,6 +89,9 @@ func (c *Cluster) Submit(submissions ...*pb.CycleSubmission) []*pb.SubmissionRes
 	for index, result := range results {
 		if result.Error == nil && !result.Duplicate {
 			c.Auditor.ObserveSubmission(submissions[index], c.GetNowMS())
+			if record := c.Shard.GetRecord(submissions[index].SubmissionId); record.GetUnadmitted() {
+				results[index] = &pb.SubmissionResult{Cycle: &pb.Cycle{Reason: record.Reason}}
+			}
 		}
 	}
 	return results

@@ -88,11 +88,15 @@ func TestDerivedRefusalKeepsItsReason(t *testing.T) {
 		restartShard := p.killMembers(p.listCoordinators(), false)
 		p.requireOutcome(p.submitPair(p.gateways[0]), 10*time.Second, refused, swap.ReasonAbandoned)
 
-		// While the first gateway cannot tell the shard, only the paused ledgers hold the refusal.
-		p.gateways[0].pauseCount++
+		// While no gateway can tell the shard, only the paused ledgers hold the refusal.
+		for _, g := range p.gateways {
+			g.pauseCount++
+		}
 		restartShard()
 		p.runFor(5 * time.Second)
 		p.pauseMembers(p.listLedgerMembers())
+		p.startGateway("late-gateway")
+		p.gateways[1], p.gateways[len(p.gateways)-1] = p.gateways[len(p.gateways)-1], p.gateways[1]
 		p.runFor(5 * time.Second)
 		if cycle := p.lookUpPair(); cycle != nil {
 			p.failRun("script", "the look-up returned {%v}, expected no answer", cycle)

@@ -137,6 +137,10 @@ func TestRepetitionsBeyondTheReadLimitAreRetryable(t *testing.T) {
 	cluster := sim.NewCluster(t)
 	var submissions []*pb.CycleSubmission
 	var outcomes []*pb.Cycle
+	// Beyond this many unadmitted cycles, a refusal has its outcome in the same entry.
+	for index := range 1_000 {
+		cluster.Submit(buildExpiredCycle(fmt.Sprint("unadmitted-", index), "alice"))
+	}
 	for index := range 200 {
 		submission := buildExpiredCycle(fmt.Sprint(index), "alice")
 		results := cluster.Submit(submission, submission)

@@ -241,11 +241,11 @@ func TestCycleIDIndexCoversTheHistoryAndTheSnapshot(t *testing.T) {
 	template := cluster.PostCycle("template", 100, sim.NewTriangle()...)
 	var cycles []*pb.Cycle
 	cluster.Shard.OnOutcome = func(cycle *pb.Cycle) { cycles = append(cycles, cycle) }
-	for len(cycles) < cycleCount {
+	for firstID := 0; len(cycles) < cycleCount; firstID += 100 {
 		submissions := make([]*pb.CycleSubmission, 100)
 		for index := range submissions {
 			submissions[index] = &pb.CycleSubmission{
-				SubmissionId: fmt.Sprint(len(cycles) + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1,
+				SubmissionId: fmt.Sprint(firstID + index), Amount: 100, Legs: template.Legs, DeadlineMs: 1,
 			}
 		}
 		cluster.Submit(submissions...)

@@ -1,0 +1,46 @@
+# Without its shard, one submission ID got two outcomes or two reasons
+
+**Found by** a review of the outcomes without a shard, and shown by an independent test.
+
+**Symptom.** While the shard was down, an ID that had been used was `REFUSED` on other ledgers instead of `ID_CONFLICT`. An ID
+that the shard had refused at admission got a second reason.
+
+**Cause.** A gateway ignored markers on other ledgers, and could not see a first use whose history had expired. A refusal at
+admission left no trace on any ledger.
+
+**Fix.** From version 4 on:
+
+- A ledger has a used ID for every client's cycle that it has seen, and a query tells if that cycle has expired. On another
+  ledger this is `ID_CONFLICT`. On the cycle's own, the answer waits for the shard.
+- A gateway marks the cycle's own ledgers, then all other reachable ones, reads again, and only then reports. A concurrent
+  reuse thus meets a marker, or is seen. If two uses have markers, neither has been reported, and both wait for the shard.
+- A client's cycle that is refused at admission starts as an aborted one. Its cancellations write markers, and the shard
+  reports the reason that the ledgers hold.
+
+**Cost.** A refusal without the shard writes to every ledger. A refusal at admission takes one commit on each of its
+reachable ledgers, and so a commit delay.
+
+**Tests.** `markers_test.go` and `reasons_test.go` in `internal/settlement/outcome`.
+
+## What no protocol can fix
+
+Every submission must get an outcome within its bound, also while its shard and other ledgers are down.
+
+**Two outcomes.** Let the gateway reach neither the shard nor ledgers 1 and 2, and get the ID X for ledgers 3 and 4. In E1, X has
+settled on ledgers 1 and 2 through another gateway while 3 and 4 were cut off, as it must. In E2, X is new. Every group that the
+gateway reaches has the same state in both. E2 needs an outcome in time, so E1 gets it too, instead of `ID_CONFLICT`. That
+outcome is a refusal and moves no money; the shard keeps the first. The same holds if the first use is in the shard's log, or
+on its way there, and on no reachable ledger. Waiting would be right in E1, but would deny every new submission its outcome
+whenever the shard and any one ledger are down.
+
+**Two reasons.** Let the shard reach only ledger 2 of a cycle, and the gateway only ledger 1. In E1 the shard refuses the cycle
+for its own reason, reports that, and dies. In E2 it never got the cycle. The gateway sees the same, and must refuse in E2, so it
+gives its own reason in E1. Both answers are `REFUSED`.
+
+## What is left by choice
+
+At most 1,000 refusals at admission write markers at a time, and none does if its ledgers' clocks are minutes apart. Markers for
+all would add an unbounded load to an overloaded cluster. The others can get a second reason while the shard is down.
+
+`TestKnownIssueReuseIsDetectedWithoutAnyGroupOfTheFirstUse` and `TestKnownIssueRefusalHasOneReasonWithoutASharedLedger` show
+the two impossible cases.
