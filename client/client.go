@@ -15,8 +15,10 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"connectrpc.com/connect"
 
@@ -129,6 +131,9 @@ type authorizingClient struct {
 	token     atomic.Pointer[string]
 }
 
+// maxTokenBytes is a gateway's limit on all headers of a request.
+const maxTokenBytes = 16 << 10
+
 func (c *authorizingClient) getToken() string { return *c.token.Load() }
 
 // isRenewed reports whether err refuses usedToken, which has since been replaced.
@@ -137,6 +142,18 @@ func (c *authorizingClient) isRenewed(err *pb.Error, usedToken string) bool {
 }
 
 func (c *authorizingClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+c.getToken())
-	return c.transport.sendRequest(request)
+	// Connect would report these refusals like a lost connection, which is retried.
+	token := c.getToken()
+	if len(token) > maxTokenBytes || strings.ContainsFunc(token, unicode.IsControl) {
+		return nil, errors.Join(request.Body.Close(), pb.NewError(pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			"the token has a control character, or more than %d bytes", maxTokenBytes))
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := c.transport.sendRequest(request)
+	if err == nil && (response.StatusCode == http.StatusNotFound ||
+		response.StatusCode == http.StatusRequestHeaderFieldsTooLarge) {
+		return nil, errors.Join(response.Body.Close(), pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"path=%s has HTTP status %q, expected a gateway that serves it", request.URL.Path, response.Status))
+	}
+	return response, err
 }

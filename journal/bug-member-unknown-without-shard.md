@@ -5,15 +5,17 @@
 **Symptom.** Without shard 1, writes that named a member who had been removed and added again were `UNAVAILABLE`. After a
 gateway's restart, so were those that named a member without an account.
 
-**Cause.** A name that is added again keeps its index, so the gateways' polls did not see it. A new gateway knows only the
+**Cause.** A name that is added again keeps its index, so the gateways' polls did not see it. A new gateway knew only the
 ledgers' accounts and removals.
 
-**Fix.** From version 4 on, such an addition raises the sequence that makes every gateway read the members again.
+**Fix.** From version 4 on, such an addition raises the sequence that makes every gateway read the members again. A gateway
+also notes each new member on the ledgers, with that sequence, among their used IDs. Without the registry it looks a name up
+there, and accepts a note that is not older than the name's last removal. The import after an upgrade or a restore notes the
+earlier members.
 
-**Open.** A gateway that starts during the outage knows neither kind of member
-(`TestKnownIssueNewGatewayKnowsEveryMemberWithoutRegistry`). That needs the members on the ledgers or on the gateway's disk.
-The error is retryable, and nothing is lost.
+**Not kept.** A copy of the cache on the gateway's disk would miss whoever was added while that gateway was down.
 
-**Cost.** Each gateway reads all members after such an addition, as after a removal.
+**Cost.** One used ID on each ledger for each member that no deposit has added, and one ledger's commit in `AddMember`. A
+note expires after `id_retention`, so a member who has had no account for that long needs the registry again.
 
-**Tests.** `TestAdditionOfRemovedNameInvalidatesCaches`.
+**Tests.** `TestAdditionOfRemovedNameInvalidatesCaches` and `TestNewGatewayKnowsEveryMemberWithoutRegistry`.

@@ -218,7 +218,7 @@ var exemptKinds = map[string][]string{
 	"a restore pauses every ledger": {"PauseLedger", "LedgerCommand.set_paused"},
 	"each cluster derives it from its own state": {
 		"RegistryCommand.import_members", "RegistryCommand.finish_import",
-		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls",
+		"LedgerCommand.announce_ledger", "LedgerCommand.inherit_controls", "LedgerCommand.note_members",
 	},
 	"it logs a pay_obligation for each payment; day_close_test.go restores them":    {"DayCommand.pay_due"},
 	"it keeps its command from applying; the gateway's verdicts_test.go repeats it": {"LedgerCommand.rejection"},

@@ -136,7 +136,7 @@ func (i *TokenIssuer) IssueRenewableToken(
 		IssuedAtMS: now.UnixMilli(), LifetimeMS: lifetime.Milliseconds(),
 	}
 	if renewalPeriod > lifetime {
-		claims.RenewableUntilMS = now.Add(renewalPeriod).Truncate(jwt.TimePrecision).UnixMilli()
+		claims.RenewableUntilMS = roundUpExpiry(now.Add(renewalPeriod)).UnixMilli()
 	}
 	return i.signClaims(claims)
 }
@@ -174,11 +174,16 @@ func (i *TokenIssuer) RenewToken(claims Claims) (string, Claims, error) {
 	return i.signClaims(claims)
 }
 
+// roundUpExpiry keeps a JWT, which truncates its times to seconds, from expiring early.
+func roundUpExpiry(expiry time.Time) time.Time {
+	return expiry.Add(jwt.TimePrecision - 1).Truncate(jwt.TimePrecision)
+}
+
 func (i *TokenIssuer) signClaims(content Claims) (string, Claims, error) {
 	claims := jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{
-			ID: content.TokenID, Subject: content.Subject, ExpiresAt: jwt.NewNumericDate(content.ExpiresAt),
-			Issuer: content.Issuer,
+			ID: content.TokenID, Subject: content.Subject, Issuer: content.Issuer,
+			ExpiresAt: jwt.NewNumericDate(roundUpExpiry(content.ExpiresAt)),
 		},
 		Scope: content.Scope, IssuedAtMS: content.IssuedAtMS,
 		LifetimeMS: content.LifetimeMS, RenewableUntilMS: content.RenewableUntilMS, AncestorIDs: content.AncestorIDs,

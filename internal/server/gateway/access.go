@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"path"
 	"strings"
@@ -84,7 +85,9 @@ func (g *Gateway) requireToken(service http.Handler, errorWriter *connect.ErrorW
 			ctx, responseWriter = detectResponseStall(ctx, writer, responseStallTimeout)
 		}
 		defer interruptIOWhenDone(ctx, writer, path.Base(request.URL.Path))()
-		service.ServeHTTP(responseWriter, request.WithContext(ctx))
+		request = request.WithContext(ctx)
+		request.Body = &interruptibleBody{ReadCloser: request.Body, ctx: ctx}
+		service.ServeHTTP(responseWriter, request)
 	})
 }
 
@@ -123,6 +126,23 @@ func (g *Gateway) admitParticipantCall(client *caller, method string) (err *pb.E
 	}
 	client.quota, err = g.quotas.startCall(client.claims.Subject, classifyMethod(method))
 	return err
+}
+
+// interruptibleBody reports why the gateway has ended a call whose request is still arriving. Connect answers a
+// failed read by itself, before any interceptor runs.
+type interruptibleBody struct {
+	io.ReadCloser
+	ctx context.Context
+}
+
+func (b *interruptibleBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		if cause, isEndedByGateway := errors.AsType[*pb.Error](context.Cause(b.ctx)); isEndedByGateway {
+			err = contract.EncodeError(cause)
+		}
+	}
+	return count, err
 }
 
 // interruptIOWhenDone unblocks a handler that waits for its client when the

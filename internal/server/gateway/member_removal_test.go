@@ -9,7 +9,6 @@ import (
 
 	"github.com/cervane/cervane/internal/operator/cluster/clustertest"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
-	"github.com/cervane/cervane/test/knownissue"
 )
 
 func TestRefusedRemovalKeepsTokens(t *testing.T) {
@@ -59,16 +58,23 @@ func TestNamesWithLongKeysAreChecked(t *testing.T) {
 	expectError(t, response.Results[0].Error, notFoundCode)
 }
 
-func TestKnownIssueNewGatewayKnowsEveryMemberWithoutRegistry(t *testing.T) {
-	f := startFixture(t, singleProcessGroups...)
-	f.addMembers(t, "bob")
-	f.applyWrites(t, newDeposit(1, "alice", "first", 5), newDeposit(1, "carol", "second", 5))
+func TestNewGatewayKnowsEveryMemberWithoutRegistry(t *testing.T) {
+	f, ctx := startFixture(t, singleProcessGroups...), newTestContext(t)
+	f.addMembers(t, "no-account", "returned", "removed")
+	for _, name := range []string{"returned", "removed"} {
+		requireNoError(t, getError(f.operator.RemoveMember(ctx, &pb.RemoveMemberRequest{Participant: name})))
+	}
+	f.applyWrites(t, newDeposit(1, "alice", "first", 5), newDeposit(1, "carol", "second", 5),
+		newDeposit(1, "returned", "third", 5))
 	f.killNodes("coordinator")
 	f.killNodes("gateway")()
 	api := f.newClientWithoutRetries(t)
 	postDebt := func(creditor string) error {
-		return getError(api.PostObligation(t.Context(), newPost(1, "alice", creditor, creditor, 5).GetPost()))
+		return getError(api.PostObligation(ctx, newPost(1, "alice", creditor, creditor, 5).GetPost()))
 	}
 	clustertest.WaitUntil(t, func() error { return postDebt("carol") })
-	knownissue.ExpectFailure(t, "in the member registry", postDebt("bob"))
+	for _, name := range []string{"no-account", "returned"} {
+		clustertest.WaitUntil(t, func() error { return postDebt(name) })
+	}
+	expectError(t, postDebt("removed"), unavailableCode, "in the member registry")
 }

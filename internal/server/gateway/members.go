@@ -111,6 +111,7 @@ func (d *memberDirectory) resolveMembers(
 		if registryError != nil {
 			// A name with an account is a member, so known members need no registry, even on a new gateway.
 			d.cacheAccountNames(ctx)
+			d.cacheNotedMembers(ctx, names)
 		}
 	}
 	return func(reference memberReference) *pb.Error {
@@ -242,6 +243,9 @@ func (d *memberDirectory) matchPage(
 	}
 	d.cache.addNames(registered.GetRemovalSequence(), registered.GetMatches()...)
 	d.cache.addNames(found.GetRemovalSequence(), found.GetMatches()...)
+	// A deposit opens an account, which shows that a name is a member unless it was once removed.
+	getsAccount := func(name string) bool { return additions[name].requestKey != "" && !d.cache.hasRemoval(name) }
+	d.noteMembers(ctx, registered.GetRemovalSequence(), slices.DeleteFunc(registered.GetMatches(), getsAccount))
 	return matches, nil
 }
 

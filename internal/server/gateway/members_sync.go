@@ -108,6 +108,7 @@ func (d *memberDirectory) executeImport(ctx context.Context) {
 	if err == nil && result.ImportedClusterId != importID {
 		var imported memberCache
 		err = d.readMembers(ctx, new(uint32), func(page *pb.RegistryResult) *pb.Error {
+			d.noteMembers(ctx, page.RemovalSequence, page.Members)
 			return d.importNames(ctx, &imported, page.Members)
 		})
 		err = cmp.Or(err, getFirstError(mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cervane/cervane/internal/settlement/registry"
+	"github.com/cervane/cervane/internal/settlement/wire"
 	pb "github.com/cervane/cervane/proto/cervane/v1"
 )
 
@@ -29,9 +30,14 @@ func (g *Gateway) ListOperatorActions(
 	if request.Ledger == 0 {
 		sources = append(sources, g.newRegistryActionSource(request))
 	}
+	// A page token names the registry by an index that no added ledger can take.
+	position.sourceIndex = min(position.sourceIndex, len(ledgers))
 	listed, err := readPage(ctx, sources, position, pb.GetPageSize(request.Limit), request.AllowPartial)
 	if err != nil {
 		return nil, err
+	}
+	if listed.next != nil && listed.next.sourceIndex == len(ledgers) {
+		listed.next.sourceIndex = wire.MaxLedgers
 	}
 	response := &pb.ListOperatorActionsResponse{
 		Actions: listed.items, NextPageToken: g.sealPageToken(request, listed.next),

@@ -55,7 +55,7 @@ func isLookup(query pb.Marshaler) bool {
 		return query.GetStatus() != nil || query.GetSubmissions() != nil ||
 			query.GetAccounts().GetParticipant() != "" ||
 			obligations.GetId() != "" && obligations.GetDebtor() != "" || query.GetDay() != nil ||
-			query.GetDeposits() != nil || query.GetConfiguration() != nil
+			query.GetDeposits() != nil || query.GetConfiguration() != nil || query.GetMemberNotes() != nil
 	case *pb.CoordinatorQuery:
 		return query.GetStatus() != nil || query.GetCycles() != nil && query.GetCycles().CycleId == ""
 	case *pb.TokensQuery:

@@ -119,15 +119,19 @@ func limitMessages(maxBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxBytes),
 		connect.WithCompression("gzip",
-			func() connect.Decompressor { return &limitedDecompressor{maxBytes: maxBytes} },
+			func() connect.Decompressor { return limitDecompressor(&gzip.Reader{}, maxBytes) },
 			func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
 	)
 }
 
 // limitedDecompressor fails once it has produced more than maxBytes.
 type limitedDecompressor struct {
-	reader                  gzip.Reader
+	reader                  connect.Decompressor
 	maxBytes, producedBytes int
+}
+
+func limitDecompressor(reader connect.Decompressor, maxBytes int) connect.Decompressor {
+	return &limitedDecompressor{reader: reader, maxBytes: maxBytes}
 }
 
 func (d *limitedDecompressor) Reset(source io.Reader) error {

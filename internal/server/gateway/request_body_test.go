@@ -84,7 +84,7 @@ func TestDecompressionStopsAtLimit(t *testing.T) {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
 	_, writeErr := writer.Write(make([]byte, 10<<20))
-	decompressor := &limitedDecompressor{maxBytes: 1000}
+	decompressor := limitDecompressor(&gzip.Reader{}, 1000)
 	if err := errors.Join(writeErr, writer.Close(), decompressor.Reset(&compressed)); err != nil {
 		t.Fatal(err)
 	}

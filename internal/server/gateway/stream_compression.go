@@ -15,9 +15,11 @@ const minCompressedBytes = 4 << 10
 // offerCompression serves a client that accepts contract.StreamCompression with a handler that uses it. Most
 // clients accept gzip unasked, which costs more than all other handling, so that must not select compression.
 func offerCompression(plain http.Handler, newHandler func(...connect.HandlerOption) http.Handler) http.Handler {
+	newDecompressor := func() connect.Decompressor {
+		return limitDecompressor(contract.NewStreamDecompressor(), maxSingleRequestBytes)
+	}
 	compressing := newHandler(connect.WithCompressMinBytes(minCompressedBytes),
-		connect.WithCompression(contract.StreamCompression, contract.NewStreamDecompressor,
-			contract.NewStreamCompressor))
+		connect.WithCompression(contract.StreamCompression, newDecompressor, contract.NewStreamCompressor))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler := plain
 		for _, name := range [...]string{"Grpc-Accept-Encoding", "Connect-Accept-Encoding"} {

@@ -255,6 +255,8 @@ func (l *Ledger) applyCommand(caller machine.Role, command *pb.LedgerCommand) *p
 			func() *pb.LedgerResult { return l.changePause(kind.SetPaused) })
 	case *pb.LedgerCommand_RevokeToken:
 		return l.revokeToken(kind.RevokeToken)
+	case *pb.LedgerCommand_NoteMembers:
+		return l.noteMembers(kind.NoteMembers)
 	case *pb.LedgerCommand_Abandon:
 		return l.abandonSubmission(kind.Abandon)
 	case *pb.LedgerCommand_ConfirmRefusals:

@@ -84,6 +84,8 @@ func (l *Ledger) startQuery(query *pb.LedgerQuery, result *pb.LedgerQueryResult)
 		step = l.checkPosts(kind.Posts, result)
 	case *pb.LedgerQuery_Deposits:
 		step = l.checkDeposits(kind.Deposits, result)
+	case *pb.LedgerQuery_MemberNotes:
+		step = findMemberNotes(kind.MemberNotes, result)
 	case *pb.LedgerQuery_Configuration:
 		step = l.checkConfiguration(kind.Configuration, result)
 	case *pb.LedgerQuery_OpenSwaps:

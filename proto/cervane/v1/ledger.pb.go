@@ -161,6 +161,7 @@ type LedgerCommand struct {
 	//	*LedgerCommand_HoldObligation
 	//	*LedgerCommand_AnnounceLedger
 	//	*LedgerCommand_InheritControls
+	//	*LedgerCommand_NoteMembers
 	//	*LedgerCommand_Day
 	//	*LedgerCommand_ConfirmRefusals
 	//	*LedgerCommand_Lock
@@ -322,6 +323,15 @@ func (x *LedgerCommand) GetInheritControls() *InheritControlsCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetNoteMembers() *MemberNotes {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_NoteMembers); ok {
+			return x.NoteMembers
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCommand) GetDay() *DayCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*LedgerCommand_Day); ok {
@@ -444,6 +454,10 @@ type LedgerCommand_InheritControls struct {
 	InheritControls *InheritControlsCommand `protobuf:"bytes,51,opt,name=inherit_controls,json=inheritControls,proto3,oneof"`
 }
 
+type LedgerCommand_NoteMembers struct {
+	NoteMembers *MemberNotes `protobuf:"bytes,71,opt,name=note_members,json=noteMembers,proto3,oneof"`
+}
+
 type LedgerCommand_Day struct {
 	Day *DayCommand `protobuf:"bytes,60,opt,name=day,proto3,oneof"`
 }
@@ -495,6 +509,8 @@ func (*LedgerCommand_HoldObligation) isLedgerCommand_Kind() {}
 func (*LedgerCommand_AnnounceLedger) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_InheritControls) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_NoteMembers) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Day) isLedgerCommand_Kind() {}
 
@@ -1357,6 +1373,69 @@ func (x *InheritControlsCommand) GetIsLast() bool {
 	return false
 }
 
+// MemberNotes says that names were members at removal_sequence. A ledger keeps that for the gateways that cannot read
+// the registry, for id_retention.
+type MemberNotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A restored cluster has another ID, and a registry that may lack the names.
+	ClusterId       string   `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RemovalSequence uint64   `protobuf:"varint,2,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"`
+	Names           []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MemberNotes) Reset() {
+	*x = MemberNotes{}
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberNotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberNotes) ProtoMessage() {}
+
+func (x *MemberNotes) ProtoReflect() protoreflect.Message {
+	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberNotes.ProtoReflect.Descriptor instead.
+func (*MemberNotes) Descriptor() ([]byte, []int) {
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MemberNotes) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *MemberNotes) GetRemovalSequence() uint64 {
+	if x != nil {
+		return x.RemovalSequence
+	}
+	return 0
+}
+
+func (x *MemberNotes) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type SetPausedCommand struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1372,7 +1451,7 @@ type SetPausedCommand struct {
 
 func (x *SetPausedCommand) Reset() {
 	*x = SetPausedCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1463,7 @@ func (x *SetPausedCommand) String() string {
 func (*SetPausedCommand) ProtoMessage() {}
 
 func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[13]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1476,7 @@ func (x *SetPausedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPausedCommand.ProtoReflect.Descriptor instead.
 func (*SetPausedCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetPausedCommand) GetRequestId() string {
@@ -1453,7 +1532,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1544,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[14]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1557,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokedToken) GetTokenId() string {
@@ -1543,7 +1622,7 @@ type AbandonCommand struct {
 
 func (x *AbandonCommand) Reset() {
 	*x = AbandonCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1634,7 @@ func (x *AbandonCommand) String() string {
 func (*AbandonCommand) ProtoMessage() {}
 
 func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[15]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1647,7 @@ func (x *AbandonCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCommand.ProtoReflect.Descriptor instead.
 func (*AbandonCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbandonCommand) GetSubmissionId() string {
@@ -1625,7 +1704,7 @@ type RefusalPosition struct {
 
 func (x *RefusalPosition) Reset() {
 	*x = RefusalPosition{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1716,7 @@ func (x *RefusalPosition) String() string {
 func (*RefusalPosition) ProtoMessage() {}
 
 func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[16]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1729,7 @@ func (x *RefusalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalPosition.ProtoReflect.Descriptor instead.
 func (*RefusalPosition) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefusalPosition) GetShard() uint32 {
@@ -1678,7 +1757,7 @@ type RefusalQueueRecord struct {
 
 func (x *RefusalQueueRecord) Reset() {
 	*x = RefusalQueueRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1769,7 @@ func (x *RefusalQueueRecord) String() string {
 func (*RefusalQueueRecord) ProtoMessage() {}
 
 func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[17]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1782,7 @@ func (x *RefusalQueueRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalQueueRecord.ProtoReflect.Descriptor instead.
 func (*RefusalQueueRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefusalQueueRecord) GetAddedCount() uint64 {
@@ -1735,7 +1814,7 @@ type RetainCommand struct {
 
 func (x *RetainCommand) Reset() {
 	*x = RetainCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1826,7 @@ func (x *RetainCommand) String() string {
 func (*RetainCommand) ProtoMessage() {}
 
 func (x *RetainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[18]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1839,7 @@ func (x *RetainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCommand.ProtoReflect.Descriptor instead.
 func (*RetainCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetainCommand) GetShard() uint32 {
@@ -1805,7 +1884,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1896,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[19]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1909,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockCommand) GetHashlock() []byte {
@@ -1877,7 +1956,7 @@ type ClaimCommand struct {
 
 func (x *ClaimCommand) Reset() {
 	*x = ClaimCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1968,7 @@ func (x *ClaimCommand) String() string {
 func (*ClaimCommand) ProtoMessage() {}
 
 func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[20]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1981,7 @@ func (x *ClaimCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommand.ProtoReflect.Descriptor instead.
 func (*ClaimCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClaimCommand) GetSecret() []byte {
@@ -1949,7 +2028,7 @@ type RelayCommand struct {
 
 func (x *RelayCommand) Reset() {
 	*x = RelayCommand{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2040,7 @@ func (x *RelayCommand) String() string {
 func (*RelayCommand) ProtoMessage() {}
 
 func (x *RelayCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[21]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2053,7 @@ func (x *RelayCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCommand.ProtoReflect.Descriptor instead.
 func (*RelayCommand) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayCommand) GetSourceLedger() uint32 {
@@ -2036,6 +2115,7 @@ type LedgerQuery struct {
 	//	*LedgerQuery_LegProgress
 	//	*LedgerQuery_UnloggedRefusals
 	//	*LedgerQuery_Configuration
+	//	*LedgerQuery_MemberNotes
 	Kind          isLedgerQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2043,7 +2123,7 @@ type LedgerQuery struct {
 
 func (x *LedgerQuery) Reset() {
 	*x = LedgerQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2135,7 @@ func (x *LedgerQuery) String() string {
 func (*LedgerQuery) ProtoMessage() {}
 
 func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[22]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2148,7 @@ func (x *LedgerQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQuery.ProtoReflect.Descriptor instead.
 func (*LedgerQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerQuery) GetKind() isLedgerQuery_Kind {
@@ -2258,6 +2338,15 @@ func (x *LedgerQuery) GetConfiguration() *ConfigureAccountCommand {
 	return nil
 }
 
+func (x *LedgerQuery) GetMemberNotes() *MemberNotes {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerQuery_MemberNotes); ok {
+			return x.MemberNotes
+		}
+	}
+	return nil
+}
+
 type isLedgerQuery_Kind interface {
 	isLedgerQuery_Kind()
 }
@@ -2361,6 +2450,11 @@ type LedgerQuery_Configuration struct {
 	Configuration *ConfigureAccountCommand `protobuf:"bytes,72,opt,name=configuration,proto3,oneof"`
 }
 
+type LedgerQuery_MemberNotes struct {
+	// Answered with member_notes, for the names that have one. Its removal_sequence is not used.
+	MemberNotes *MemberNotes `protobuf:"bytes,73,opt,name=member_notes,json=memberNotes,proto3,oneof"`
+}
+
 func (*LedgerQuery_Status) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Accounts) isLedgerQuery_Kind() {}
@@ -2401,6 +2495,8 @@ func (*LedgerQuery_UnloggedRefusals) isLedgerQuery_Kind() {}
 
 func (*LedgerQuery_Configuration) isLedgerQuery_Kind() {}
 
+func (*LedgerQuery_MemberNotes) isLedgerQuery_Kind() {}
+
 // LegProgressQuery asks for the LOCKED and CLAIMED legs of recent swaps. It reads no history, so it may omit some.
 type LegProgressQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2412,7 +2508,7 @@ type LegProgressQuery struct {
 
 func (x *LegProgressQuery) Reset() {
 	*x = LegProgressQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2520,7 @@ func (x *LegProgressQuery) String() string {
 func (*LegProgressQuery) ProtoMessage() {}
 
 func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[23]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2533,7 @@ func (x *LegProgressQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegProgressQuery.ProtoReflect.Descriptor instead.
 func (*LegProgressQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LegProgressQuery) GetHashlocks() []byte {
@@ -2458,7 +2554,7 @@ type LedgerStatusQuery struct {
 
 func (x *LedgerStatusQuery) Reset() {
 	*x = LedgerStatusQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2566,7 @@ func (x *LedgerStatusQuery) String() string {
 func (*LedgerStatusQuery) ProtoMessage() {}
 
 func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[24]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2579,7 @@ func (x *LedgerStatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatusQuery.ProtoReflect.Descriptor instead.
 func (*LedgerStatusQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerStatusQuery) GetAfterRevocationSequence() uint64 {
@@ -2503,7 +2599,7 @@ type PostsQuery struct {
 
 func (x *PostsQuery) Reset() {
 	*x = PostsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2611,7 @@ func (x *PostsQuery) String() string {
 func (*PostsQuery) ProtoMessage() {}
 
 func (x *PostsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[25]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2624,7 @@ func (x *PostsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostsQuery.ProtoReflect.Descriptor instead.
 func (*PostsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PostsQuery) GetPosts() []*PostCommand {
@@ -2548,7 +2644,7 @@ type DepositsQuery struct {
 
 func (x *DepositsQuery) Reset() {
 	*x = DepositsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2656,7 @@ func (x *DepositsQuery) String() string {
 func (*DepositsQuery) ProtoMessage() {}
 
 func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[26]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2669,7 @@ func (x *DepositsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositsQuery.ProtoReflect.Descriptor instead.
 func (*DepositsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DepositsQuery) GetDeposits() []*TransferCommand {
@@ -2593,7 +2689,7 @@ type OpenStateQuery struct {
 
 func (x *OpenStateQuery) Reset() {
 	*x = OpenStateQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2701,7 @@ func (x *OpenStateQuery) String() string {
 func (*OpenStateQuery) ProtoMessage() {}
 
 func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[27]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2714,7 @@ func (x *OpenStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStateQuery.ProtoReflect.Descriptor instead.
 func (*OpenStateQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenStateQuery) GetAsDebtGraph() bool {
@@ -2640,7 +2736,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2748,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[28]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2761,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccountsQuery) GetParticipant() string {
@@ -2714,7 +2810,7 @@ type ObligationsQuery struct {
 
 func (x *ObligationsQuery) Reset() {
 	*x = ObligationsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2822,7 @@ func (x *ObligationsQuery) String() string {
 func (*ObligationsQuery) ProtoMessage() {}
 
 func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[29]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2835,7 @@ func (x *ObligationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationsQuery.ProtoReflect.Descriptor instead.
 func (*ObligationsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObligationsQuery) GetId() string {
@@ -2829,7 +2925,7 @@ type ObligationKey struct {
 
 func (x *ObligationKey) Reset() {
 	*x = ObligationKey{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2937,7 @@ func (x *ObligationKey) String() string {
 func (*ObligationKey) ProtoMessage() {}
 
 func (x *ObligationKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[30]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2950,7 @@ func (x *ObligationKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKey.ProtoReflect.Descriptor instead.
 func (*ObligationKey) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObligationKey) GetDebtor() string {
@@ -2880,7 +2976,7 @@ type ObligationKeysQuery struct {
 
 func (x *ObligationKeysQuery) Reset() {
 	*x = ObligationKeysQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2988,7 @@ func (x *ObligationKeysQuery) String() string {
 func (*ObligationKeysQuery) ProtoMessage() {}
 
 func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[31]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3001,7 @@ func (x *ObligationKeysQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObligationKeysQuery.ProtoReflect.Descriptor instead.
 func (*ObligationKeysQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObligationKeysQuery) GetKeys() []*ObligationKey {
@@ -2928,7 +3024,7 @@ type SubmissionsQuery struct {
 
 func (x *SubmissionsQuery) Reset() {
 	*x = SubmissionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3036,7 @@ func (x *SubmissionsQuery) String() string {
 func (*SubmissionsQuery) ProtoMessage() {}
 
 func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[32]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3049,7 @@ func (x *SubmissionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionsQuery.ProtoReflect.Descriptor instead.
 func (*SubmissionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmissionsQuery) GetSubmissionIds() []string {
@@ -2990,7 +3086,7 @@ type OpenSwapsQuery struct {
 
 func (x *OpenSwapsQuery) Reset() {
 	*x = OpenSwapsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3098,7 @@ func (x *OpenSwapsQuery) String() string {
 func (*OpenSwapsQuery) ProtoMessage() {}
 
 func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[33]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3111,7 @@ func (x *OpenSwapsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSwapsQuery.ProtoReflect.Descriptor instead.
 func (*OpenSwapsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OpenSwapsQuery) GetParticipant() string {
@@ -3058,7 +3154,7 @@ type RevealsQuery struct {
 
 func (x *RevealsQuery) Reset() {
 	*x = RevealsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3166,7 @@ func (x *RevealsQuery) String() string {
 func (*RevealsQuery) ProtoMessage() {}
 
 func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[34]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3179,7 @@ func (x *RevealsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsQuery.ProtoReflect.Descriptor instead.
 func (*RevealsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevealsQuery) GetDestinationLedger() uint32 {
@@ -3121,7 +3217,7 @@ type ParticipantEventsQuery struct {
 
 func (x *ParticipantEventsQuery) Reset() {
 	*x = ParticipantEventsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3229,7 @@ func (x *ParticipantEventsQuery) String() string {
 func (*ParticipantEventsQuery) ProtoMessage() {}
 
 func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[35]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3242,7 @@ func (x *ParticipantEventsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantEventsQuery.ProtoReflect.Descriptor instead.
 func (*ParticipantEventsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ParticipantEventsQuery) GetParticipant() string {
@@ -3187,7 +3283,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3295,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[36]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3308,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatementQuery) GetParticipant() string {
@@ -3260,7 +3356,7 @@ type AccountNamesQuery struct {
 
 func (x *AccountNamesQuery) Reset() {
 	*x = AccountNamesQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3368,7 @@ func (x *AccountNamesQuery) String() string {
 func (*AccountNamesQuery) ProtoMessage() {}
 
 func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[37]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3381,7 @@ func (x *AccountNamesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountNamesQuery.ProtoReflect.Descriptor instead.
 func (*AccountNamesQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AccountNamesQuery) GetFirstNumber() uint32 {
@@ -3309,7 +3405,7 @@ type PaymentsQuery struct {
 
 func (x *PaymentsQuery) Reset() {
 	*x = PaymentsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3417,7 @@ func (x *PaymentsQuery) String() string {
 func (*PaymentsQuery) ProtoMessage() {}
 
 func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[38]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3430,7 @@ func (x *PaymentsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsQuery.ProtoReflect.Descriptor instead.
 func (*PaymentsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PaymentsQuery) GetDebtor() string {
@@ -3379,7 +3475,7 @@ type PositionsQuery struct {
 
 func (x *PositionsQuery) Reset() {
 	*x = PositionsQuery{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3487,7 @@ func (x *PositionsQuery) String() string {
 func (*PositionsQuery) ProtoMessage() {}
 
 func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[39]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3500,7 @@ func (x *PositionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsQuery.ProtoReflect.Descriptor instead.
 func (*PositionsQuery) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PositionsQuery) GetParticipant() string {
@@ -3460,6 +3556,7 @@ type LedgerQueryResult struct {
 	CounterpartyPositions []*Position       `protobuf:"bytes,23,rep,name=counterparty_positions,json=counterpartyPositions,proto3" json:"counterparty_positions,omitempty"`
 	PostResults           []*LedgerResult   `protobuf:"bytes,35,rep,name=post_results,json=postResults,proto3" json:"post_results,omitempty"`
 	OperatorActions       []*OperatorAction `protobuf:"bytes,70,rep,name=operator_actions,json=operatorActions,proto3" json:"operator_actions,omitempty"`
+	MemberNotes           []*MemberNotes    `protobuf:"bytes,71,rep,name=member_notes,json=memberNotes,proto3" json:"member_notes,omitempty"`
 	Day                   *DayResult        `protobuf:"bytes,60,opt,name=day,proto3" json:"day,omitempty"`
 	// In the encoding of a record of the notice stream.
 	Notices []byte `protobuf:"bytes,80,opt,name=notices,proto3" json:"notices,omitempty"`
@@ -3477,7 +3574,7 @@ type LedgerQueryResult struct {
 
 func (x *LedgerQueryResult) Reset() {
 	*x = LedgerQueryResult{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3586,7 @@ func (x *LedgerQueryResult) String() string {
 func (*LedgerQueryResult) ProtoMessage() {}
 
 func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[40]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3599,7 @@ func (x *LedgerQueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerQueryResult.ProtoReflect.Descriptor instead.
 func (*LedgerQueryResult) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LedgerQueryResult) GetError() *Error {
@@ -3638,6 +3735,13 @@ func (x *LedgerQueryResult) GetOperatorActions() []*OperatorAction {
 	return nil
 }
 
+func (x *LedgerQueryResult) GetMemberNotes() []*MemberNotes {
+	if x != nil {
+		return x.MemberNotes
+	}
+	return nil
+}
+
 func (x *LedgerQueryResult) GetDay() *DayResult {
 	if x != nil {
 		return x.Day
@@ -3719,7 +3823,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3835,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[41]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3848,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LedgerStatus) GetLedger() uint32 {
@@ -3925,7 +4029,7 @@ type SubmissionRecord struct {
 
 func (x *SubmissionRecord) Reset() {
 	*x = SubmissionRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4041,7 @@ func (x *SubmissionRecord) String() string {
 func (*SubmissionRecord) ProtoMessage() {}
 
 func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[42]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4054,7 @@ func (x *SubmissionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRecord.ProtoReflect.Descriptor instead.
 func (*SubmissionRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SubmissionRecord) GetSubmissionId() string {
@@ -4003,7 +4107,7 @@ type SwapRecord struct {
 
 func (x *SwapRecord) Reset() {
 	*x = SwapRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4119,7 @@ func (x *SwapRecord) String() string {
 func (*SwapRecord) ProtoMessage() {}
 
 func (x *SwapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[43]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4132,7 @@ func (x *SwapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRecord.ProtoReflect.Descriptor instead.
 func (*SwapRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SwapRecord) GetTerms() *SwapTerms {
@@ -4082,7 +4186,7 @@ type LegRecord struct {
 
 func (x *LegRecord) Reset() {
 	*x = LegRecord{}
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4198,7 @@ func (x *LegRecord) String() string {
 func (*LegRecord) ProtoMessage() {}
 
 func (x *LegRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cervane_v1_ledger_proto_msgTypes[44]
+	mi := &file_cervane_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4211,7 @@ func (x *LegRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegRecord.ProtoReflect.Descriptor instead.
 func (*LegRecord) Descriptor() ([]byte, []int) {
-	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_cervane_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LegRecord) GetLeg() *Leg {
@@ -4166,7 +4270,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
 	"\x0eresult_indexes\x18\x04 \x03(\rR\rresultIndexes\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\rR\n" +
-	"writeCount\"\xe2\t\n" +
+	"writeCount\"\xa0\n" +
+	"\n" +
 	"\rLedgerCommand\x12-\n" +
 	"\x04post\x18\x01 \x01(\v2\x17.cervane.v1.PostCommandH\x00R\x04post\x120\n" +
 	"\x05amend\x18\x02 \x01(\v2\x18.cervane.v1.AmendCommandH\x00R\x05amend\x12R\n" +
@@ -4180,7 +4285,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0epay_obligation\x18\x0e \x01(\v2 .cervane.v1.PayObligationCommandH\x00R\rpayObligation\x12L\n" +
 	"\x0fhold_obligation\x18\x0f \x01(\v2!.cervane.v1.HoldObligationCommandH\x00R\x0eholdObligation\x12)\n" +
 	"\x0fannounce_ledger\x182 \x01(\rH\x00R\x0eannounceLedger\x12O\n" +
-	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12*\n" +
+	"\x10inherit_controls\x183 \x01(\v2\".cervane.v1.InheritControlsCommandH\x00R\x0finheritControls\x12<\n" +
+	"\fnote_members\x18G \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vnoteMembers\x12*\n" +
 	"\x03day\x18< \x01(\v2\x16.cervane.v1.DayCommandH\x00R\x03day\x12H\n" +
 	"\x10confirm_refusals\x18= \x01(\v2\x1b.cervane.v1.RefusalPositionH\x00R\x0fconfirmRefusals\x12-\n" +
 	"\x04lock\x18\n" +
@@ -4274,7 +4380,12 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\v_escrow_cap\"b\n" +
 	"\x16InheritControlsCommand\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.cervane.v1.AccountR\baccounts\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xbe\x01\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"m\n" +
+	"\vMemberNotes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
+	"\x10removal_sequence\x18\x02 \x01(\x04R\x0fremovalSequence\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xbe\x01\n" +
 	"\x10SetPausedCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -4329,7 +4440,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\areveals\x18\x02 \x01(\fR\areveals\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\x12'\n" +
-	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xf4\t\n" +
+	"\x0facknowledged_ms\x18\x05 \x01(\x03R\x0eacknowledgedMs\"\xb2\n" +
+	"\n" +
 	"\vLedgerQuery\x127\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.cervane.v1.LedgerStatusQueryH\x00R\x06status\x127\n" +
 	"\baccounts\x18\x02 \x01(\v2\x19.cervane.v1.AccountsQueryH\x00R\baccounts\x12@\n" +
@@ -4352,7 +4464,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x03day\x18< \x01(\v2\x14.cervane.v1.DayQueryH\x00R\x03day\x12A\n" +
 	"\fleg_progress\x18P \x01(\v2\x1c.cervane.v1.LegProgressQueryH\x00R\vlegProgress\x12-\n" +
 	"\x11unlogged_refusals\x18= \x01(\rH\x00R\x10unloggedRefusals\x12K\n" +
-	"\rconfiguration\x18H \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\rconfigurationB\x06\n" +
+	"\rconfiguration\x18H \x01(\v2#.cervane.v1.ConfigureAccountCommandH\x00R\rconfiguration\x12<\n" +
+	"\fmember_notes\x18I \x01(\v2\x17.cervane.v1.MemberNotesH\x00R\vmemberNotesB\x06\n" +
 	"\x04kind\"0\n" +
 	"\x10LegProgressQuery\x12\x1c\n" +
 	"\thashlocks\x18\x01 \x01(\fR\thashlocks\"r\n" +
@@ -4430,7 +4543,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\x0fby_counterparty\x18\x02 \x01(\bR\x0ebyCounterparty\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xff\t\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xbb\n" +
+	"\n" +
 	"\x11LedgerQueryResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.cervane.v1.ErrorR\x05error\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -4452,7 +4566,8 @@ const file_cervane_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x16 \x01(\v2\x14.cervane.v1.PositionR\bposition\x12K\n" +
 	"\x16counterparty_positions\x18\x17 \x03(\v2\x14.cervane.v1.PositionR\x15counterpartyPositions\x12;\n" +
 	"\fpost_results\x18# \x03(\v2\x18.cervane.v1.LedgerResultR\vpostResults\x12E\n" +
-	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12'\n" +
+	"\x10operator_actions\x18F \x03(\v2\x1a.cervane.v1.OperatorActionR\x0foperatorActions\x12:\n" +
+	"\fmember_notes\x18G \x03(\v2\x17.cervane.v1.MemberNotesR\vmemberNotes\x12'\n" +
 	"\x03day\x18< \x01(\v2\x15.cervane.v1.DayResultR\x03day\x12\x18\n" +
 	"\anotices\x18P \x01(\fR\anotices\x12(\n" +
 	"\x10complete_from_ms\x18( \x01(\x03R\x0ecompleteFromMs\x12-\n" +
@@ -4524,7 +4639,7 @@ func file_cervane_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cervane_v1_ledger_proto_rawDescData
 }
 
-var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_cervane_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*LedgerRequest)(nil),           // 0: cervane.v1.LedgerRequest
 	(*LedgerResponse)(nil),          // 1: cervane.v1.LedgerResponse
@@ -4539,60 +4654,61 @@ var file_cervane_v1_ledger_proto_goTypes = []any{
 	(*TransferCommand)(nil),         // 10: cervane.v1.TransferCommand
 	(*ConfigureAccountCommand)(nil), // 11: cervane.v1.ConfigureAccountCommand
 	(*InheritControlsCommand)(nil),  // 12: cervane.v1.InheritControlsCommand
-	(*SetPausedCommand)(nil),        // 13: cervane.v1.SetPausedCommand
-	(*RevokedToken)(nil),            // 14: cervane.v1.RevokedToken
-	(*AbandonCommand)(nil),          // 15: cervane.v1.AbandonCommand
-	(*RefusalPosition)(nil),         // 16: cervane.v1.RefusalPosition
-	(*RefusalQueueRecord)(nil),      // 17: cervane.v1.RefusalQueueRecord
-	(*RetainCommand)(nil),           // 18: cervane.v1.RetainCommand
-	(*LockCommand)(nil),             // 19: cervane.v1.LockCommand
-	(*ClaimCommand)(nil),            // 20: cervane.v1.ClaimCommand
-	(*RelayCommand)(nil),            // 21: cervane.v1.RelayCommand
-	(*LedgerQuery)(nil),             // 22: cervane.v1.LedgerQuery
-	(*LegProgressQuery)(nil),        // 23: cervane.v1.LegProgressQuery
-	(*LedgerStatusQuery)(nil),       // 24: cervane.v1.LedgerStatusQuery
-	(*PostsQuery)(nil),              // 25: cervane.v1.PostsQuery
-	(*DepositsQuery)(nil),           // 26: cervane.v1.DepositsQuery
-	(*OpenStateQuery)(nil),          // 27: cervane.v1.OpenStateQuery
-	(*AccountsQuery)(nil),           // 28: cervane.v1.AccountsQuery
-	(*ObligationsQuery)(nil),        // 29: cervane.v1.ObligationsQuery
-	(*ObligationKey)(nil),           // 30: cervane.v1.ObligationKey
-	(*ObligationKeysQuery)(nil),     // 31: cervane.v1.ObligationKeysQuery
-	(*SubmissionsQuery)(nil),        // 32: cervane.v1.SubmissionsQuery
-	(*OpenSwapsQuery)(nil),          // 33: cervane.v1.OpenSwapsQuery
-	(*RevealsQuery)(nil),            // 34: cervane.v1.RevealsQuery
-	(*ParticipantEventsQuery)(nil),  // 35: cervane.v1.ParticipantEventsQuery
-	(*StatementQuery)(nil),          // 36: cervane.v1.StatementQuery
-	(*AccountNamesQuery)(nil),       // 37: cervane.v1.AccountNamesQuery
-	(*PaymentsQuery)(nil),           // 38: cervane.v1.PaymentsQuery
-	(*PositionsQuery)(nil),          // 39: cervane.v1.PositionsQuery
-	(*LedgerQueryResult)(nil),       // 40: cervane.v1.LedgerQueryResult
-	(*LedgerStatus)(nil),            // 41: cervane.v1.LedgerStatus
-	(*SubmissionRecord)(nil),        // 42: cervane.v1.SubmissionRecord
-	(*SwapRecord)(nil),              // 43: cervane.v1.SwapRecord
-	(*LegRecord)(nil),               // 44: cervane.v1.LegRecord
-	nil,                             // 45: cervane.v1.LedgerStatus.WatermarksMsEntry
-	(*DayCommand)(nil),              // 46: cervane.v1.DayCommand
-	(*Error)(nil),                   // 47: cervane.v1.Error
-	(*Actor)(nil),                   // 48: cervane.v1.Actor
-	(*Obligation)(nil),              // 49: cervane.v1.Obligation
-	(*Account)(nil),                 // 50: cervane.v1.Account
-	(*LegStatus)(nil),               // 51: cervane.v1.LegStatus
-	(RefusalReason)(0),              // 52: cervane.v1.RefusalReason
-	(ObligationState)(0),            // 53: cervane.v1.ObligationState
-	(*DayResult)(nil),               // 54: cervane.v1.DayResult
-	(*OperatorAction)(nil),          // 55: cervane.v1.OperatorAction
-	(*CycleSubmission)(nil),         // 56: cervane.v1.CycleSubmission
-	(*OperatorActionsQuery)(nil),    // 57: cervane.v1.OperatorActionsQuery
-	(*DayQuery)(nil),                // 58: cervane.v1.DayQuery
-	(ObligationEligibility)(0),      // 59: cervane.v1.ObligationEligibility
-	(*LedgerEventBatch)(nil),        // 60: cervane.v1.LedgerEventBatch
-	(*Statement)(nil),               // 61: cervane.v1.Statement
-	(*ObligationPayment)(nil),       // 62: cervane.v1.ObligationPayment
-	(*Position)(nil),                // 63: cervane.v1.Position
-	(*DerivedRefusal)(nil),          // 64: cervane.v1.DerivedRefusal
-	(*SwapTerms)(nil),               // 65: cervane.v1.SwapTerms
-	(*Leg)(nil),                     // 66: cervane.v1.Leg
+	(*MemberNotes)(nil),             // 13: cervane.v1.MemberNotes
+	(*SetPausedCommand)(nil),        // 14: cervane.v1.SetPausedCommand
+	(*RevokedToken)(nil),            // 15: cervane.v1.RevokedToken
+	(*AbandonCommand)(nil),          // 16: cervane.v1.AbandonCommand
+	(*RefusalPosition)(nil),         // 17: cervane.v1.RefusalPosition
+	(*RefusalQueueRecord)(nil),      // 18: cervane.v1.RefusalQueueRecord
+	(*RetainCommand)(nil),           // 19: cervane.v1.RetainCommand
+	(*LockCommand)(nil),             // 20: cervane.v1.LockCommand
+	(*ClaimCommand)(nil),            // 21: cervane.v1.ClaimCommand
+	(*RelayCommand)(nil),            // 22: cervane.v1.RelayCommand
+	(*LedgerQuery)(nil),             // 23: cervane.v1.LedgerQuery
+	(*LegProgressQuery)(nil),        // 24: cervane.v1.LegProgressQuery
+	(*LedgerStatusQuery)(nil),       // 25: cervane.v1.LedgerStatusQuery
+	(*PostsQuery)(nil),              // 26: cervane.v1.PostsQuery
+	(*DepositsQuery)(nil),           // 27: cervane.v1.DepositsQuery
+	(*OpenStateQuery)(nil),          // 28: cervane.v1.OpenStateQuery
+	(*AccountsQuery)(nil),           // 29: cervane.v1.AccountsQuery
+	(*ObligationsQuery)(nil),        // 30: cervane.v1.ObligationsQuery
+	(*ObligationKey)(nil),           // 31: cervane.v1.ObligationKey
+	(*ObligationKeysQuery)(nil),     // 32: cervane.v1.ObligationKeysQuery
+	(*SubmissionsQuery)(nil),        // 33: cervane.v1.SubmissionsQuery
+	(*OpenSwapsQuery)(nil),          // 34: cervane.v1.OpenSwapsQuery
+	(*RevealsQuery)(nil),            // 35: cervane.v1.RevealsQuery
+	(*ParticipantEventsQuery)(nil),  // 36: cervane.v1.ParticipantEventsQuery
+	(*StatementQuery)(nil),          // 37: cervane.v1.StatementQuery
+	(*AccountNamesQuery)(nil),       // 38: cervane.v1.AccountNamesQuery
+	(*PaymentsQuery)(nil),           // 39: cervane.v1.PaymentsQuery
+	(*PositionsQuery)(nil),          // 40: cervane.v1.PositionsQuery
+	(*LedgerQueryResult)(nil),       // 41: cervane.v1.LedgerQueryResult
+	(*LedgerStatus)(nil),            // 42: cervane.v1.LedgerStatus
+	(*SubmissionRecord)(nil),        // 43: cervane.v1.SubmissionRecord
+	(*SwapRecord)(nil),              // 44: cervane.v1.SwapRecord
+	(*LegRecord)(nil),               // 45: cervane.v1.LegRecord
+	nil,                             // 46: cervane.v1.LedgerStatus.WatermarksMsEntry
+	(*DayCommand)(nil),              // 47: cervane.v1.DayCommand
+	(*Error)(nil),                   // 48: cervane.v1.Error
+	(*Actor)(nil),                   // 49: cervane.v1.Actor
+	(*Obligation)(nil),              // 50: cervane.v1.Obligation
+	(*Account)(nil),                 // 51: cervane.v1.Account
+	(*LegStatus)(nil),               // 52: cervane.v1.LegStatus
+	(RefusalReason)(0),              // 53: cervane.v1.RefusalReason
+	(ObligationState)(0),            // 54: cervane.v1.ObligationState
+	(*DayResult)(nil),               // 55: cervane.v1.DayResult
+	(*OperatorAction)(nil),          // 56: cervane.v1.OperatorAction
+	(*CycleSubmission)(nil),         // 57: cervane.v1.CycleSubmission
+	(*OperatorActionsQuery)(nil),    // 58: cervane.v1.OperatorActionsQuery
+	(*DayQuery)(nil),                // 59: cervane.v1.DayQuery
+	(ObligationEligibility)(0),      // 60: cervane.v1.ObligationEligibility
+	(*LedgerEventBatch)(nil),        // 61: cervane.v1.LedgerEventBatch
+	(*Statement)(nil),               // 62: cervane.v1.Statement
+	(*ObligationPayment)(nil),       // 63: cervane.v1.ObligationPayment
+	(*Position)(nil),                // 64: cervane.v1.Position
+	(*DerivedRefusal)(nil),          // 65: cervane.v1.DerivedRefusal
+	(*SwapTerms)(nil),               // 66: cervane.v1.SwapTerms
+	(*Leg)(nil),                     // 67: cervane.v1.Leg
 }
 var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: cervane.v1.LedgerRequest.commands:type_name -> cervane.v1.LedgerCommand
@@ -4602,87 +4718,90 @@ var file_cervane_v1_ledger_proto_depIdxs = []int32{
 	7,  // 4: cervane.v1.LedgerCommand.cancel_obligation:type_name -> cervane.v1.CancelObligationCommand
 	10, // 5: cervane.v1.LedgerCommand.transfer:type_name -> cervane.v1.TransferCommand
 	11, // 6: cervane.v1.LedgerCommand.configure_account:type_name -> cervane.v1.ConfigureAccountCommand
-	13, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
-	14, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
-	15, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
+	14, // 7: cervane.v1.LedgerCommand.set_paused:type_name -> cervane.v1.SetPausedCommand
+	15, // 8: cervane.v1.LedgerCommand.revoke_token:type_name -> cervane.v1.RevokedToken
+	16, // 9: cervane.v1.LedgerCommand.abandon:type_name -> cervane.v1.AbandonCommand
 	8,  // 10: cervane.v1.LedgerCommand.pay_obligation:type_name -> cervane.v1.PayObligationCommand
 	9,  // 11: cervane.v1.LedgerCommand.hold_obligation:type_name -> cervane.v1.HoldObligationCommand
 	12, // 12: cervane.v1.LedgerCommand.inherit_controls:type_name -> cervane.v1.InheritControlsCommand
-	46, // 13: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
-	16, // 14: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
-	19, // 15: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
-	20, // 16: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
-	21, // 17: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
-	18, // 18: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
-	47, // 19: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
-	3,  // 20: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
-	48, // 21: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
-	2,  // 22: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
-	47, // 23: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
-	49, // 24: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
-	50, // 25: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
-	51, // 26: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
-	52, // 27: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
-	53, // 28: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
-	54, // 29: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
-	47, // 30: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
-	50, // 31: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
-	55, // 32: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
-	52, // 33: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
-	56, // 34: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
-	24, // 35: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
-	28, // 36: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
-	29, // 37: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
-	32, // 38: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
-	33, // 39: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
-	34, // 40: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
-	27, // 41: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
-	35, // 42: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
-	36, // 43: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
-	37, // 44: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
-	38, // 45: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
-	39, // 46: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
-	25, // 47: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
-	26, // 48: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
-	57, // 49: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
-	31, // 50: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
-	58, // 51: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
-	23, // 52: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
-	11, // 53: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
-	5,  // 54: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
-	10, // 55: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
-	53, // 56: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
-	59, // 57: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
-	30, // 58: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
-	47, // 59: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
-	41, // 60: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
-	50, // 61: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
-	49, // 62: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
-	42, // 63: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
-	21, // 64: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
-	60, // 65: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
-	61, // 66: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
-	62, // 67: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
-	63, // 68: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
-	63, // 69: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
-	4,  // 70: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
-	55, // 71: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
-	54, // 72: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
-	64, // 73: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
-	16, // 74: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
-	45, // 75: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
-	14, // 76: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
-	43, // 77: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
-	52, // 78: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
-	65, // 79: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
-	44, // 80: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
-	66, // 81: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
-	51, // 82: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	13, // 13: cervane.v1.LedgerCommand.note_members:type_name -> cervane.v1.MemberNotes
+	47, // 14: cervane.v1.LedgerCommand.day:type_name -> cervane.v1.DayCommand
+	17, // 15: cervane.v1.LedgerCommand.confirm_refusals:type_name -> cervane.v1.RefusalPosition
+	20, // 16: cervane.v1.LedgerCommand.lock:type_name -> cervane.v1.LockCommand
+	21, // 17: cervane.v1.LedgerCommand.claim:type_name -> cervane.v1.ClaimCommand
+	22, // 18: cervane.v1.LedgerCommand.relay:type_name -> cervane.v1.RelayCommand
+	19, // 19: cervane.v1.LedgerCommand.retain:type_name -> cervane.v1.RetainCommand
+	48, // 20: cervane.v1.LedgerCommand.rejection:type_name -> cervane.v1.Error
+	3,  // 21: cervane.v1.LedgerCommand.reapplication:type_name -> cervane.v1.Reapplication
+	49, // 22: cervane.v1.Reapplication.actor:type_name -> cervane.v1.Actor
+	2,  // 23: cervane.v1.Reapplication.original:type_name -> cervane.v1.LedgerCommand
+	48, // 24: cervane.v1.LedgerResult.error:type_name -> cervane.v1.Error
+	50, // 25: cervane.v1.LedgerResult.obligation:type_name -> cervane.v1.Obligation
+	51, // 26: cervane.v1.LedgerResult.account:type_name -> cervane.v1.Account
+	52, // 27: cervane.v1.LedgerResult.legs:type_name -> cervane.v1.LegStatus
+	53, // 28: cervane.v1.LedgerResult.refusal:type_name -> cervane.v1.RefusalReason
+	54, // 29: cervane.v1.LedgerResult.obligation_state:type_name -> cervane.v1.ObligationState
+	55, // 30: cervane.v1.LedgerResult.day:type_name -> cervane.v1.DayResult
+	48, // 31: cervane.v1.PostCommand.rejection:type_name -> cervane.v1.Error
+	51, // 32: cervane.v1.InheritControlsCommand.accounts:type_name -> cervane.v1.Account
+	56, // 33: cervane.v1.RevokedToken.action:type_name -> cervane.v1.OperatorAction
+	53, // 34: cervane.v1.AbandonCommand.reason:type_name -> cervane.v1.RefusalReason
+	57, // 35: cervane.v1.AbandonCommand.submission:type_name -> cervane.v1.CycleSubmission
+	25, // 36: cervane.v1.LedgerQuery.status:type_name -> cervane.v1.LedgerStatusQuery
+	29, // 37: cervane.v1.LedgerQuery.accounts:type_name -> cervane.v1.AccountsQuery
+	30, // 38: cervane.v1.LedgerQuery.obligations:type_name -> cervane.v1.ObligationsQuery
+	33, // 39: cervane.v1.LedgerQuery.submissions:type_name -> cervane.v1.SubmissionsQuery
+	34, // 40: cervane.v1.LedgerQuery.open_swaps:type_name -> cervane.v1.OpenSwapsQuery
+	35, // 41: cervane.v1.LedgerQuery.reveals:type_name -> cervane.v1.RevealsQuery
+	28, // 42: cervane.v1.LedgerQuery.open_state:type_name -> cervane.v1.OpenStateQuery
+	36, // 43: cervane.v1.LedgerQuery.participant_events:type_name -> cervane.v1.ParticipantEventsQuery
+	37, // 44: cervane.v1.LedgerQuery.statement:type_name -> cervane.v1.StatementQuery
+	38, // 45: cervane.v1.LedgerQuery.account_names:type_name -> cervane.v1.AccountNamesQuery
+	39, // 46: cervane.v1.LedgerQuery.payments:type_name -> cervane.v1.PaymentsQuery
+	40, // 47: cervane.v1.LedgerQuery.positions:type_name -> cervane.v1.PositionsQuery
+	26, // 48: cervane.v1.LedgerQuery.posts:type_name -> cervane.v1.PostsQuery
+	27, // 49: cervane.v1.LedgerQuery.deposits:type_name -> cervane.v1.DepositsQuery
+	58, // 50: cervane.v1.LedgerQuery.operator_actions:type_name -> cervane.v1.OperatorActionsQuery
+	32, // 51: cervane.v1.LedgerQuery.obligation_keys:type_name -> cervane.v1.ObligationKeysQuery
+	59, // 52: cervane.v1.LedgerQuery.day:type_name -> cervane.v1.DayQuery
+	24, // 53: cervane.v1.LedgerQuery.leg_progress:type_name -> cervane.v1.LegProgressQuery
+	11, // 54: cervane.v1.LedgerQuery.configuration:type_name -> cervane.v1.ConfigureAccountCommand
+	13, // 55: cervane.v1.LedgerQuery.member_notes:type_name -> cervane.v1.MemberNotes
+	5,  // 56: cervane.v1.PostsQuery.posts:type_name -> cervane.v1.PostCommand
+	10, // 57: cervane.v1.DepositsQuery.deposits:type_name -> cervane.v1.TransferCommand
+	54, // 58: cervane.v1.ObligationsQuery.state:type_name -> cervane.v1.ObligationState
+	60, // 59: cervane.v1.ObligationsQuery.eligibility:type_name -> cervane.v1.ObligationEligibility
+	31, // 60: cervane.v1.ObligationKeysQuery.keys:type_name -> cervane.v1.ObligationKey
+	48, // 61: cervane.v1.LedgerQueryResult.error:type_name -> cervane.v1.Error
+	42, // 62: cervane.v1.LedgerQueryResult.status:type_name -> cervane.v1.LedgerStatus
+	51, // 63: cervane.v1.LedgerQueryResult.accounts:type_name -> cervane.v1.Account
+	50, // 64: cervane.v1.LedgerQueryResult.obligations:type_name -> cervane.v1.Obligation
+	43, // 65: cervane.v1.LedgerQueryResult.submissions:type_name -> cervane.v1.SubmissionRecord
+	22, // 66: cervane.v1.LedgerQueryResult.relay:type_name -> cervane.v1.RelayCommand
+	61, // 67: cervane.v1.LedgerQueryResult.event_batches:type_name -> cervane.v1.LedgerEventBatch
+	62, // 68: cervane.v1.LedgerQueryResult.statement:type_name -> cervane.v1.Statement
+	63, // 69: cervane.v1.LedgerQueryResult.payments:type_name -> cervane.v1.ObligationPayment
+	64, // 70: cervane.v1.LedgerQueryResult.position:type_name -> cervane.v1.Position
+	64, // 71: cervane.v1.LedgerQueryResult.counterparty_positions:type_name -> cervane.v1.Position
+	4,  // 72: cervane.v1.LedgerQueryResult.post_results:type_name -> cervane.v1.LedgerResult
+	56, // 73: cervane.v1.LedgerQueryResult.operator_actions:type_name -> cervane.v1.OperatorAction
+	13, // 74: cervane.v1.LedgerQueryResult.member_notes:type_name -> cervane.v1.MemberNotes
+	55, // 75: cervane.v1.LedgerQueryResult.day:type_name -> cervane.v1.DayResult
+	65, // 76: cervane.v1.LedgerQueryResult.unlogged_refusals:type_name -> cervane.v1.DerivedRefusal
+	17, // 77: cervane.v1.LedgerQueryResult.refusal_position:type_name -> cervane.v1.RefusalPosition
+	46, // 78: cervane.v1.LedgerStatus.watermarks_ms:type_name -> cervane.v1.LedgerStatus.WatermarksMsEntry
+	15, // 79: cervane.v1.LedgerStatus.revoked_tokens:type_name -> cervane.v1.RevokedToken
+	44, // 80: cervane.v1.SubmissionRecord.swaps:type_name -> cervane.v1.SwapRecord
+	53, // 81: cervane.v1.SubmissionRecord.refusal:type_name -> cervane.v1.RefusalReason
+	66, // 82: cervane.v1.SwapRecord.terms:type_name -> cervane.v1.SwapTerms
+	45, // 83: cervane.v1.SwapRecord.legs:type_name -> cervane.v1.LegRecord
+	67, // 84: cervane.v1.LegRecord.leg:type_name -> cervane.v1.Leg
+	52, // 85: cervane.v1.LegRecord.status:type_name -> cervane.v1.LegStatus
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_cervane_v1_ledger_proto_init() }
@@ -4708,6 +4827,7 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_HoldObligation)(nil),
 		(*LedgerCommand_AnnounceLedger)(nil),
 		(*LedgerCommand_InheritControls)(nil),
+		(*LedgerCommand_NoteMembers)(nil),
 		(*LedgerCommand_Day)(nil),
 		(*LedgerCommand_ConfirmRefusals)(nil),
 		(*LedgerCommand_Lock)(nil),
@@ -4716,8 +4836,8 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerCommand_Retain)(nil),
 	}
 	file_cervane_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_cervane_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_cervane_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
 		(*LedgerQuery_Status)(nil),
 		(*LedgerQuery_Accounts)(nil),
 		(*LedgerQuery_Obligations)(nil),
@@ -4738,15 +4858,16 @@ func file_cervane_v1_ledger_proto_init() {
 		(*LedgerQuery_LegProgress)(nil),
 		(*LedgerQuery_UnloggedRefusals)(nil),
 		(*LedgerQuery_Configuration)(nil),
+		(*LedgerQuery_MemberNotes)(nil),
 	}
-	file_cervane_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_cervane_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cervane_v1_ledger_proto_rawDesc), len(file_cervane_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cervane/cervane/internal/replication/replica"
+	pb "github.com/cervane/cervane/proto/cervane/v1"
+)
+
+// noteMembers tells the ledgers that names, except the empty ones, were members at removalSequence. A gateway that
+// starts without the registry could not tell that from the accounts, if a member has none or was once removed.
+// It returns when one ledger has the notes, or after probeTimeout.
+func (d *memberDirectory) noteMembers(ctx context.Context, removalSequence uint64, names []string) {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" })
+	if len(names) == 0 {
+		return
+	}
+	notes := &pb.MemberNotes{ClusterId: d.clusterID, RemovalSequence: removalSequence, Names: names}
+	commands := []*pb.LedgerCommand{{Kind: &pb.LedgerCommand_NoteMembers{NoteMembers: notes}}}
+	ctx, finish := context.WithTimeout(ctx, probeTimeout)
+	defer finish()
+	for _, ledger := range d.ledgers {
+		ledger.submitCommands(commands, replica.PriorityNormal, func(response *pb.LedgerResponse) {
+			if response.Results[0].Error == nil {
+				finish()
+			}
+		})
+	}
+	<-ctx.Done()
+}
+
+// cacheNotedMembers caches those of names that a reachable ledger has noted since their last removal.
+func (d *memberDirectory) cacheNotedMembers(ctx context.Context, names []string) {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.cache.hasNames(name) })
+	if len(names) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	kind := &pb.LedgerQuery_MemberNotes{MemberNotes: &pb.MemberNotes{ClusterId: d.clusterID, Names: names}}
+	mapConcurrently(d.ledgers, func(ledger *ledgerGroup) *pb.Error {
+		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: kind})
+		for _, notes := range result.MemberNotes {
+			d.cache.addNames(notes.RemovalSequence, notes.Names...)
+		}
+		return err
+	})
+}
