@@ -119,7 +119,7 @@ func (g *Gateway) admitConfiguration(
 			return nil, answer.Error
 		}
 	}
-	reference := memberReference{field: "participant", name: participant, mayRegister: !isRepeated}
+	reference := memberReference{field: "participant", name: participant, mayRegister: !isRepeated, listsAddition: true}
 	if rejection = g.members.resolveMember(ctx, reference); rejection.GetRetryable() {
 		return nil, rejection
 	}

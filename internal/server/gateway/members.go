@@ -38,6 +38,8 @@ type memberReference struct {
 	needsAccount bool
 	// isAddition is true in AddMember and AddMembers, which do not rely on the cache while the registry answers.
 	isAddition bool
+	// listsAddition is true if a new name is listed among the operators' actions even without isAddition.
+	listsAddition bool
 	// requestKey is pb.MemberName.request_key.
 	requestKey string
 }
@@ -203,7 +205,8 @@ func (d *memberDirectory) matchPage(
 	for _, name := range names {
 		member := newMemberName(name)
 		if addition, isNew := additions[name]; isNew {
-			member.RequestKey, member.ListsAddition = addition.requestKey, addition.isAddition
+			member.RequestKey = addition.requestKey
+			member.ListsAddition = addition.isAddition || addition.listsAddition
 			// A member's own token, which lasts until the end of its removal, must not undo that.
 			member.KeepsRemoval = action == nil
 			newNames = append(newNames, member)

@@ -1820,8 +1820,8 @@ type Cycle struct {
 	// cycle and by CYCLE_SELECTION_UNCONFIRMED.
 	UnconfirmedLedgers []uint32 `protobuf:"varint,24,rep,packed,name=unconfirmed_ledgers,json=unconfirmedLedgers,proto3" json:"unconfirmed_ledgers,omitempty"`
 	// Filled by GetCycle of a REFUSED cycle. A leg of a found cycle gets its allocations when it is reserved. For each
-	// leg without any, these are the payer's oldest 10 debts to the payee that were open and due within 3 s of the
-	// submission, in their present state. An unreachable ledger adds none.
+	// leg that no ledger accepted, this has the payer's debt to the payee, in its present state, if exactly one was open
+	// and due within 3 s of the submission. An unreachable ledger adds none.
 	CandidateDebts []*Obligation `protobuf:"bytes,25,rep,name=candidate_debts,json=candidateDebts,proto3" json:"candidate_debts,omitempty"`
 	// The token that submitted the cycle. Filled by GetCycle and WatchCycle while its shard answers. A found cycle has
 	// none.
