@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,8 +35,11 @@ func checkPayloadSize(payload []byte) error {
 // encodeError turns the error of an RPC handler into a gRPC status.
 func encodeError(err error) error {
 	var rejection *pb.Error
+	// A failed system call may succeed later or on another member. gRPC would give it the permanent code Unknown.
+	_, isSystemError := errors.AsType[syscall.Errno](err)
 	switch {
-	case errors.Is(err, core.ErrNotLeader), errors.Is(err, core.ErrOverloaded), errors.Is(err, storage.ErrCorrupt):
+	case errors.Is(err, core.ErrNotLeader), errors.Is(err, core.ErrOverloaded), errors.Is(err, storage.ErrCorrupt),
+		isSystemError:
 		return status.Error(codes.Unavailable, err.Error())
 	case errors.Is(err, machine.ErrCursorExpired):
 		return status.Error(codes.OutOfRange, err.Error())
