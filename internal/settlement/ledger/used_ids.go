@@ -119,7 +119,12 @@ func (l *Ledger) applyOnce(
 			return cmp.Or(l.checkPaymentsAllowed(), &pb.LedgerResult{Error: rejection})
 		}
 	}
-	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(command)
+	if l.getReapplication(command).GetHasNoEffect() {
+		execute = func() *pb.LedgerResult {
+			return l.rebuildResult(requestID, command, pb.ErrorCode_ERROR_CODE_UNSPECIFIED)
+		}
+	}
+	key, digest := machine.NewIDKey(idRequest, owner, requestID), computeRequestDigest(l.getClientCommand(command))
 	record, isUsed := l.history.GetID(key)
 	if !isUsed {
 		result := execute()

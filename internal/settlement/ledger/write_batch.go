@@ -76,5 +76,5 @@ func (l *Ledger) applyWrite(chunk *preparedChunk, index int, header *wire.BatchH
 		post.Rejection = cmp.Or(quotaError, post.Rejection)
 	}
 	command.Rejection = cmp.Or(quotaError, command.Rejection)
-	return l.applyCommand(machine.RoleGateway, &command)
+	return l.applyAsFirstActor(&command)
 }
