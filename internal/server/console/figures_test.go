@@ -183,3 +183,13 @@ func TestRefusedFoundCycleGuessesNoDebts(t *testing.T) {
 	c.waitForText(t, `refused-1`)
 	c.requireNoText(t, `other-|refused-0`)
 }
+
+func TestEscrowedLegIsNotShownAsUnreserved(t *testing.T) {
+	c := startConsoleTest(t, "replica_count=1", "finder_count=1", "lock_timeout=15s", "reservation_timeout=15s")
+	submissionID := c.startSelfLockingCycle(t, "dave", "erin", 1).SubmissionId
+	c.runSteps(t, chromedp.Navigate(c.baseURL))
+	c.signInAsOperator(t)
+	c.openRoute(t, "/cycle?id="+submissionID)
+	c.waitForText(t, `REFUSED`, `No money has moved`, `cash\s+REFUNDED`)
+	c.requireNoText(t, `reserved nothing`)
+}
