@@ -87,25 +87,9 @@ func (g *Gateway) publishRemoval(ctx context.Context, name string) *pb.Error {
 // An open leg towards it pays such a debt.
 func (g *Gateway) checkUnused(ctx context.Context, participant string) *pb.Error {
 	return getFirstError(mapConcurrently(g.listLedgers(), func(ledger *ledgerGroup) *pb.Error {
-		// Debts are read first, because one that is settled between the reads leaves funds.
-		query := &pb.LedgerQuery_Positions{Positions: &pb.PositionsQuery{Participant: participant}}
-		result, err := ledger.executeQuery(ctx, &pb.LedgerQuery{Kind: query})
-		if err != nil {
-			return err
+		executeQuery := func(query *pb.LedgerQuery) (*pb.LedgerQueryResult, *pb.Error) {
+			return ledger.executeQuery(ctx, query)
 		}
-		payable, receivable := result.GetPosition().GetPayable(), result.GetPosition().GetReceivable()
-		if count := payable.GetObligationCount() + receivable.GetObligationCount(); count > 0 {
-			return pb.NewError(codeInvalidArgument,
-				"participant=%q has open_obligation_count=%d on %s, expected 0", participant, count, ledger.name)
-		}
-		result, err = ledger.executeQuery(ctx, newAccountsQuery(&pb.AccountsQuery{Participant: participant}))
-		for _, account := range result.GetAccounts() {
-			if account.Balance != 0 || account.Escrowed != 0 {
-				return pb.NewError(codeInvalidArgument,
-					"participant=%q has balance=%d and escrowed=%d on %s, expected 0",
-					participant, account.Balance, account.Escrowed, ledger.name)
-			}
-		}
-		return err
+		return swap.CheckUnused(participant, ledger.name, executeQuery)
 	})...)
 }
