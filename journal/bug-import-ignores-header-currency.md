@@ -9,6 +9,8 @@ column of `$`, and `Amount (USD)` as yen beside a currency column.
 
 **Fix.** The header is split into words and symbols. Every currency that it or the row names must be the ledger's, by code or symbol.
 
+An independent test of the fix added `C$` and `RMB`. A currency's name in words is recognised only from a short list.
+
 **Cost.** A header word that is also a code, such as `all`, needs `--column currency=`.
 
 **Test.** `TestCurrencyOfTheAmountColumnMustBeTheLedgers`.

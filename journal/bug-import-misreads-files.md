@@ -14,10 +14,16 @@
 Refusing every file with rows of different lengths was rejected: it also refuses hand-typed files that leave out an empty
 last note, where a shift would move text into a typed column and so is caught anyway.
 
+An independent test of the fix found two regressions. Any text that ended in "sum" made a row a total, which `--skip totals`
+then left out: now only a label alone or with one of the row's parties is one, and a doubtful ID is refused and never skipped.
+And rows of equal length were trusted before `at_ms` even if every one could be split.
+
 **Cannot be detected from one file:** a row that both has an unquoted separator and omits its last cell, if the shifted values are
 valid and all other rows are whole; a cut inside the last cell of the last row; IDs that have lost leading zeros. Each is
 byte for byte a valid file with another meaning.
 
-**Cost.** `5,250` under `amount,tax` must now be written `5.00,250`; two older test cases that accepted this were changed.
+Labels are recognised from a short list, so a subtotal with another label, or with one only in a description, is still posted.
+
+**Cost.** An invoice whose ID is like `TOTAL 4711` must be renamed. `5,250` under `amount,tax` must now be written `5.00,250`; two older test cases that accepted this were changed.
 
 **Tests.** `TestRowThatIsNoDebtAsWrittenIsRefused`, `TestFenceAndFooterAreNoMembers`.

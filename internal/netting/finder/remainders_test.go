@@ -1,6 +1,7 @@
 package finder_test
 
 import (
+	"math/bits"
 	"testing"
 )
 
@@ -27,6 +28,10 @@ func TestRemainderFollowsOnlyALockedCycleAndIsRounded(t *testing.T) {
 	}
 	f.claimLegs(first)
 	f.expectCleared(2 * victimBalance)
+	// Each cycle takes six binary digits of the balance.
+	if maxCount := (bits.Len64(victimBalance) + 5) / 6; len(f.settled) > maxCount {
+		t.Errorf("%d cycles settled, expected at most %d", len(f.settled), maxCount)
+	}
 }
 
 func TestNoRemainderFollowsACycleWithARetractedLeg(t *testing.T) {

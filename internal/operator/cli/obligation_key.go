@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -43,50 +44,54 @@ func newObligationWriteCommand(
 	return command
 }
 
-var errDebtorRequired = errors.New(
-	"--request-id needs --debtor, because a repetition could otherwise change another debtor's debt with the same ID")
-
 // completeRepeatableKey is completeObligationKey, except that an expired obligation makes the ID ambiguous too.
 func completeRepeatableKey(s *session, key *pb.GetObligationRequest, isForEitherParty bool) error {
 	ledgers := s.listLedgers()
 	if key.Ledger != 0 {
 		ledgers = []uint32{key.Ledger}
 	}
-	if key.Debtor == "" {
-		switch identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{}); {
-		case err != nil:
-			return err
-		case identity.Role != pb.TokenRole_TOKEN_ROLE_PARTICIPANT:
-			if _, err := completeObligationKey(s, key); err != nil {
-				return err
-			}
-			return checkWholeHistory(s, ledgers)
-		case isForEitherParty:
-			return errDebtorRequired
-		default:
-			key.Debtor = identity.Subject
-		}
-	}
-	found, err := completeObligationKey(s, key)
-	if err != nil || found == nil {
+	identity, err := s.api.GetIdentity(s.ctx, &pb.GetIdentityRequest{})
+	if err != nil {
 		return err
 	}
-	return checkExpiredObligations(s, found)
-}
-
-// checkWholeHistory fails if any history of ledgers has expired. No query finds an expired debt without its debtor.
-func checkWholeHistory(s *session, ledgers []uint32) error {
-	errHasGenesis := errors.New("the stream starts at genesis")
+	isParticipant := identity.Role == pb.TokenRole_TOKEN_ROLE_PARTICIPANT
+	if isParticipant && !isForEitherParty {
+		key.Debtor = cmp.Or(key.Debtor, identity.Subject)
+	}
+	// No query finds an expired debt without its debtor, or for its creditor.
+	canCheckIDs := key.Debtor != "" && (!isParticipant || key.Debtor == identity.Subject)
+	found, err := completeObligationKey(s, key)
+	switch {
+	case err != nil || found == nil:
+		return err
+	case canCheckIDs:
+		return checkExpiredObligations(s, found)
+	}
 	for _, ledger := range ledgers {
-		err := s.api.FollowLedger(s.ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger},
-			func(*pb.LedgerEventBatch) error { return errHasGenesis })
+		err := readFirstBatch(s, ledger, isParticipant)
 		if client.GetError(err).GetCode() == pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED {
-			return errDebtorRequired
-		} else if !errors.Is(err, errHasGenesis) {
+			return errors.New("--request-id needs --ledger and --debtor, because history has expired, " +
+				"and a repetition could change another debt with the same ID")
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readFirstBatch fails with CURSOR_EXPIRED unless ledger has all the history that the caller may read.
+func readFirstBatch(s *session, ledger uint32, isParticipant bool) (err error) {
+	errReceived := errors.New("the stream starts at genesis")
+	stopStream := func(*pb.LedgerEventBatch) error { return errReceived }
+	if isParticipant {
+		err = s.api.FollowParticipant(s.ctx, &pb.StreamParticipantEventsRequest{Ledgers: []uint32{ledger}}, stopStream)
+	} else {
+		err = s.api.FollowLedger(s.ctx, &pb.StreamLedgerEventsRequest{Ledger: ledger}, stopStream)
+	}
+	if errors.Is(err, errReceived) {
+		return nil
+	}
+	return err
 }
 
 // checkExpiredObligations fails if the debtor of found has used its ID on another ledger.

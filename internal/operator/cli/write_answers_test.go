@@ -137,8 +137,16 @@ func (g *answeringGateway) StreamLedgerEvents(
 	return contract.EncodeError(pb.NewError(pb.ErrorCode_ERROR_CODE_CURSOR_EXPIRED, "cursor=0 has expired"))
 }
 
+func (g *answeringGateway) StreamParticipantEvents(
+	ctx context.Context, _ *pb.StreamParticipantEventsRequest, _ *connect.ServerStream[pb.LedgerEventBatch],
+) error {
+	return g.StreamLedgerEvents(ctx, nil, nil)
+}
+
 // ListCycles has two pages, except for a selection that has only one.
-func (g *answeringGateway) ListCycles(_ context.Context, request *pb.ListCyclesRequest) (*pb.ListCyclesResponse, error) {
+func (g *answeringGateway) ListCycles(
+	_ context.Context, request *pb.ListCyclesRequest,
+) (*pb.ListCyclesResponse, error) {
 	response := &pb.ListCyclesResponse{Cycles: []*pb.Cycle{{SubmissionId: "page-" + request.PageToken}}}
 	if request.PageToken == "" && request.Selection != pb.CycleSelection_CYCLE_SELECTION_RECENT {
 		response.NextPageToken = "last"
@@ -194,7 +202,7 @@ func TestAnswersAfterALostReply(t *testing.T) {
 		{"import", "obligation import FILE --json", nil, `"already_posted_count": 0`, "error:"},
 		{"expired transfer", transfer, expiry, "repeat the command with --request-id cli-", "BALANCE"},
 		{"expired post", post, expiry, "may have taken effect", "Posted"},
-		{"expired payment", "obligation pay 1001 --in-full", expiry, `--ledger 2 --debtor "alice" --request-id`, "STATE"},
+		{"expired payment", "obligation pay 1001 --in-full", expiry, `--ledger 2 --debtor "alice"`, "STATE"},
 		{"expired import", "obligation import FILE", expiry, "unconfirmed_row_count=1", "rejected_row_count"},
 	}
 	for _, testCase := range testCases {
@@ -210,11 +218,11 @@ func TestAnswersAfterALostReply(t *testing.T) {
 
 func TestRequestIDCannotReachAnotherDebt(t *testing.T) {
 	expectedErrors := map[string]string{
-		"obligation pay 1001 --in-full":      "is ambiguous",
-		"obligation cancel 1001":             "is ambiguous",
-		"obligation amend 1001 --amount 1":   "is ambiguous",
-		"obligation hold 1001 --ledger 2":    "needs --debtor",
-		"obligation release 1001 --ledger 2": "needs --debtor",
+		"obligation pay 1001 --in-full":        "is ambiguous",
+		"obligation cancel 1001":               "is ambiguous",
+		"obligation amend 1001 --amount 1":     "is ambiguous",
+		"obligation hold 1001 --ledger 2":      "needs --ledger and --debtor",
+		"obligation release 1001 --debtor bob": "needs --ledger and --debtor",
 	}
 	for commandLine, expected := range expectedErrors {
 		output := runAgainstGateway(t.Context(), t, &answeringGateway{}, commandLine+" --request-id run-1")
@@ -224,7 +232,7 @@ func TestRequestIDCannotReachAnotherDebt(t *testing.T) {
 	}
 	output := runAgainstGateway(t.Context(), t, &answeringGateway{isOperator: true},
 		"obligation pay 1001 --in-full --ledger 2 --request-id run-1")
-	if !strings.Contains(output, "needs --debtor") {
+	if !strings.Contains(output, "needs --ledger and --debtor") {
 		t.Errorf("as an operator: output=%q, expected a refusal", output)
 	}
 }

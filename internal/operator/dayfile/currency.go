@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 
@@ -19,19 +17,25 @@ import (
 var (
 	// capitalizedWord is set apart before headerWord is applied, so that "AmountEUR" and "EURAmount" have two words.
 	capitalizedWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+`)
-	headerWord      = regexp.MustCompile(`\pL+|\p{Sc}`)
+	headerWord      = regexp.MustCompile(`\p{Lu}{0,2}\p{Sc}|\pL+`)
+	currencySymbol  = regexp.MustCompile(`^\p{Lu}{0,2}\p{Sc}$`)
 	currencyNames   = map[string]string{
 		"euro": "€", "euros": "€", "dollar": "$", "dollars": "$", "pounds": "£", "sterling": "£", "yen": "¥",
+		"canadian": "CAD", "australian": "AUD", "rmb": "CNY", "yuan": "CNY", "zł": "PLN",
 	}
 )
 
-// namesCurrency reports whether text is code, or its symbol.
+// namesCurrency reports whether text is code, or its symbol, which may follow the start of the code as in US$.
 func namesCurrency(text, code string) bool {
 	if strings.EqualFold(text, code) {
 		return true
 	}
 	unit, err := currency.ParseISO(code)
-	return err == nil && text == fmt.Sprint(currency.NarrowSymbol(unit))
+	if err != nil {
+		return false
+	}
+	country, hasSymbol := strings.CutSuffix(text, fmt.Sprint(currency.NarrowSymbol(unit)))
+	return hasSymbol && strings.HasPrefix(unit.String(), country)
 }
 
 // findLedger returns the first ledger in the currency that text names, or 0.
@@ -41,7 +45,7 @@ func (f Format) findLedger(text string) uint32 {
 
 // isCurrency reports whether text is an ISO 4217 code, a ledger's code or a currency symbol.
 func (f Format) isCurrency(text string) bool {
-	if symbol, size := utf8.DecodeRuneInString(text); size == len(text) && unicode.Is(unicode.Sc, symbol) {
+	if currencySymbol.MatchString(text) {
 		return true
 	}
 	_, err := currency.ParseISO(text)
@@ -157,7 +161,13 @@ func (r *row) selectLedger(code string) uint32 {
 	case len(options.CurrencyLedgers) > 0:
 		r.rejectColumn("currency", errors.New("expected a currency that --currency-ledger maps to a ledger"))
 	case options.IsOffline && !r.hasColumn("ledger"):
-		return max(r.source.format.findLedger(code), 1)
+		ledger = max(r.source.format.findLedger(code), 1)
+		if codes := r.source.format.Currencies; code != "" && slices.ContainsFunc(codes, func(other string) bool {
+			return other != codes[ledger-1] && namesCurrency(code, other)
+		}) {
+			r.rejectColumn("currency", fmt.Errorf("%s names the currencies of several ledgers; write the code", code))
+		}
+		return ledger
 	default:
 		r.getRequiredCell("ledger")
 	}

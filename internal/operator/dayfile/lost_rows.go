@@ -44,7 +44,7 @@ func (t *table) listTitleRows() (titles []SkippedRow, err error) {
 }
 
 // checkQuotedLines refuses a row in which two stray quotes have joined several rows. The quoted
-// cell then holds at least one row's separators, and a later line resembles a row by itself.
+// cell then holds about one row's separators, and a later line resembles a row by itself.
 func (r *row) checkQuotedLines() {
 	if bytes.IndexByte(r.text, '"') < 0 {
 		return
@@ -58,7 +58,11 @@ func (r *row) checkQuotedLines() {
 		return t.resemblesRow(strings.Split(strings.ReplaceAll(line, `"`, "0"), separator))
 	})
 	if hasLaterRow && slices.ContainsFunc(r.cells, func(cell string) bool {
-		return strings.Count(cell, separator) >= min(len(r.cells), len(t.header))-1
+		separatorCount := strings.Count(cell, separator)
+		if !t.isHeaderPadded {
+			separatorCount -= strings.Count(cell, separator+" ") // These are punctuation.
+		}
+		return separatorCount >= max(min(len(r.cells), len(t.header))-2, 1)
 	}) {
 		r.rejectColumn("", errors.New(
 			`a quoted cell spans lines that look like rows; remove the stray quotes, or write a quote in a cell as ""`))

@@ -52,6 +52,11 @@ func TestRowThatIsNoDebtAsWrittenIsRefused(t *testing.T) {
 		{name: "split", content: commaHeader + ",order\n1,a,b,1,900,4711\n2,a,b,1,1,250\n", expectedError: "continue"},
 		{name: "subtotal", content: commaHeader + "\nTotal for b,a,b,1,5\n", expectedError: "is a totals row"},
 		{name: "subtotal last", content: commaHeader + "\nb Total,a,b,1,5\n", expectedError: "is a totals row"},
+		{name: "doubtful total", content: commaHeader + "\nTOTAL 4711,a,b,1,5\n", expectedError: "may be a total"},
+		{
+			name: "split twice", expectedError: "continue",
+			content: commaHeader + ",at_ms\n1,a,b,1,1,250\n2,a,b,1,2,500\n",
+		},
 		{name: "invoice of Total", content: commaHeader + "\nTOTAL-17,a,Total SA,1,5\n"},
 		{name: "credit note", content: commaHeader + ",type\n1,a,b,1,5,Credit note\n", expectedError: "credit note"},
 		{name: "shortened ID", content: commaHeader + "\n1.23457E+11,a,b,1,5\n", expectedError: "has shortened"},
@@ -59,6 +64,9 @@ func TestRowThatIsNoDebtAsWrittenIsRefused(t *testing.T) {
 	offline := mixedFormat.NewReader(ReadOptions{IsOffline: true})
 	_, err := offline.LoadObligations(writeFile(t, "debtor,creditor,invoice,amount\na,b,Subtotal,5\n"))
 	requireErrorContaining(t, err, "is a totals row")
+	_, err = offline.LoadObligations(
+		writeFile(t, "debtor,creditor,note,amount\na,b,Lump sum,5\na,b,Total Energies,5\n"))
+	require.NoError(t, err)
 }
 
 func TestNoRowIsDropped(t *testing.T) {
@@ -69,12 +77,18 @@ func TestNoRowIsDropped(t *testing.T) {
 			name: "stray quotes", expectedError: "spans lines",
 			content: noteHeader + "1,a,b,1,5,\"Urgent\n2,a,b,1,5,Ink\n3,a,b,1,5,Pipe 12\"\n",
 		},
+		{
+			name: "stray quotes in two columns", expectedError: "spans lines",
+			content: noteHeader[:len(noteHeader)-1] + ",memo\n1,a,b,1,5,x,\"Urgent\n2,a,b,1,5,Pipe 12\"\n",
+		},
 		{name: "ditto marks", content: noteHeader + "1,a,b,1,5,\"\n2,a,b,1,5,\"\n", expectedError: "spans lines"},
 		{name: "address", content: noteHeader + "1,a,b,1,5,\"c/o Doe, J, floor 2\nMain St, 5, Leeds, LS1, UK\"\n"},
 		{name: "address first", content: "note," + commaHeader + "\n\"Main St\nLeeds\",1,a,b,1,5\n"},
 	})
 	reader := mixedFormat.NewReader(ReadOptions{})
-	_, err := reader.LoadObligations(writeFile(t, "Payables,,,,\n,,,,\n"+commaHeader+"\n1,a,b,1,5\n"))
+	_, err := reader.LoadMembers(writeFile(t, "participant,address\nacme,\"12 Main St\nSpringfield, IL\"\n"))
+	require.NoError(t, err)
+	_, err = reader.LoadObligations(writeFile(t, "Payables,,,,\n,,,,\n"+commaHeader+"\n1,a,b,1,5\n"))
 	expected := []SkippedRow{{1, "title row", "Payables"}}
 	if err != nil || !slices.Equal(reader.SkippedRows, expected) {
 		t.Errorf("error=%v and skipped_rows=%v, expected %v", err, reader.SkippedRows, expected)
@@ -90,6 +104,11 @@ func TestDueDatesAreNeverMissed(t *testing.T) {
 		{name: "points", content: unused + "15.04.27\n", expectedError: future},
 		{name: "compact", content: unused + "20270415\n", expectedError: future},
 		{name: "serial", content: unused + "46492\n", expectedError: future},
+		{
+			name: "compact beside none", expectedError: future,
+			content: unused + "20270415\n2,a,b,1,5.00,20270416\n3,a,b,1,5.00,00000000\n",
+		},
+		{name: "beside text", content: unused + "2027-04-15\n2,a,b,1,5.00,on receipt\n", expectedError: future},
 		{name: "past by its stated order", content: unused + "31/01/27\n", order: OrderDayFirst},
 		{name: "past by another row", content: unused + "01/06/2027\n2,a,b,1,5.00,12/25/2026\n"},
 		{name: "order numbers", content: unused + "46492\n2,a,b,1,5.00,91000\n"},
@@ -109,6 +128,11 @@ func TestCurrencyOfTheAmountColumnMustBeTheLedgers(t *testing.T) {
 			fileCase{name: name, amountHeader: name, content: header + "\n1,a,b,1,5\n", expectedError: "is in USD"},
 			fileCase{name: name + " in euros", amountHeader: name, content: header + "\n1,a,b,2,5\n"})
 	}
+	for name, expectedError := range map[string]string{"C$": "is in USD", "RMB": "is in USD", "US$": ""} {
+		content := "id,debtor,creditor,ledger," + name + "\n1,a,b,1,5\n"
+		testCases = append(testCases,
+			fileCase{name: name, amountHeader: name, content: content, expectedError: expectedError})
+	}
 	runFileCases(t, append(testCases,
 		fileCase{
 			name: "beside a currency column", amountHeader: "Amount (USD)", expectedError: "is in EUR",
@@ -119,6 +143,13 @@ func TestCurrencyOfTheAmountColumnMustBeTheLedgers(t *testing.T) {
 			content: commaHeader + ",Cur\n1,a,b,1,5,$\n2,a,b,1,5,$\n3,a,b,1,5,€\n",
 		},
 		fileCase{name: "symbols", content: commaHeader + ",Cur\n1,a,b,1,5,$\n2,a,b,2,5,€\n"}))
+}
+
+func TestSymbolOfSeveralLedgersSelectsNone(t *testing.T) {
+	format := Format{DecimalPlaces: []int{2, 2}, Currencies: []string{"CAD", "USD"}}
+	_, err := format.NewReader(ReadOptions{IsOffline: true}).
+		LoadObligations(writeFile(t, "debtor,creditor,amount,currency\na,b,5,$\n"))
+	requireErrorContaining(t, err, "several ledgers")
 }
 
 func TestFenceAndFooterAreNoMembers(t *testing.T) {

@@ -75,9 +75,9 @@ func (t *table) hasIntegerNeighbor(cells []string) bool {
 	if t.getSurvey().minCellCount < len(t.header) || strings.Contains(cells[index], ".") {
 		return false
 	}
-	// Only a replay needs at_ms, so an import's only row may have left it out.
+	// Only a replay needs at_ms, so an import's rows may all have left it out.
 	return index == t.getCellIndex("ledger") || index == t.getCellIndex("at_ms") && cells[index][0] != '0' &&
-		(!t.options.HasAttributes || t.hasEqualRows(len(cells)))
+		(!t.options.HasAttributes || t.getSurvey().hasUnsplitRow)
 }
 
 // isSplitNumber reports whether the number cell, the separator and the next cell form one amount with mark.

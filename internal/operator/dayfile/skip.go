@@ -66,15 +66,17 @@ func (r *row) isTotalsRow() bool {
 // rejectNonDebt rejects a row of an obligations file that is a total or a credit note, even if it is complete.
 func (r *row) rejectNonDebt() {
 	// A subtotal may repeat the parties, and has its label in place of the invoice's number.
-	labelIndexes := []int{r.table.getCellIndex("id")}
-	if !r.hasColumn("id") {
-		labelIndexes = r.table.listUnusedIndexes()
-	}
 	// The tests of single characters and lengths keep the patterns off the path of ordinary rows.
-	for _, index := range labelIndexes {
-		if index < len(r.cells) && strings.ContainsAny(r.cells[index], "MTmt") && totalsID.MatchString(r.cells[index]) {
+	if id := r.getCell("id"); strings.ContainsAny(id, "MTmt") && totalsID.MatchString(id) {
+		if r.isPartyTotal(id) {
 			r.rejectColumn("", errUnskippedTotalsRow)
 		}
+		r.rejectColumn("id", errors.New("may be a total; delete the row if it is, and otherwise change the ID"))
+	}
+	if !r.hasColumn("id") && slices.ContainsFunc(r.table.listUnusedIndexes(), func(index int) bool {
+		return index < len(r.cells) && r.isPartyTotal(r.cells[index])
+	}) {
+		r.rejectColumn("", errUnskippedTotalsRow)
 	}
 	if amount := r.getCell("amount"); strings.ContainsAny(amount, "-−(Rr") && negativeAmount.MatchString(amount) {
 		r.rejectColumn("amount", fmt.Errorf("%w; expected a positive amount", ErrCreditNote))
@@ -85,6 +87,14 @@ func (r *row) rejectNonDebt() {
 	}) {
 		r.rejectColumn("", ErrCreditNote)
 	}
+}
+
+// isPartyTotal reports whether text is nothing but a total's label, or that and one of the row's parties.
+func (r *row) isPartyTotal(text string) bool {
+	return slices.ContainsFunc([]string{r.getCell("debtor"), r.getCell("creditor")}, func(party string) bool {
+		label := strings.TrimSpace(strings.TrimSuffix(strings.TrimPrefix(text, party+" "), " "+party))
+		return wholeTotalsLabel.MatchString(strings.TrimSuffix(label, " for"))
+	})
 }
 
 // skipRow lists the row and returns true if the options exclude rows with rowError.

@@ -15,6 +15,8 @@ type survey struct {
 	dateOrders map[dateShape]DateOrder
 	// These describe the rows that have a cell for every required column, unlike a short total or footer.
 	rowCount, minCellCount, maxCellCount int
+	// hasUnsplitRow is true if the cell after some row's number cannot be the rest of that number.
+	hasUnsplitRow bool
 	// columns is indexed like the header. It counts only the cells of unused columns.
 	columns []columnSurvey
 }
@@ -48,6 +50,7 @@ func (t *table) surveyRows() *survey {
 		result.addDate(parseDate(t.getCell(cells, "value_date"), t.options.Now))
 		if len(cells) >= t.minCellCount {
 			result.rowCount++
+			result.hasUnsplitRow = result.hasUnsplitRow || !t.isSplitNumber(cells, money.MarkUnknown)
 			result.minCellCount = min(cmp.Or(result.minCellCount, len(cells)), len(cells))
 			result.maxCellCount = max(result.maxCellCount, len(cells))
 		}

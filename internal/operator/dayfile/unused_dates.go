@@ -43,8 +43,8 @@ func (s *columnSurvey) addDate(t *table, value string) {
 // findFutureDate returns a cell that is after today under statedOrder or, without one, under an order that the
 // column permits. It returns "" if there is none, or the column holds no dates.
 func (s *columnSurvey) findFutureDate(statedOrder DateOrder) string {
-	// Digits alone may be any number, so they count only in a column of nothing but dates.
-	if s.dateCount < s.valueCount && 2*(s.dateCount-s.digitDateCount) <= s.valueCount {
+	// Digits alone may be any number, so they count only in a column of mostly dates.
+	if s.dateCount == s.digitDateCount && 2*s.dateCount <= s.valueCount {
 		return ""
 	}
 	permittedOrders := cmp.Or(statedOrder, allDateOrders&^s.excludedOrders, allDateOrders)
