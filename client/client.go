@@ -152,7 +152,8 @@ func (c *authorizingClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.transport.sendRequest(request)
 	if err == nil && (response.StatusCode == http.StatusNotFound ||
 		response.StatusCode == http.StatusRequestHeaderFieldsTooLarge) {
-		return nil, errors.Join(response.Body.Close(), pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		// INVALID_ARGUMENT would pass for the verdict of a write that an earlier attempt has applied.
+		return nil, errors.Join(response.Body.Close(), pb.NewError(pb.ErrorCode_ERROR_CODE_INTERNAL,
 			"path=%s has HTTP status %q, expected a gateway that serves it", request.URL.Path, response.Status))
 	}
 	return response, err

@@ -22,7 +22,7 @@ func TestRefusalByHTTPIsNotRetryable(t *testing.T) {
 	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	require.NoError(t, os.WriteFile(authorityPath, authority, 0o600))
 	for token, expectedCode := range map[string]pb.ErrorCode{
-		"token": pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "token\n": pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+		"token": pb.ErrorCode_ERROR_CODE_INTERNAL, "token\n": pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 	} {
 		api, err := client.New(client.Config{
 			Addresses: []string{server.Listener.Addr().String()}, Token: token, CAFile: authorityPath, RetryTimeout: -1,
