@@ -119,6 +119,12 @@ func lockDirectory(options Options) (root disk.Directory, lock io.Closer, err er
 	if err != nil {
 		return root, nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}
+	// Lock would create the file with mode 0666. An existing one is not opened, as closing it would release its lock.
+	if !hasEntry(root, lockName) {
+		if file, err := root.OpenReadWrite(lockName); err == nil {
+			_ = file.Close()
+		}
+	}
 	lock, err = root.FS.Lock(root.GetPath(lockName))
 	if err != nil {
 		return root, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w",
