@@ -79,14 +79,31 @@ func (r *accountRecord) getFunds(escrowCap int64) int64 {
 	return max(r.free, 0)
 }
 
-// getCash returns what new cycles may take from account.
+// getCash returns what any new cycle may take from account.
 func (f *Finder) getCash(account graph.Account) int64 {
+	if f.getAccount(account).hasLimits && f.accounts.limits[account].dust.LimitCash(f.getDustFunds(account)) == 0 {
+		return 0
+	}
+	return f.getUnrestrictedCash(account)
+}
+
+// getDustFunds returns the funds that the dust rule judges. An escrow cap does not lower them, because it only
+// divides a payment among more cycles.
+func (f *Finder) getDustFunds(account graph.Account) int64 {
+	if f.getLimits(account).escrowCap > 0 {
+		return roundFundsDown(f.getAccount(account).getFunds(0), 0, mandatedBitCount)
+	}
+	return f.getUnrestrictedCash(account)
+}
+
+// getUnrestrictedCash returns what a new cycle that is not dust may take from account.
+func (f *Finder) getUnrestrictedCash(account graph.Account) int64 {
 	record := f.getAccount(account)
 	if !record.hasLimits {
 		return record.concealFunds(record.getFunds(0))
 	}
 	limits := f.accounts.limits[account]
-	return limits.dust.LimitCash(limits.limitByExposure(record.concealFunds(record.getFunds(limits.escrowCap))))
+	return limits.limitByExposure(record.concealFunds(record.getFunds(limits.escrowCap)))
 }
 
 // needsPublishing reports whether the graph is wrong about whether account can pay cash.
@@ -129,12 +146,16 @@ func (f *Finder) countDust(account graph.Account, debtLimit int64) {
 	limits := f.getLimits(account)
 	limits.dust = limits.dust.AddCycle(debtLimit)
 	f.setLimits(account, limits)
+	if limits.dust.LimitCash(1) == 0 {
+		f.dustPass.accounts[account] = struct{}{}
+	}
 }
 
 // resetDust follows a transfer into account or a new debt of it.
 func (f *Finder) resetDust(account graph.Account) {
 	if limits := f.getLimits(account); limits.dust != (graph.DustRecord{}) {
 		limits.dust = graph.DustRecord{}
+		delete(f.dustPass.accounts, account)
 		f.setLimits(account, limits)
 	}
 }

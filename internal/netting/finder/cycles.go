@@ -136,7 +136,8 @@ func (f *Finder) openLeg(record *cycleRecord, hopIndex int, debtLimit int64) {
 	hop, paid := getHop(hopIndex), record.getDebt(hopIndex)
 	payer, isExposed := paid.getPayer(), record.exposedHops&hop != 0
 	if record.cashHops&hop != 0 && graph.IsDust(record.amount, debtLimit) &&
-		(record.amount == f.getCash(payer) || isExposed && record.amount == f.getExposedCash(payer)) {
+		(record.amount == f.getCash(payer) || isExposed && record.amount == f.getExposedCash(payer)) &&
+		(f.getLimits(payer).escrowCap == 0 || graph.IsDust(f.getDustFunds(payer), debtLimit)) {
 		f.countDust(payer, debtLimit)
 	}
 	if isExposed {

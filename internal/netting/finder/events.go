@@ -25,6 +25,7 @@ func (f *Finder) ApplyAll(inputs []*Input) {
 		f.applyInput(input)
 		eventCount += len(input.events)
 	}
+	f.dustPass.isStale = f.dustPass.isStale || eventCount > 0
 	f.runTasks(1+len(f.pending), eventCount*eventScanCount, func(w *worker, index int) {
 		if index == 0 {
 			f.addPostings(&w.prefetcher, inputs)

@@ -47,9 +47,9 @@ func (l *accountLimits) limitByExposure(cash int64) int64 {
 // getExposedCash is the cash of account for a leg that adds to its exposure.
 func (f *Finder) getExposedCash(account graph.Account) int64 {
 	if f.getLimits(account).exposure > 0 {
-		return f.getCash(account)
+		return f.getUnrestrictedCash(account)
 	}
-	return roundFundsDown(f.getCash(account), 0, exposedBitCount)
+	return roundFundsDown(f.getUnrestrictedCash(account), 0, exposedBitCount)
 }
 
 func (f *Finder) addExposure(account graph.Account, amount int64) {

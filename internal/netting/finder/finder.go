@@ -8,8 +8,8 @@
 // creditor and ledger, called a debt, and nothing for an obligation.
 //
 // Invariant: every fundable cycle contains a debt that waits for the netting
-// window, or a pair or an account that is queued for a search, unless a job is
-// due or running. Once there are none of those, no fundable cycle is left.
+// window, or a pair or an account that is queued for a search, unless a job or a
+// dust pass is due or running. Once there are none of those, no fundable cycle is left.
 package finder
 
 import (
@@ -100,6 +100,7 @@ type Finder struct {
 	schedule  schedule
 	batch     batchState
 	sweeps    sweepState
+	dustPass  dustPassState
 	workers   []*worker
 	// minWorkerScanCount is the work that pays for waking one more goroutine.
 	minWorkerScanCount int
@@ -124,6 +125,7 @@ func New(config Config) *Finder {
 		participants:       newParticipantTable(),
 		backOffs:           backOffTable{records: map[int32]*backOff{}},
 		lockWindows:        newLockWindowTable(),
+		dustPass:           dustPassState{accounts: map[graph.Account]struct{}{}},
 		sweeps:             sweepState{costRatio: firstCostRatio, hubDegree: pairgraph.HubDegree},
 		window:             windowState{queues: make([]compact.Queue[int32], len(config.Ledgers))},
 	}
@@ -156,6 +158,9 @@ func (f *Finder) SetLedgerReachable(ledgerID uint32, isReachable bool) {
 func (f *Finder) GetStatus() *pb.FinderStatus {
 	pendingCount := f.window.postings.GetCount() + f.schedule.getLength() + len(f.batch.cycles) +
 		len(f.sweeps.changes) + len(f.sweeps.items) + len(f.cycles.lockedNumbers)
+	if f.isActive {
+		pendingCount += f.dustPass.getPendingCount()
+	}
 	status := &pb.FinderStatus{
 		Active:              f.isActive,
 		ParticipantCount:    uint64(f.graph.GetParticipantCount()),
@@ -189,6 +194,7 @@ func (f *Finder) updateUsable(ledger graph.Ledger) {
 	f.usableLedgers ^= ledger.AsSet()
 	if isUsable {
 		f.repeatIncompleteSearches()
+		f.dustPass.isStale = true
 	}
 	f.noteIncompleteSweep()
 }

@@ -53,6 +53,7 @@ func (f *Finder) setSelfLocking(account graph.Account, isSelfLocking bool) {
 func (f *Finder) updateBlocked(participant int32) {
 	blocked := f.getExcludedLedgers(participant) | f.getThrottledLedgers(participant)
 	if previous := f.setBlocked(participant, blocked); previous&^blocked != 0 {
+		f.dustPass.isStale = true
 		for ledger := range graph.Ledger(len(f.ledgers)) {
 			f.queueAccount(graph.Account{Participant: participant, Ledger: ledger})
 		}

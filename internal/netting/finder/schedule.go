@@ -69,7 +69,8 @@ func (f *Finder) HasWork() bool {
 // IsWaitingForTime reports whether Plan may have something to do later, even if no input arrives.
 func (f *Finder) IsWaitingForTime() bool {
 	return f.window.postings.GetCount() > 0 || f.cycles.refusals.GetLength() > 0 ||
-		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || f.sweeps.hasWork() || len(f.batch.cycles) > 0)
+		f.isActive && (f.schedule.getLength() > 0 || f.batch.hasJob() || f.sweeps.hasWork() || len(f.batch.cycles) > 0 ||
+			f.dustPass.getPendingCount() > 0)
 }
 
 // SetTime advances the time at which the next inputs arrive. nowMS may have any origin and must not decrease.
@@ -83,6 +84,7 @@ func (f *Finder) SetTime(nowMS int64) {
 func (f *Finder) Plan(nowMS int64) []Cycle {
 	schedule := &f.schedule
 	f.SetTime(nowMS)
+	f.dustPass.isStale = f.dustPass.isStale || f.cycles.inFlightCount > 0 || f.window.postings.GetCount() > 0
 	f.expireRefusals()
 	f.expireCycles()
 	f.updateInFlightLimit()
@@ -106,6 +108,7 @@ func (f *Finder) Plan(nowMS int64) []Cycle {
 	f.runSearches(f.takeLimitedTasks(f.takeDeferredTasks(schedule.tasks[:0]), share, false))
 	f.continueSweep()
 	f.followPlan(shareBackground, stepCycleCount)
+	f.continueDustPass()
 	f.graph.RemoveEmptyPairs()
 	started := slices.Clone(f.cycles.started)
 	f.cycles.started = f.cycles.started[:0]

@@ -1,0 +1,192 @@
+package finder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cervane/cervane/internal/netting/graph"
+	"github.com/cervane/cervane/internal/netting/pairgraph"
+	"github.com/cervane/cervane/internal/settlement/swap"
+)
+
+// The other searches read no amounts, so they take an account that the dust rule restricts for unfunded. Its
+// funds still serve every cycle that is not dust for it: one with a debt of at most graph.DustRatio times those funds.
+// After any change, a pass therefore looks for such cycles from each restricted account.
+const (
+	dustPassIntervalMS = 1_000
+	// dustScanLimit bounds one search, which tries short cycles first.
+	dustScanLimit = 200_000
+	// A step ends after dustStepScanCount scans, and the next waits 1 ms for every dustScansPerMS of them.
+	dustStepScanCount, dustScansPerMS = 20_000, 4_000
+)
+
+type dustPassState struct {
+	// accounts holds those whose dust record restricts funds below some amount, and queue the rest of the pass.
+	accounts map[graph.Account]struct{}
+	queue    []graph.Account
+	// isStale is true if the view may have changed since the last pass began.
+	isStale                    bool
+	nextPassAtMS, nextStepAtMS int64
+}
+
+// getPendingCount returns the number of searches that are due.
+func (s *dustPassState) getPendingCount() int {
+	if s.isStale {
+		return len(s.queue) + len(s.accounts)
+	}
+	return len(s.queue)
+}
+
+// continueDustPass runs the next searches of the pass, or of a new one.
+func (f *Finder) continueDustPass() {
+	state := &f.dustPass
+	if !f.isActive || f.nowMS < state.nextStepAtMS || state.getPendingCount() == 0 {
+		return
+	}
+	if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {
+		state.isStale, state.nextPassAtMS = false, f.nowMS+dustPassIntervalMS
+		state.queue = slices.SortedFunc(maps.Keys(state.accounts), func(left, right graph.Account) int {
+			return cmp.Or(cmp.Compare(left.Participant, right.Participant), cmp.Compare(left.Ledger, right.Ledger))
+		})
+	}
+	scanCount := 0
+	for len(state.queue) > 0 && scanCount < dustStepScanCount && f.hasCapacity(shareAll) {
+		search := dustSearch{finder: f, payer: state.queue[0]}
+		if search.findCycle() {
+			search.startCycle()
+		} else {
+			state.queue = state.queue[1:]
+		}
+		scanCount += 1 + search.scanCount
+	}
+	state.nextStepAtMS = f.nowMS + int64(scanCount/dustScansPerMS)
+}
+
+// dustState is a participant on a path, and whether the rest of the path must contain a small debt.
+type dustState struct {
+	participant    int32
+	needsSmallDebt bool
+}
+
+// dustSearch finds a cycle that is not dust for payer. Of the other restricted accounts it uses only those with
+// at least the same funds, for which that cycle is no dust either.
+type dustSearch struct {
+	finder  *Finder
+	payer   graph.Account
+	funds   int64
+	ledgers graph.LedgerSet
+	// arrivals holds, by hop count, the ledgers on which a state can be paid and then reach payer in that many hops.
+	arrivals  [swap.MaxHops]map[dustState]graph.LedgerSet
+	route     Route
+	scanCount int
+}
+
+// findCycle reports whether it has set route.
+func (s *dustSearch) findCycle() bool {
+	f := s.finder
+	if f.getCash(s.payer) > 0 || f.getUnrestrictedCash(s.payer) == 0 {
+		return false
+	}
+	s.funds, s.ledgers = f.getDustFunds(s.payer), f.getCycleLedgers(s.payer.Ledger)
+	s.arrivals[0] = map[dustState]graph.LedgerSet{{participant: s.payer.Participant}: s.ledgers}
+	for hopCount := 1; hopCount < swap.MaxHops && s.labelLevel(hopCount); hopCount++ {
+		if s.extendRoute(dustState{s.payer.Participant, true}, s.payer.Ledger.AsSet(), hopCount) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *dustSearch) isSmall(owed debt) bool {
+	return !graph.IsDust(s.funds, s.finder.getDebtAmount(owed))
+}
+
+// getFundingLedgers returns the ledgers on which the participant of account can be paid, if it pays from account.
+func (s *dustSearch) getFundingLedgers(account graph.Account) graph.LedgerSet {
+	switch f := s.finder; {
+	case f.getCash(account) > 0 || f.getUnrestrictedCash(account) > 0 && f.getDustFunds(account) >= s.funds:
+		return s.ledgers
+	case f.config.SetOff:
+		return account.Ledger.AsSet()
+	}
+	return 0
+}
+
+// labelLevel fills arrivals at hopCount, and reports whether the search can continue.
+func (s *dustSearch) labelLevel(hopCount int) bool {
+	f, level := s.finder, map[dustState]graph.LedgerSet{}
+	for payee, paidLedgers := range s.arrivals[hopCount-1] {
+		for debtor, ledgers := range f.graph.ListArcs(payee.participant, pairgraph.Backward) {
+			s.scanCount++
+			if s.scanCount > dustScanLimit {
+				return false
+			}
+			if debtor == s.payer.Participant {
+				continue
+			}
+			ledgers &= paidLedgers &^ f.getBlocked(debtor) &^ f.getBlocked(payee.participant)
+			for ledger := range ledgers.ListLedgers() {
+				owed := debt{pairgraph.Pair{Debtor: debtor, Creditor: payee.participant}, ledger}
+				if funding := s.getFundingLedgers(owed.getPayer()); funding != 0 {
+					level[dustState{debtor, payee.needsSmallDebt}] |= funding
+					if !payee.needsSmallDebt && s.isSmall(owed) {
+						level[dustState{debtor, true}] |= funding
+					}
+				}
+			}
+		}
+	}
+	s.arrivals[hopCount] = level
+	return len(level) > 0
+}
+
+// extendRoute appends a debt of from on one of ledgers, and hopCount more hops that end at payer.
+// If it fails, route is unchanged.
+func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCount int) bool {
+	f := s.finder
+	for creditor, debtLedgers := range f.graph.ListArcs(from.participant, pairgraph.Forward) {
+		s.scanCount++
+		if s.scanCount > dustScanLimit {
+			return false
+		}
+		debtLedgers &= ledgers & s.arrivals[hopCount][dustState{participant: creditor}] &^
+			f.getBlocked(from.participant) &^ f.getBlocked(creditor)
+		for ledger := range debtLedgers.ListLedgers() {
+			if s.appendHop(from, debt{pairgraph.Pair{Debtor: from.participant, Creditor: creditor}, ledger}, hopCount) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// appendHop is extendRoute for one debt.
+func (s *dustSearch) appendHop(from dustState, owed debt, hopCount int) bool {
+	next := dustState{owed.Creditor, from.needsSmallDebt && !s.isSmall(owed)}
+	if !s.arrivals[hopCount][next].Contains(owed.ledger) || s.finder.getDebtAmount(owed) == 0 ||
+		hopCount > 0 && slices.Contains(s.route.GetPayers(), owed.Creditor) {
+		return false
+	}
+	if length := s.route.HopCount; length > 0 &&
+		!s.getFundingLedgers(owed.getPayer()).Contains(s.route.Ledgers[length-1]) {
+		return false
+	}
+	s.route.addHop(owed.getPayer())
+	if hopCount == 0 || s.extendRoute(next, s.ledgers, hopCount-1) {
+		return true
+	}
+	s.route.HopCount--
+	return false
+}
+
+func (s *dustSearch) startCycle() {
+	f, cashHops := s.finder, s.finder.getCashHops(&s.route)
+	debtLimit, _ := f.getLimitsExcept(&s.route, cashHops)
+	amount := debtLimit
+	for hopIndex := range cashHops.listHops() {
+		amount = min(amount, f.getUnrestrictedCash(s.route.getDebt(hopIndex).getPayer()))
+	}
+	f.startCycle(&s.route, amount, debtLimit)
+	f.dustPass.isStale = true
+}
