@@ -7,6 +7,7 @@ import (
 	"github.com/cervane/cervane/internal/base/money"
 	"github.com/cervane/cervane/internal/netting/graph"
 	"github.com/cervane/cervane/internal/netting/packing"
+	"github.com/cervane/cervane/internal/settlement/swap"
 )
 
 const (
@@ -43,7 +44,9 @@ func (p *planner) settleBatch(ctx context.Context, currency string) error {
 		sufficientValue := (1 - maxSmallUncutShare) * (value + uncutValue)
 		problem, _ = p.book.buildProblem(currency)
 		solution := packing.Solve(ctx, problem, cycles, sufficientValue, p.book.config.WorkerCount)
-		if solution.HasBound {
+		// The bound of a problem that caps a pair does not hold for the book.
+		isCapped := func(edge graph.Edge) bool { return edge.Capacity == swap.MaxAmount }
+		if solution.HasBound && !slices.ContainsFunc(problem.Edges, isCapped) {
 			p.book.hopLimitedBounds[currency] = solution.Bound
 		}
 		if funded := limitToCash(problem, solution.Cycles); packing.SumValue(funded) > value {

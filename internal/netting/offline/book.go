@@ -125,12 +125,20 @@ func (b *Book) getID(index int32) []byte {
 }
 
 // BuildProblem returns the open debts in the currency of a ledger, with the current balances.
+// A pair that owes more than swap.MaxAmount has several edges.
 func (b *Book) BuildProblem(ledgerID uint32) *graph.Problem {
-	problem, _ := b.buildProblem(b.config.Currencies[ledgerID-1])
+	problem, pairIndexes := b.buildProblem(b.config.Currencies[ledgerID-1])
+	for edgeIndex, pairIndex := range pairIndexes {
+		edge, rest := problem.Edges[edgeIndex], b.pairs.Get(pairIndex).total
+		for rest.Add(-edge.Capacity); rest != (money.Total{}); rest.Add(-edge.Capacity) {
+			edge.Capacity = rest.GetCapped(swap.MaxAmount)
+			problem.Edges = append(problem.Edges, edge)
+		}
+	}
 	return problem
 }
 
-// buildProblem also returns the index in b.pairs of each of the problem's edges.
+// buildProblem has one edge of at most swap.MaxAmount for each pair, and also returns the index of each in b.pairs.
 func (b *Book) buildProblem(currency string) (problem *graph.Problem, pairIndexes []int32) {
 	problem = &graph.Problem{
 		ParticipantCount: b.participants.GetCount(), LedgerCount: len(b.config.Currencies), SetOff: b.config.SetOff,
