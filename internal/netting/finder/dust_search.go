@@ -16,9 +16,10 @@ import (
 const (
 	dustPassIntervalMS = 1_000
 	// dustScanLimit bounds one search, which tries short cycles first.
-	dustScanLimit = 200_000
-	// A step ends after dustStepScanCount scans, and the next waits 1 ms for every dustScansPerMS of them.
-	dustStepScanCount, dustScansPerMS = 20_000, 4_000
+	dustScanLimit = 100_000
+	// A step ends after dustStepScanCount scans. While postings arrive, the next waits 1 ms for every
+	// dustScansPerMS of them.
+	dustStepScanCount, dustScansPerMS = 50_000, 500
 )
 
 type dustPassState struct {
@@ -41,7 +42,7 @@ func (s *dustPassState) getPendingCount() int {
 // continueDustPass runs the next searches of the pass, or of a new one.
 func (f *Finder) continueDustPass() {
 	state := &f.dustPass
-	if !f.isActive || f.nowMS < state.nextStepAtMS || state.getPendingCount() == 0 {
+	if !f.isActive || state.getPendingCount() == 0 || f.nowMS < state.nextStepAtMS && f.window.postings.GetCount() > 0 {
 		return
 	}
 	if len(state.queue) == 0 && f.nowMS >= state.nextPassAtMS {
@@ -76,8 +77,11 @@ type dustSearch struct {
 	payer   graph.Account
 	funds   int64
 	ledgers graph.LedgerSet
-	// arrivals holds, by hop count, the ledgers on which a state can be paid and then reach payer in that many hops.
-	arrivals  [swap.MaxHops]map[dustState]graph.LedgerSet
+	// arrivals holds, by hop count, the ledgers on which a state can be paid and then reach payer in that many
+	// hops or fewer.
+	arrivals map[dustState]*[swap.MaxHops]graph.LedgerSet
+	// frontier holds the states that have gained a ledger at the last hop count.
+	frontier  []dustState
 	route     Route
 	scanCount int
 }
@@ -89,7 +93,8 @@ func (s *dustSearch) findCycle() bool {
 		return false
 	}
 	s.funds, s.ledgers = f.getDustFunds(s.payer), f.getCycleLedgers(s.payer.Ledger)
-	s.arrivals[0] = map[dustState]graph.LedgerSet{{participant: s.payer.Participant}: s.ledgers}
+	s.arrivals = map[dustState]*[swap.MaxHops]graph.LedgerSet{}
+	s.addArrival(dustState{participant: s.payer.Participant}, 0, s.ledgers)
 	for hopCount := 1; hopCount < swap.MaxHops && s.labelLevel(hopCount); hopCount++ {
 		if s.extendRoute(dustState{s.payer.Participant, true}, s.payer.Ledger.AsSet(), hopCount) {
 			return true
@@ -113,10 +118,36 @@ func (s *dustSearch) getFundingLedgers(account graph.Account) graph.LedgerSet {
 	return 0
 }
 
-// labelLevel fills arrivals at hopCount, and reports whether the search can continue.
+func (s *dustSearch) getArrival(state dustState, hopCount int) graph.LedgerSet {
+	if levels := s.arrivals[state]; levels != nil {
+		return levels[hopCount]
+	}
+	return 0
+}
+
+func (s *dustSearch) addArrival(state dustState, hopCount int, ledgers graph.LedgerSet) {
+	if ledgers&^s.getArrival(state, hopCount) == 0 {
+		return
+	}
+	levels := s.arrivals[state]
+	if levels == nil {
+		levels = new([swap.MaxHops]graph.LedgerSet)
+		s.arrivals[state] = levels
+	}
+	if hopCount == 0 || levels[hopCount] == levels[hopCount-1] {
+		s.frontier = append(s.frontier, state)
+	}
+	for index := hopCount; index < len(levels); index++ {
+		levels[index] |= ledgers
+	}
+}
+
+// labelLevel fills arrivals at hopCount, and reports false at the scan limit.
 func (s *dustSearch) labelLevel(hopCount int) bool {
-	f, level := s.finder, map[dustState]graph.LedgerSet{}
-	for payee, paidLedgers := range s.arrivals[hopCount-1] {
+	f, payees := s.finder, s.frontier
+	s.frontier = nil
+	for _, payee := range payees {
+		paidLedgers := s.getArrival(payee, hopCount-1) &^ f.getBlocked(payee.participant)
 		for debtor, ledgers := range f.graph.ListArcs(payee.participant, pairgraph.Backward) {
 			s.scanCount++
 			if s.scanCount > dustScanLimit {
@@ -125,23 +156,20 @@ func (s *dustSearch) labelLevel(hopCount int) bool {
 			if debtor == s.payer.Participant {
 				continue
 			}
-			ledgers &= paidLedgers &^ f.getBlocked(debtor) &^ f.getBlocked(payee.participant)
-			for ledger := range ledgers.ListLedgers() {
+			for ledger := range (ledgers & paidLedgers &^ f.getBlocked(debtor)).ListLedgers() {
 				owed := debt{pairgraph.Pair{Debtor: debtor, Creditor: payee.participant}, ledger}
-				if funding := s.getFundingLedgers(owed.getPayer()); funding != 0 {
-					level[dustState{debtor, payee.needsSmallDebt}] |= funding
-					if !payee.needsSmallDebt && s.isSmall(owed) {
-						level[dustState{debtor, true}] |= funding
-					}
+				funding := s.getFundingLedgers(owed.getPayer())
+				s.addArrival(dustState{debtor, payee.needsSmallDebt}, hopCount, funding)
+				if !payee.needsSmallDebt && funding != 0 && s.isSmall(owed) {
+					s.addArrival(dustState{debtor, true}, hopCount, funding)
 				}
 			}
 		}
 	}
-	s.arrivals[hopCount] = level
-	return len(level) > 0
+	return true
 }
 
-// extendRoute appends a debt of from on one of ledgers, and hopCount more hops that end at payer.
+// extendRoute appends a debt of from on one of ledgers, and at most hopCount more hops that end at payer.
 // If it fails, route is unchanged.
 func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCount int) bool {
 	f := s.finder
@@ -150,7 +178,7 @@ func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCou
 		if s.scanCount > dustScanLimit {
 			return false
 		}
-		debtLedgers &= ledgers & s.arrivals[hopCount][dustState{participant: creditor}] &^
+		debtLedgers &= ledgers & s.getArrival(dustState{participant: creditor}, hopCount) &^
 			f.getBlocked(from.participant) &^ f.getBlocked(creditor)
 		for ledger := range debtLedgers.ListLedgers() {
 			if s.appendHop(from, debt{pairgraph.Pair{Debtor: from.participant, Creditor: creditor}, ledger}, hopCount) {
@@ -164,8 +192,9 @@ func (s *dustSearch) extendRoute(from dustState, ledgers graph.LedgerSet, hopCou
 // appendHop is extendRoute for one debt.
 func (s *dustSearch) appendHop(from dustState, owed debt, hopCount int) bool {
 	next := dustState{owed.Creditor, from.needsSmallDebt && !s.isSmall(owed)}
-	if !s.arrivals[hopCount][next].Contains(owed.ledger) || s.finder.getDebtAmount(owed) == 0 ||
-		hopCount > 0 && slices.Contains(s.route.GetPayers(), owed.Creditor) {
+	isLast := owed.Creditor == s.payer.Participant
+	if !s.getArrival(next, hopCount).Contains(owed.ledger) || s.finder.getDebtAmount(owed) == 0 ||
+		!isLast && slices.Contains(s.route.GetPayers(), owed.Creditor) {
 		return false
 	}
 	if length := s.route.HopCount; length > 0 &&
@@ -173,7 +202,7 @@ func (s *dustSearch) appendHop(from dustState, owed debt, hopCount int) bool {
 		return false
 	}
 	s.route.addHop(owed.getPayer())
-	if hopCount == 0 || s.extendRoute(next, s.ledgers, hopCount-1) {
+	if isLast || s.extendRoute(next, s.ledgers, hopCount-1) {
 		return true
 	}
 	s.route.HopCount--

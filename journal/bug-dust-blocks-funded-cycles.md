@@ -1,0 +1,26 @@
+# An escrow cap or the dust rule blocked funded cycles
+
+**Found by** independent tests of the ledger's rules and of a recorded history.
+
+**Symptom.** With an escrow cap below 1/64 of a debt, netting stopped after 16 cycles, `explain` blamed the funds, and the
+advice quoted 60 times what cleared. After a little cash had circulated among large debts, a cycle that this cash covered in
+full stayed open under an idle finder.
+
+**Cause.** The dust rule judged the cash after the cap. And the searches read no amounts, so a restricted account counted as
+unfunded for every cycle.
+
+**Fix.** The rule judges the free funds. After any change, `finder/dust_search.go` searches from each restricted account for
+the cycles that are not dust for it: those with a debt of at most 64 times its funds.
+
+**Failed attempt.** The first search labelled every hop count anew, without a pause. Planning took five times the CPU time.
+
+**Cost.** `bench/netting -shape tiered -rate 10000 -participants 60000 -duration 40s -liquidity .1 -liquidity-range .15 -seed 5`
+plans in 10.9 CPU seconds instead of 5.1, and finishes in 8.6 instead of 1.0, with the same value and latencies. A book
+without restricted accounts pays nothing. A small cap now yields as many cycles as the debt needs.
+
+**Left.** A cycle that is dust still waits for a transfer or a posting of its payer, because one minor unit could otherwise
+circulate for 10^12 cycles (`TestKnownIssueCashBelowTheDustRatioIsNetted`). The new search stops after 100,000 arcs.
+`cervane net` and the advice still restrict a whole account.
+
+**Tests.** `TestDustRuleBlocksNoCycleThatCashCovers`, `TestDustRuleBlocksNoCycleThatADepositOfAnotherPayerFunds`,
+`TestSmallEscrowCapOnlySlowsAFundedCycle`.
